@@ -331,3 +331,12 @@ These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). The v
 | `typescript::branch_rows` leaves out `escrow_names` and `escrow_heard`, as it did `escrow_moved` | A branch now keeps those on purpose. Accounts of both maps still count, each once |
 | `a_branch_that_fails_to_open_causes_no_wrong_refusal` and `accounts_that_the_home_fails_to_take_over_are_not_lost` relied on the bug to make a message fail. They now deploy a twin with slow arithmetic | *As strict.* Their demands are the same, and show that the message did fail |
 | The planted bugs `read-misses-closing-branch` and `closed-branch-keeps-accounts` were fitted to the new code | *The same bugs* |
+## Storage's last known issues
+
+These were changed along with their fixes, and nobody else has checked them yet.
+
+| Test | What changed |
+|---|---|
+| `a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room` | It demanded that a full disk is not pruned, which was [the bug](bugs/full-disk-never-pruned.md). Its successor demands the pruning, and the note once there is room |
+| The two tests of a gap that holds up archiving | `held-up/` is [gone](bugs/unsent-gap-stops-archiving.md). `unsent_gaps.rs` demands the same report, and the same segments in the store's history |
+| The archive tests' stand-in for a replica | Its disk gives the new error for a folder that cannot be listed |

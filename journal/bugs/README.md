@@ -33,6 +33,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
+- [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
@@ -65,6 +66,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
 - [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md): A flood of costly messages made the neighbours wait for seconds.
+- [hung-copy-waits](hung-copy-waits.md): A dead replica was not replaced if its successor's copy hung.
 - [idle-order-overtakes-nothing](idle-order-overtakes-nothing.md): An order that changed nothing was undone by an earlier one.
 - [idle-write-taken-for-torn](idle-write-taken-for-torn.md): Damage to an idle node's last write was taken for a torn tail.
 - [join-secret-read-once](join-secret-read-once.md): A node went on showing a join secret that had been replaced.
@@ -88,6 +90,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [long-node-number-stops-peers](long-node-number-stops-peers.md): A node that joined after a vouch for the control kernel made its peers crash.
 - [lost-destroy-revives-a-timer](lost-destroy-revives-a-timer.md): After lost batches, a destroyed actor's timer changed its successor.
 - [lost-trade-has-no-incident](lost-trade-has-no-incident.md): After a vouch, one leg of a trade stood, and no incident named it.
+- [lost-verdict-outlives-copy](lost-verdict-outlives-copy.md): A segment still counted as lost after a copy had turned up.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
@@ -120,6 +123,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
+- [removal-forgets-last-copy](removal-forgets-last-copy.md): A node was removed while it had the only copy of some history.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
 - [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
 - [removed-node-heard-through-relay](removed-node-heard-through-relay.md): A removed node was heard through a relay.
@@ -159,6 +163,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
+- [shrink-erases-last-copy](shrink-erases-last-copy.md): A group that shrank to one replica erased the last intact copy of a segment.
 - [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
 - [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md): Cache misses and the optimiser made one crank's fuel last for minutes.
 - [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
@@ -207,10 +212,12 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
 - [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
+- [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that could not be listed stopped its node at every start.
 - [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
 - [unread-segment-erased](unread-segment-erased.md): A segment that once failed to be read was erased with its replica.
 - [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
+- [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent kept later history from the shared store.
 - [untagged-variant-misread](untagged-variant-misread.md): In Rust, an untagged variant arrived as another.
 - [upgrade-drops-argument-field](upgrade-drops-argument-field.md): An upgrade could drop a field of an argument.
 - [upgrade-forgets-setting](upgrade-forgets-setting.md): In TypeScript, an upgrade forgot a setting that equalled the first value.
@@ -235,7 +242,4 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [hung-copy-waits](hung-copy-waits.md): A dead replica is not replaced if its successor's copy hangs.
-- [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that cannot be listed stops its node at every start.
-- [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -33,7 +33,7 @@ rebuilt from their peers. A node with a lone replica still refuses to start, and
 
 ## Limits
 
-A folder that cannot be listed [still stops the node](unlistable-folder-stops-node.md), as a failed write does.
+A failed write still stops the node. A folder that cannot be listed [no longer does](unlistable-folder-stops-node.md).
 
 ## Independent check
 

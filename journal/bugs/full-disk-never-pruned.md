@@ -26,9 +26,13 @@ The reproduction still showed. Now the control kernel takes input while disks ar
 
 On disks that take no write at all, a change of the map may at first end as `unknown`, where it was `refused`.
 
-## Still open
+## The rest of it
 
-While not one block is free, nothing is pruned. A node stops taking input long before that, so only another program can bring it about.
+While not one block was free, still nothing was pruned, since the note came first. Now the segments go even if the note finds no room, and it is written afterwards, or at a later tick. A replica that stops
+in between learns from its peers or its courier what the store holds. `a_disk_without_a_free_block_is_pruned_until_there_is_room_to_say_so` and
+`a_disk_that_stays_full_is_pruned_and_notes_that_once_it_has_room` failed without that. The second replaces the test that guarded the first cause, which demanded that a full disk is not pruned.
+
+Nothing is deleted before the map names the store, on any disk. So a store that has been away since the founding frees no room until most of the control kernel's disks take one write.
 
 ## Independent check
 

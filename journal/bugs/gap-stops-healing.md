@@ -24,3 +24,8 @@ The stories `gaps::a_dead_member_is_replaced_despite_a_gap` and `gaps::a_member_
 ## Cost
 
 The archives' `Deny` has one more field, which changes the protocol. A replica says `serving` despite a gap that a former member could fill, if that one has been away for 30 s.
+
+## Independent check
+
+Former members and verdicts were attacked, and gave way: see [removal-forgets-last-copy](removal-forgets-last-copy.md) and [lost-verdict-outlives-copy](lost-verdict-outlives-copy.md).
+By reading, a verdict that is taken over wrongly deletes nothing, since dismissals go by histories without a gap.

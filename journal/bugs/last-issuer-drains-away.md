@@ -21,3 +21,7 @@ The steward checks it again before it ends the removal of a seed. Until then the
 ## Cost
 
 While such a removal waits for seeds that are down, each of the steward's rounds takes up to 1.2 s longer. `crank nodes remove` goes on waiting, and does not say why.
+
+## Independent check
+
+Read, and not run beyond its test: two removals at once, an expulsion during a removal, and a change of steward. Each order counts a seed that is being removed as gone, so no fault was found.

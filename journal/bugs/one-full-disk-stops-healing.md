@@ -18,8 +18,8 @@ A move that outlasts the grace is overdue. It no longer counts towards the ratio
 healed without waiting for it. That holds whatever has stopped the move. A node also reports when its disk is short of room. It is then no home, until it has had room for
 as long as the grace, and a replica that is on its way there goes elsewhere.
 
-To give up every overdue move was rejected on paper. The copy of a long history is overdue too, and would start again for ever. So a move to a node that hangs
-without a full disk still waits for an operator, and `crank status` shows it as moving.
+To give up every overdue move was rejected on paper. The copy of a long history is overdue too, and would start again for ever. A move to a node that hangs
+without a full disk was left for later.
 
 ## Test
 
@@ -38,4 +38,4 @@ every learner holds the history. So no way to lose a majority or a last copy was
 But a kernel with a hung newcomer was healed only on the map. No learner is promoted until all are ready, so its dead member was never replaced as a voter. A copy that
 has outlasted the loss of another replica of its kernel is now begun again elsewhere, and its node is no home for the length of the grace. That costs a copy that is merely long one new start for each loss.
 `a_newcomer_that_hangs_keeps_no_other_from_getting_its_vote` failed without that. To compare the times of two copies was tried first, and does nothing when it is the leaver that dies.
-A copy that hangs after the loss, or under a new steward, still waits for an operator: see [hung-copy-waits](hung-copy-waits.md).
+That rule missed a copy that hangs after the loss, or under a new steward, and has been replaced: see [hung-copy-waits](hung-copy-waits.md).

@@ -23,3 +23,8 @@ the same path in the engine. The case with the preloaded library was run again, 
 ## Cost
 
 A file with a torn tail is read once more at a start.
+
+## Independent check
+
+Read, and not run beyond its tests: a failed read in each of the three passes over the files, in a finished file, the current one, a header and the rewritten ones. Each ends in a refusal or in a log
+that is set aside whole, and no way to cut a synced write was found.

@@ -1,6 +1,6 @@
-# A segment that was lost before it was sent keeps later history from the shared store
+# A segment that was lost before it was sent kept later history from the shared store
 
-Reproduction: none but the test. It is what is left of [courier-stops-silently](courier-stops-silently.md).
+Reproduction: none but the tests. It is what was left of [courier-stops-silently](courier-stops-silently.md).
 
 ## How it showed
 
@@ -8,22 +8,23 @@ Every replica lost a segment before any had sent it. The store got nothing later
 
 ## Cause
 
-A courier sends segments in order, and `stored` promises every batch up to it.
+A courier sends segments in order, and all that a replica knew of the store was one batch up to which it has everything.
 
 ## Fix
 
-After a minute the wait is logged and counted like any outage, with the batch that is missing. From then on the leader sends the segments that are held up to `held-up/` in the
-store, so that they outlast the disks. They do not count as stored, and no export looks there.
+After a minute the wait is logged and counted like any outage, and later segments are sent to their usual places, compared and pruned (`storage/src/courier/beyond.rs`). A replica notes what it has
+pruned as stretches, each with the digest before it. So a rebuilt replica does not ask for them, hashes are still read from them, and a segment that turns up for the gap is taken only if it joins.
+`stored` and `history` stay before the gap, so replicas go on asking and former members keep their data. To let `stored` pass the gap would have been simpler, but gives up both.
+
+A segment before a gap is sent only if it is of the present era, or joins such a stretch. An export from the store ends before the first gap, says so, and fails as a short one.
+A first fix copied the later segments to a folder `held-up/`, which no command read. That is gone.
 
 ## Test
 
-`a_gap_that_holds_up_archiving_is_reported` failed without the report, and `the_segments_that_a_gap_holds_up_outlast_the_disks_and_no_export_meets_them` without the copies. `history_after_a_segment_that_was_lost_before_it_was_sent_is_stored` is expected to fail.
+`history_after_a_segment_that_was_lost_before_it_was_sent_is_stored` was expected to fail, and now passes with more demands. Four more in `archive/unsent_gaps.rs` have a rebuilt replica, a gap that
+is filled, other pasts and a store that loses a file. `an_export_ends_before_a_gap_in_the_store_and_goes_on_once_that_is_filled` is among the audit's tests.
 
 ## Cost
 
-The shared store has a new folder, which nothing empties. If the gap is filled later, those segments are there twice.
-
-## Still open
-
-The disks still prune nothing, and no command reads `held-up/`. To send later segments to the history would be easy, but an export goes back from the store's furthest end and fails at a gap. Today the store still gives a history that can be restored,
-up to the gap, and that would be lost. So exports must first learn to end before a gap, without hiding a segment that the store has lost, and `stored` to have one.
+The file `stored` and the archives' message `Stored` have changed, and with them the format and the protocol. An export from a store that has lost a segment used to write no index, and now writes a short export.
+No export can reach past a gap, since nothing could replay it.

@@ -82,7 +82,9 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
     if is_shared || (!earlier.is_empty() && earlier.len() != kernels as usize) {
         return Err(ExportError::Occupied(KernelId(0)));
     }
-    let sources = (0..kernels).into_par_iter().map(|id| Source::survey(origin, KernelId(id)));
+    let known = |id: u32| earlier.get(id as usize).map_or(BatchIndex(0), |listing| listing.batch);
+    let sources =
+        (0..kernels).into_par_iter().map(|id| Source::survey(origin, KernelId(id), known(id)));
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let cut = cut::consistent(&sources)?;
     let short = shortfalls(&sources, &cut, origin.lag_max_ms())?;

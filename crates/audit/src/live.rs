@@ -43,8 +43,8 @@ impl<'a> Live<'a> {
 }
 
 fn survey(origin: &dyn Origin, id: KernelId) -> Result<(Source<'_>, Outline), Finding> {
-    let source =
-        Source::survey(origin, id).map_err(|it| Finding::in_file(id, BatchIndex(0), "", it))?;
+    let source = Source::survey(origin, id, BatchIndex(0))
+        .map_err(|it| Finding::in_file(id, BatchIndex(0), "", it))?;
     let mut outline = Outline::default();
     let mut last = source.end();
     while last > BatchIndex(0) {

@@ -23,7 +23,13 @@ pub(crate) fn shortfalls(
         let (kernel, end) = (source.kernel, source.end());
         format!("no replica of kernel {kernel} hears a leader, so there may be batches after {end}")
     });
-    let mut shortfalls: Vec<_> = damaged.chain(leaderless).collect();
+    let gaps = sources.iter().filter_map(|source| {
+        let (kernel, gap) = (source.kernel, source.gap?);
+        Some(format!(
+            "the store lacks batch {gap} of kernel {kernel}, so its later batches are left out"
+        ))
+    });
+    let mut shortfalls: Vec<_> = gaps.chain(damaged).chain(leaderless).collect();
     let Some(lag_max_ms) = lag_max_ms else { return Ok(shortfalls) };
     for (source, kept) in sources.iter().zip(cut).filter(|(it, kept)| kept.batch < it.end()) {
         let (kernel, first, last) = (source.kernel, kept.batch.next(), source.end());

@@ -66,16 +66,23 @@ pub(crate) struct Source<'a> {
     tails: Vec<Segment>,
     /// Whether there was a tail that cannot be read.
     pub has_lost_tail: bool,
+    /// The first batch that the shared store lacks, if it has later ones. Those are left out.
+    pub gap: Option<BatchIndex>,
     /// The history's digest at its end, and before each segment that has been seen to join it.
     digests: Mutex<BTreeMap<BatchIndex, Hash>>,
     end: BatchIndex,
 }
 
 impl<'a> Source<'a> {
-    pub fn survey(origin: &'a dyn Origin, kernel: KernelId) -> Result<Self, ExportError> {
-        let (inventories, segments, tails, has_lost_tail, digests, end) = Default::default();
+    /// Whoever asks has the history up to batch `known` already.
+    pub fn survey(
+        origin: &'a dyn Origin,
+        kernel: KernelId,
+        known: BatchIndex,
+    ) -> Result<Self, ExportError> {
+        let (inventories, segments, tails, has_lost_tail, gap, digests, end) = Default::default();
         let mut source =
-            Self { origin, kernel, inventories, segments, tails, has_lost_tail, digests, end };
+            Self { origin, kernel, inventories, segments, tails, has_lost_tail, gap, digests, end };
         let (mut answers, mut reason) = (Vec::new(), "it has none".to_owned());
         for node in origin.replicas(kernel) {
             let bytes = origin.inventory(node, kernel);
@@ -84,7 +91,11 @@ impl<'a> Source<'a> {
                 Err(error) => reason = format!("node {node}: {error}"),
             }
         }
-        for (node, inventory) in without_outvoted(kernel, answers)? {
+        for (node, mut inventory) in without_outvoted(kernel, answers)? {
+            // What a replica lacks, another may have. A copy is all that there is.
+            if origin.lag_max_ms().is_some() {
+                source.gap = end_before_gap(kernel, &mut inventory, known);
+            }
             source.add(node, inventory);
         }
         if source.inventories.is_empty() {
@@ -295,6 +306,30 @@ impl<'a> Source<'a> {
     pub fn missing(&self, batch: BatchIndex) -> ExportError {
         ExportError::Missing(self.kernel, batch)
     }
+}
+
+/// Drops what follows the first missing batch after `known`, and returns that batch, unless nothing new would be left.
+fn end_before_gap(
+    kernel: KernelId,
+    inventory: &mut Inventory,
+    known: BatchIndex,
+) -> Option<BatchIndex> {
+    let tail =
+        inventory.tail.as_ref().and_then(|file| Some(Segment::decode(kernel, file).ok()?.span()));
+    let spans: BTreeSet<_> = inventory.spans.iter().copied().chain(tail).collect();
+    let mut end = BatchIndex(0);
+    for span in spans {
+        if span.first > end.max(known).next() {
+            if end < known {
+                return None;
+            }
+            inventory.spans.retain(|it| it.last <= end);
+            inventory.tail.take_if(|_| tail.is_some_and(|it| it.last > end));
+            return Some(end.next());
+        }
+        end = end.max(span.last);
+    }
+    None
 }
 
 /// A cluster's shared store is an origin too, which outlasts the cluster. It stands in for one replica.

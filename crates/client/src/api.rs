@@ -101,6 +101,9 @@ pub struct Kernel {
     pub joining: Vec<u64>,
     /// Nodes that have yet to be voted out.
     pub leaving: Vec<u64>,
+    /// Nodes that were voted out, and may have history that the replicas lack.
+    #[serde(default)]
+    pub former: Vec<u64>,
     /// An operator has placed it, so it is not evened out.
     pub pinned: bool,
 }

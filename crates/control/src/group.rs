@@ -1,5 +1,6 @@
 //! Where one kernel's replicas should be.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use crank_node::NodeId;
@@ -14,6 +15,9 @@ pub struct Group {
     pub joining: Vec<NodeId>,
     /// Nodes that keep their replica until the kernel has voted them out.
     pub leaving: Vec<NodeId>,
+    /// Nodes that were voted out while the members' history had a gap. They may have the only copy of it, so
+    /// they are not removed from the cluster.
+    pub former: BTreeSet<NodeId>,
     /// How many replicas there should be. `wanted` follows it.
     pub size: usize,
     /// An operator has placed it, so it is moved only off nodes that are lost or draining.
@@ -69,7 +73,7 @@ impl Group {
 
     pub(crate) fn settle(&mut self) {
         self.joining.clear();
-        self.leaving.clear();
+        self.former.extend(self.leaving.drain(..));
     }
 
     fn seat(&self, node: NodeId) -> usize {
@@ -83,6 +87,7 @@ impl fmt::Display for Group {
             ("belongs on nodes", &self.wanted),
             ("; joining:", &self.joining),
             ("; leaving:", &self.leaving),
+            ("; history may be left on:", &self.former.iter().copied().collect()),
         ] {
             if !nodes.is_empty() {
                 let nodes: Vec<_> = nodes.iter().map(NodeId::to_string).collect();

@@ -90,6 +90,17 @@ impl<'a> Layout<'a> {
         self.homes.iter().filter_map(best_in).min()
     }
 
+    /// The place for a replica whose copy has hung. Nodes that this move has tried come last, and then in turn.
+    pub fn next_home(&self, kernel: KernelId, instead_of: NodeId) -> Option<Home> {
+        let group = self.group(kernel);
+        let free = self.homes().filter(|home| !home.is_busy && !group.wanted.contains(&home.node));
+        free.copied().min_by_key(|&home| {
+            let tried = group.leaving.iter().position(|&node| node == home.node);
+            let crowding = self.crowding(kernel, self.zone(home.node), Some(instead_of));
+            (tried, Home { crowding, ..home })
+        })
+    }
+
     pub fn edit(&mut self, kernel: KernelId, change: impl FnOnce(&mut Group)) {
         let before = self.group(kernel).clone();
         let mut after = before.clone();

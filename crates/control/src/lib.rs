@@ -14,6 +14,7 @@
 //! that safely at its own pace. So a stale map costs time, and the kernels need no control plane to serve.
 
 mod balance;
+mod copies;
 mod founding;
 mod group;
 mod layout;

@@ -109,6 +109,11 @@ impl Map {
         self.groups().filter(move |(_, group)| group.holds(node)).map(|(kernel, _)| kernel)
     }
 
+    /// Whether a node has no replica, and no history that the members of some kernel lack.
+    pub(crate) fn can_forget(&self, node: NodeId) -> bool {
+        self.groups().all(|(_, group)| !group.holds(node) && !group.former.contains(&node))
+    }
+
     /// The cluster's settings.
     pub fn policy(&self) -> &Policy {
         &self.policy.1

@@ -37,10 +37,8 @@ impl Order {
         match self {
             Self::Drain(node) => stand(map, node, Standing::Draining),
             Self::Activate(node) => stand(map, node, Standing::Active),
-            Self::Remove(node) => match map.held_by(node).count() {
-                0 => stand(map, node, Standing::Removed),
-                _ => stand(map, node, Standing::Removing),
-            },
+            Self::Remove(node) if map.can_forget(node) => stand(map, node, Standing::Removed),
+            Self::Remove(node) => stand(map, node, Standing::Removing),
             Self::Move(kernel, from, to) => shift(map, kernel, from, to),
             Self::Lead(kernel, node) if !group(map, kernel)?.wanted.contains(&node) => refuse(
                 format!("node {node} has no replica of kernel {kernel}; move one there first"),
@@ -78,7 +76,7 @@ impl Map {
     /// The nodes that are being removed, and now hold nothing.
     pub fn drained(&self) -> impl Iterator<Item = NodeId> {
         let removing = self.nodes().filter(|(_, member)| member.standing == Standing::Removing);
-        removing.map(|(node, _)| node).filter(|&node| self.held_by(node).next().is_none())
+        removing.map(|(node, _)| node).filter(|&node| self.can_forget(node))
     }
 
     /// Shuts a node out at once, though it holds replicas. They are then rebuilt from their peers.

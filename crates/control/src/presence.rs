@@ -9,7 +9,8 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use crank_node::{Instant, NodeId};
 
-use crate::{Group, Map, Survey, is_outage};
+use crate::copies::Copies;
+use crate::{Map, Standing, Survey, is_outage};
 
 /// A node that has answered for less long may be about to go again, or be the first of many newcomers.
 const STEADY: Duration = Duration::from_secs(3);
@@ -24,8 +25,7 @@ pub struct Presence {
     short_of_room: BTreeMap<NodeId, Instant>,
     /// The epoch of each kernel that is moving, and since when it has had that.
     moves: BTreeMap<KernelId, (u64, Instant)>,
-    /// Since when each replica that is joining has not served.
-    copies: BTreeMap<(KernelId, NodeId), Instant>,
+    copies: Copies,
     hung: BTreeSet<(KernelId, NodeId)>,
     grace: Duration,
     /// When a node was last seen in the map for the first time.
@@ -56,24 +56,21 @@ impl Presence {
                 *seen = (is_up, now);
             }
         }
-        self.note_copies(map, survey);
-    }
-
-    fn note_copies(&mut self, map: &Map, survey: &Survey) {
-        let joining = map.groups().flat_map(|(id, it)| it.joining.iter().map(move |&to| (id, to)));
-        let copying = joining.filter(|&(kernel, node)| !survey.serves(node, kernel));
-        self.copies = copying.map(|it| (it, *self.copies.get(&it).unwrap_or(&self.now))).collect();
-        let has_hung = |&(&(kernel, _), &since): &(&(KernelId, NodeId), &Instant)| {
-            let mut holders = map.group(kernel).into_iter().flat_map(Group::holders);
-            self.now - since > MOVE_PATIENCE
-                && holders.any(|node| self.is_lost(node) && self.nodes[&node].1 > since)
+        self.copies.note(map, survey, now, self.patience());
+        // Only a kernel that is short of a replica, or must leave a node, is worth a new start.
+        let must_go = |node| {
+            self.is_lost(node) || map.node(node).is_none_or(|it| it.standing != Standing::Active)
         };
-        self.hung = self.copies.iter().filter(has_hung).map(|(&copy, _)| copy).collect();
-        self.short_of_room.extend(self.hung.iter().map(|&(_, node)| (node, self.now)));
+        let is_urgent = |kernel| map.group(kernel).is_some_and(|it| it.holders().any(must_go));
+        self.hung = self.copies.stalled().filter(|&(kernel, _)| is_urgent(kernel)).collect();
+        self.short_of_room.extend(self.hung.iter().map(|&(_, node)| (node, now)));
     }
 
-    /// Whether a copy has outlasted the loss of another of its kernel's replicas. No newcomer gets a vote until all
-    /// are ready, so it is begun again elsewhere. A copy that is merely long suffers that only once for each loss.
+    fn patience(&self) -> Duration {
+        self.grace.max(MOVE_PATIENCE)
+    }
+
+    /// Whether a copy should be begun again elsewhere. No newcomer gets a vote until all are ready.
     pub fn has_hung(&self, kernel: KernelId, node: NodeId) -> bool {
         self.hung.contains(&(kernel, node))
     }
@@ -96,8 +93,7 @@ impl Presence {
 
     /// Whether a kernel's move has lasted so long that it may never end.
     pub fn is_overdue(&self, kernel: KernelId) -> bool {
-        let patience = self.grace.max(MOVE_PATIENCE);
-        self.moves.get(&kernel).is_some_and(|&(_, since)| self.now - since > patience)
+        self.moves.get(&kernel).is_some_and(|&(_, since)| self.now - since > self.patience())
     }
 
     /// Whether more newcomers may be on their way.

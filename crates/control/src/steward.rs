@@ -64,6 +64,9 @@ impl Steward {
                 // Only a move that can make progress counts, or a few stuck ones would stop all healing.
                 budget = budget.saturating_sub(1);
             }
+            if !layout.group(kernel).is_moving() {
+                layout.edit(kernel, |group| note_former(map, survey, kernel, group));
+            }
         }
         for &kernel in &led {
             budget -= usize::from(budget > 0 && self.mend(map, survey, &mut layout, kernel));
@@ -73,18 +76,20 @@ impl Steward {
             let is_whole = |it| is_led.contains(&it) && survey.missing(map, it) == 0;
             balance::even_out(&mut layout, is_whole, budget);
         }
-        let facts = layout.changes().chain(removals(map)).collect();
+        let removals: Vec<_> = removals(map, &layout).collect();
+        let facts = layout.changes().chain(removals).collect();
         Decisions { facts, repairs: self.repairs(map, survey, now) }
     }
 
     /// Takes a kernel off a node where it cannot stay, or nearer to its size. Whether it did.
     fn mend(&self, map: &Map, survey: &Survey, layout: &mut Layout, kernel: KernelId) -> bool {
         let group = layout.group(kernel);
+        let has_hung = |node| group.joining.contains(&node) && self.presence.has_hung(kernel, node);
         let must_go = |node| {
             self.presence.is_lost(node)
                 || map.node(node).is_none_or(|it| it.standing != Standing::Active)
                 || (group.joining.contains(&node) && survey.short_of_room.contains(&node))
-                || self.presence.has_hung(kernel, node)
+                || has_hung(node)
         };
         // A move is seen through before the next, unless it is the move itself that may never end.
         let is_awaited = group.is_moving() && !self.presence.is_overdue(kernel);
@@ -105,7 +110,8 @@ impl Steward {
         if group.wanted.len() > group.size {
             layout.edit(kernel, |group| group.remove(worst));
         } else if must_go(worst) {
-            match home(Some(worst)) {
+            let next = || layout.next_home(kernel, worst);
+            match if has_hung(worst) { next() } else { home(Some(worst)) } {
                 Some(home) => layout.edit(kernel, |group| group.replace(worst, home.node)),
                 None => return false,
             }
@@ -136,9 +142,22 @@ impl Steward {
     }
 }
 
+/// Former members keep their data until the present ones have all history, and must stay in the cluster as long.
+fn note_former(map: &Map, survey: &Survey, kernel: KernelId, group: &mut Group) {
+    if survey.has_history(kernel, group) {
+        return group.former.clear();
+    }
+    // The gap may have come after they left. One that a vouch has left out has halted, and gives nothing.
+    let keeps_data =
+        |node| survey.of(node, kernel).is_some_and(|it| it.state != ReplicaState::Halted);
+    let nodes = map.nodes().map(|(node, _)| node).filter(|node| !group.wanted.contains(node));
+    group.former = nodes.filter(|&node| group.former.contains(&node) || keeps_data(node)).collect();
+}
+
 /// Finishes the removal of nodes that now hold nothing.
-fn removals(map: &Map) -> impl Iterator<Item = Fact> {
-    map.drained().filter_map(|node| {
+fn removals(map: &Map, layout: &Layout) -> impl Iterator<Item = Fact> {
+    let is_needed = |node| layout.groups().any(|it| layout.group(it).former.contains(&node));
+    map.drained().filter(move |&node| !is_needed(node)).filter_map(|node| {
         Some(Fact::Node(node, Member { standing: Standing::Removed, ..map.node(node)?.clone() }))
     })
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crank_kernel::KernelId;
 use crank_node::{NodeId, ReplicaState};
 
-use crate::Map;
+use crate::{Group, Map};
 
 /// What all nodes said.
 #[derive(Debug, Clone, Default)]
@@ -25,6 +25,10 @@ pub struct Sighting {
     pub leads: bool,
     /// The epoch that it was last told of, if its kernel has just the members wanted in that.
     pub settled: Option<u64>,
+    /// Whether it has a kernel, and every batch that led to its checkpoint.
+    pub has_history: bool,
+    /// Changes whenever a replica that does not serve yet gets further.
+    pub progress: u64,
 }
 
 impl Survey {
@@ -44,6 +48,12 @@ impl Survey {
 
     pub(crate) fn serves(&self, node: NodeId, kernel: KernelId) -> bool {
         self.of(node, kernel).is_some_and(|it| it.state == ReplicaState::Serving)
+    }
+
+    /// Whether most of a group's wanted replicas have a history without a gap.
+    pub(crate) fn has_history(&self, kernel: KernelId, group: &Group) -> bool {
+        let whole = |&&node: &&NodeId| self.of(node, kernel).is_some_and(|it| it.has_history);
+        group.wanted.iter().filter(whole).count() > group.wanted.len() / 2
     }
 
     /// How many of a kernel's wanted replicas do not serve.

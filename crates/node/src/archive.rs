@@ -55,7 +55,12 @@ pub enum Order {
     /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
     Peer(NodeId, Bytes),
     /// The nodes to fetch from, from now on. If there are none, the replica is its whole group.
-    Peers(Vec<NodeId>),
+    Peers {
+        /// The other members.
+        members: Vec<NodeId>,
+        /// Nodes that have left, and so will archive nothing that they do not have yet.
+        former: Vec<NodeId>,
+    },
     /// The replica has left its group: give up any load, and delete every checkpoint and all history.
     Erase,
     /// About a second has passed: retry, fill gaps in the history, scrub.
@@ -88,6 +93,9 @@ pub enum Report {
     /// The history, here or in the shared store, has no gap from the first batch to this one. Reported when it
     /// changes; it falls if damage is found.
     History(BatchIndex),
+    /// Whether it is reading its whole history, because it has been left alone. Until then the former members must
+    /// keep theirs. Reported when it changes, and ahead of `History` when it begins.
+    Checking(bool),
     /// The first batch before the kept checkpoint that is not in the history here, and that a peer may
     /// hold. Reported when it changes, and ahead of the `Loaded` that leaves such a gap.
     Lacking(Option<BatchIndex>),
@@ -158,7 +166,9 @@ impl std::fmt::Debug for Order {
             Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
             Self::Stored { through, .. } => write!(formatter, "Stored({through})"),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
-            Self::Peers(nodes) => write!(formatter, "Peers({nodes:?})"),
+            Self::Peers { members, former } => {
+                write!(formatter, "Peers({:?})", [&members[..], former].concat())
+            }
             Self::Erase => write!(formatter, "Erase"),
             Self::Tick => write!(formatter, "Tick"),
         }
@@ -175,6 +185,7 @@ impl std::fmt::Debug for Report {
             Self::Halted(halt) => write!(formatter, "Halted({})", halt.reason),
             Self::Stranded => write!(formatter, "Stranded"),
             Self::Fetching => write!(formatter, "Fetching"),
+            Self::Checking(is_on) => write!(formatter, "Checking({is_on})"),
             Self::Erased => write!(formatter, "Erased"),
             Self::History(batch) => write!(formatter, "History({batch})"),
             Self::Stored(batch) => write!(formatter, "Stored({batch})"),

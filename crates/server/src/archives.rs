@@ -161,6 +161,9 @@ impl Turn {
                 Handled { reports: vec![Report::Panicked(message)], ..Handled::default() }
             }
         };
+        if handled.fetched > 0 {
+            *metrics.files_fetched.lock().entry(kernel).or_default() += handled.fetched;
+        }
         for remark in handled.remarks {
             metrics.remark(kernel, remark.name(), remark.level(), &remark);
         }

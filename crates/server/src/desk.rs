@@ -124,7 +124,8 @@ impl Desk {
         let certificate_left_s = peers.certificate_overdue_s();
         let (reading, is_disk_short) =
             (self.metrics.pulse.latest(), self.metrics.disk_short.load(Relaxed));
-        NodeStatus { version, replicas, reading, certificate_left_s, is_disk_short }
+        let fetched = self.metrics.files_fetched.lock().clone();
+        NodeStatus { version, replicas, reading, certificate_left_s, is_disk_short, fetched }
     }
 
     async fn intervene(

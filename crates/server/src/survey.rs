@@ -43,6 +43,8 @@ pub struct NodeStatus {
     /// The seconds that its certificate has left, if it should have been renewed long ago.
     pub certificate_left_s: Option<u64>,
     pub is_disk_short: bool,
+    /// How many files each archive has fetched from its peers, if any.
+    pub fetched: BTreeMap<KernelId, u64>,
 }
 
 /// Asks, and asks for others.
@@ -168,6 +170,10 @@ impl Survey {
 
     pub fn short_of_room(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().filter(|(_, status)| status.is_disk_short).map(|(&node, _)| node)
+    }
+
+    pub fn fetched(&self, node: NodeId, kernel: KernelId) -> u64 {
+        self.0.get(&node).and_then(|status| status.fetched.get(&kernel)).copied().unwrap_or(0)
     }
 
     pub fn reading(&self, node: NodeId) -> Option<&Reading> {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::MANIFEST;
 use crate::log::{self, Salt};
 use crate::memo::{self, read_either, write_both};
+use crate::sweep::sweep;
 use crate::{
     Log, LogError, LogSizes, Memo, ObjectStore, OnDamage, Space, StoreError, envelope, segment,
 };
@@ -212,20 +213,6 @@ fn found_folder(path: &Path, identity: &Identity) -> io::Result<IdentityFile> {
     getrandom::fill(&mut salt).map_err(|error| io::Error::other(error.to_string()))?;
     log::create(path, salt, &[]).map_err(io::Error::other)?;
     Ok(IdentityFile { format: envelope::VERSION, identity: identity.clone(), salt })
-}
-
-/// Finishes what a crash interrupted in a store's folder. Drafts (`name#1`) go, and names that were
-/// given but perhaps not synced become durable before anything relies on them.
-fn sweep(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            sweep(&entry.path())?;
-        } else if entry.file_name().to_string_lossy().contains('#') {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    sync(folder)
 }
 
 /// Makes a folder, and any above it, so that they survive a power cut.

@@ -29,7 +29,9 @@ mod shared;
 mod signing;
 mod space;
 mod store;
+mod stored;
 mod summary;
+mod sweep;
 mod tail;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, HALT, Handled, Remark, Tuning};

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::Damage;
 use crate::envelope::{self, Kind};
 use crate::folder::sync;
+use crate::store::is_bad_sector;
 
 pub(crate) const FILES: [&str; 2] = ["map", "map.copy"];
 const KIND: Kind = *b"CWMP";
@@ -35,15 +36,18 @@ pub(crate) fn read_either<T>(
     names: [&str; 2],
     decode: impl Fn(&[u8]) -> Result<T, Damage>,
 ) -> io::Result<Option<T>> {
+    let mut failure = None;
     for name in names {
         match fs::read(folder.join(name)).map(|bytes| decode(&bytes)) {
             Ok(Ok(found)) => return Ok(Some(found)),
             Ok(Err(damage)) => tracing::warn!("{name} is damaged: {damage}"),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if is_bad_sector(&error) => failure = Some(error),
             Err(error) => return Err(error),
         }
     }
-    Ok(None)
+    // A read error may pass, so it does not mean that there is none.
+    failure.map_or(Ok(None), Err)
 }
 
 /// Writes whichever copies differ.

@@ -11,10 +11,10 @@ use crank_kernel::{Batch, BatchIndex, Hash, KernelId, Settings, Time};
 use crank_node::archive::Recorded;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::stored;
 use crate::checkpoint::{MANIFEST, Manifest, PieceId, landmark};
 use crate::envelope::{self, Kind};
 use crate::segment::{self, Segment, Span};
+use crate::stored::Stored;
 use crate::{Damage, Statement, Store, StoreError, Summary, evidence};
 
 const KIND: Kind = *b"CWIN";
@@ -92,17 +92,18 @@ impl Reader {
         if let Some(shared) = &self.shared
             && let Ok(theirs) = self::spans(&**shared)
         {
-            let stored = stored(&*self.store)?;
+            let stored = self.stored()?;
             let ours = |theirs: &Span| {
                 let next = spans.get(spans.partition_point(|it| it.last < theirs.first));
                 next.is_some_and(|it| it.first <= theirs.last)
             };
             let pruned: Vec<_> =
-                theirs.into_iter().filter(|it| it.last <= stored && !ours(it)).collect();
+                theirs.into_iter().filter(|it| stored.holds(it.last) && !ours(it)).collect();
             if manifest.is_some() { &mut spans } else { &mut spares }.extend(pruned);
             spans.sort();
-            landmarks
-                .extend(landmark::list(&**shared).into_iter().flatten().filter(|&it| it <= stored));
+            landmarks.extend(
+                landmark::list(&**shared).into_iter().flatten().filter(|&it| stored.holds(it)),
+            );
             landmarks.sort();
             landmarks.dedup();
         }
@@ -186,9 +187,9 @@ impl Reader {
         Ok((spares, joined))
     }
 
-    /// How far this disk says that the shared store has come.
-    pub(crate) fn stored(&self) -> Result<BatchIndex, StoreError> {
-        stored(&*self.store)
+    /// What this disk says that the shared store holds.
+    pub(crate) fn stored(&self) -> Result<Stored, StoreError> {
+        Stored::on(&*self.store)
     }
 
     pub(crate) fn manifest(&self) -> Result<Option<Manifest>, StoreError> {
@@ -217,7 +218,7 @@ impl Reader {
         let holds = |span: &Span| span.contains(batch);
         let mut span = self.spans(kept)?.1.into_iter().find(holds);
         if span.is_none()
-            && let Some(shared) = self.shared_through(batch)?
+            && let Some(shared) = self.shared_with(batch)?
         {
             span = spans(shared)?.into_iter().find(holds);
         }
@@ -227,7 +228,7 @@ impl Reader {
     /// The shared store's copy comes before one here that may be of a past that was given up.
     fn segment_file(&self, span: Span) -> Result<Option<Bytes>, ReadError> {
         let is_intact = |file: &[u8]| Segment::decode_as(self.kernel, span, file).is_ok();
-        if let Some(shared) = self.shared_through(span.last)?
+        if let Some(shared) = self.shared_with(span.last)?
             && let Some(manifest) = self.manifest()?
             && self.spans(manifest.checkpoint.batch)?.0.contains(&span)
             && let Some(file) = shared.get(&span.name())?.filter(|file| is_intact(file))
@@ -237,10 +238,10 @@ impl Reader {
         self.find(&[&span.name()], span.last, is_intact)
     }
 
-    /// The shared store, if it is known to hold this history up to a batch.
-    fn shared_through(&self, batch: BatchIndex) -> Result<Option<&dyn Store>, StoreError> {
+    /// The shared store, if it is known to hold a batch of this history.
+    fn shared_with(&self, batch: BatchIndex) -> Result<Option<&dyn Store>, StoreError> {
         let Some(shared) = self.shared.as_deref() else { return Ok(None) };
-        Ok((batch <= stored(&*self.store)?).then_some(shared))
+        Ok(self.stored()?.holds(batch).then_some(shared))
     }
 
     /// The first intact file under any of its names here, or else under the first in the shared store.
@@ -255,7 +256,7 @@ impl Reader {
                 return Ok(Some(file));
             }
         }
-        let Some(shared) = self.shared_through(last_batch)? else { return Ok(None) };
+        let Some(shared) = self.shared_with(last_batch)? else { return Ok(None) };
         Ok(shared.get(names[0])?.filter(|file| is_intact(file)))
     }
 }

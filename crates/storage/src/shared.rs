@@ -6,7 +6,6 @@
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
-//! kernels/7/held-up/FIRST-LAST-DIGEST   segments that a gap keeps out of the history
 //! kernels/7/tail                  the batches since the last segment, if that was a while ago
 //! ```
 //!

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crank_audit::{History, Progress, SharedStore, export};
 use crank_kernel::{KernelId, Settings};
-use crank_storage::segment::Segment;
+use crank_storage::segment::{Segment, Span};
 use crank_storage::{MemoryStore, Store};
 
 use crate::network::Weather;
@@ -58,4 +58,22 @@ fn an_export_is_short_if_one_kernel_holds_the_others_back_by_more_than_a_few_sec
         words.contains("of kernel 0, which took") && words.contains("of kernel 1 that"),
         "{words}"
     );
+}
+
+#[test]
+fn an_export_ends_before_a_gap_in_the_store_and_goes_on_once_that_is_filled() {
+    let ((store, files), exported) = (store(1, 100), MemoryStore::default());
+    let export = || export(&store, &exported, &Progress::default()).unwrap();
+    let names = files.list("kernels/1/history").unwrap();
+    let (name, file) = files.files().remove_entry(&names[1]).unwrap();
+    let gap = Span::parse(name.strip_prefix("kernels/1/").unwrap()).unwrap().first;
+    let short = export();
+    assert!(short.short[0].contains(&format!("lacks batch {gap} of kernel 1")), "{short:?}");
+    assert!(short.kernels[1].batch < gap);
+
+    files.put(&name, file).unwrap();
+    assert!(export().short.is_empty());
+    // The export has it now, so the store need not.
+    files.delete(&name).unwrap();
+    assert!(export().short.is_empty());
 }

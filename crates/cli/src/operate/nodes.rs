@@ -1,6 +1,8 @@
 //! `crank nodes`: listing, draining and removing them.
 
-use anyhow::{Context, Result};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel};
 use serde_json::{Value, json};
@@ -10,6 +12,9 @@ use super::survey::items;
 use super::table::table;
 use crate::remote::Remote;
 use crate::report::Report;
+
+/// Replicas that have their votes fetch the last of their history in moments, if anybody can give it.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -23,7 +28,7 @@ pub enum Command {
     Remove {
         #[command(flatten)]
         nodes: Nodes,
-        /// Shut them out at once, one by one. Refused where a kernel would not keep a majority that serves
+        /// Shut them out at once, one by one. Refused where a kernel would not keep a majority that serves. History that only they have is not waited for
         #[arg(long)]
         force: bool,
     },
@@ -90,7 +95,27 @@ impl Nodes {
             let removes = order == "remove" && kernel.id as usize == cluster.kernels.len();
             remaining(kernel) + if removes { standings(cluster).len() } else { 0 }
         };
-        self.orders.wait(version, stands, remaining).await
+        let mut since = None;
+        let is_handed_over = |cluster: &Cluster| {
+            let needed = self.needed(cluster).filter(|_| order == "remove");
+            since = needed.map(|_| since.unwrap_or_else(Instant::now));
+            match needed.filter(|_| since.is_some_and(|it| it.elapsed() > HANDOVER_PATIENCE)) {
+                None => Ok(()),
+                Some((node, kernel)) => bail!(
+                    "the history of kernel {kernel} has a gap, and node {node} may have the only copy, so \
+                     keep its disk. The removal ends by itself once the gap is filled, or at once with \
+                     `crank nodes remove --force {node}`"
+                ),
+            }
+        };
+        self.orders.wait_while(version, stands, remaining, is_handed_over).await
+    }
+
+    /// One of them that has left a kernel, and may have history that its replicas lack.
+    fn needed(&self, cluster: &Cluster) -> Option<(u64, u32)> {
+        cluster.all_kernels().find_map(|kernel| {
+            Some((*kernel.former.iter().find(|it| self.nodes.contains(it))?, kernel.id))
+        })
     }
 }
 

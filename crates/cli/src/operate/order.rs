@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel, Replica, ReplicaState};
 use serde_json::Value;
@@ -40,7 +40,7 @@ impl Orders {
     pub async fn require_majorities(&self, is_concerned: impl Fn(&Kernel) -> bool) -> Result<()> {
         let remaining =
             |_: &Cluster, it: &Kernel| usize::from(is_concerned(it) && has_lost_majority(it));
-        self.watch(0, remaining, |_| true).await.context("nothing was changed")
+        self.watch(0, remaining, |_| Ok(())).await.context("nothing was changed")
     }
 
     /// Until a map of that version or later shows that no kernel has a replica that remains to be seen to.
@@ -51,10 +51,29 @@ impl Orders {
         stands: impl Fn(&Cluster) -> bool,
         remaining: impl Fn(&Cluster, &Kernel) -> usize,
     ) -> Result<()> {
+        self.wait_while(version, stands, remaining, |_| Ok(())).await
+    }
+
+    /// The same, but it also fails as soon as `check` does.
+    pub async fn wait_while(
+        &self,
+        version: u64,
+        stands: impl Fn(&Cluster) -> bool,
+        remaining: impl Fn(&Cluster, &Kernel) -> usize,
+        mut check: impl FnMut(&Cluster) -> Result<()>,
+    ) -> Result<()> {
         if self.no_wait {
             return Ok(());
         }
-        self.watch(version, remaining, stands)
+        let check = |cluster: &Cluster| {
+            ensure!(
+                stands(cluster),
+                "a later order has replaced it, or a node that it names is down, draining or short of \
+                 room; `crank status` shows how things are now"
+            );
+            check(cluster)
+        };
+        self.watch(version, remaining, check)
             .await
             .context("the order was saved, but cannot be finished")
     }
@@ -64,18 +83,15 @@ impl Orders {
         &self,
         version: u64,
         remaining: impl Fn(&Cluster, &Kernel) -> usize,
-        stands: impl Fn(&Cluster) -> bool,
+        mut check: impl FnMut(&Cluster) -> Result<()>,
     ) -> Result<()> {
         let (mut said, mut leaderless, mut urls) = (Instant::now(), BTreeMap::new(), Vec::new());
         loop {
             let cluster = self.describe(&urls).await?;
             urls =
                 cluster.nodes.iter().filter(|it| it.up).filter_map(|it| it.url.clone()).collect();
-            if cluster.version >= version && !stands(&cluster) {
-                bail!(
-                    "a later order has replaced it, or a node that it names is down, draining or short of \
-                     room; `crank status` shows how things are now"
-                );
+            if cluster.version >= version {
+                check(&cluster)?;
             }
             for kernel in cluster.all_kernels() {
                 let is_lost = has_lost_majority(kernel);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use crank_client::api::Outcome;
 use crank_harness::Cluster;
@@ -10,7 +11,7 @@ use tidewater::actors;
 
 use crate::mishaps::{Mishap, Mishaps};
 use crate::stage::{
-    Trading, is_open, open_firm_on, problem, setup, start, try_to_open, wait_for_lead,
+    Trading, crank, is_open, open_firm_on, problem, setup, start, try_to_open, wait_for_lead,
 };
 
 /// With no peer to hide behind: the mishap ends the node, which has confirmed nothing that it lacks.
@@ -99,11 +100,9 @@ fn full_disks_refuse_input_and_recover_when_there_is_room() {
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
-#[test]
-fn a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs() {
-    let mut cluster = start(3, 1);
-    let mishaps = Mishaps::of(&mut cluster, 3);
-    let trading = Trading::begin(&mut cluster);
+/// Trades until node 3 has a segment of kernel 0, and returns its path.
+fn first_segment(cluster: &mut Cluster) -> PathBuf {
+    let trading = Trading::begin(cluster);
     let history = cluster.node(3).data_dir.join("kernels/0/history");
     let oldest = |_: &Cluster| {
         let paths = fs::read_dir(&history).ok()?.flatten().map(|entry| entry.path());
@@ -111,6 +110,14 @@ fn a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs() {
     };
     let path = cluster.wait_for("a segment", oldest).unwrap();
     trading.finish();
+    path
+}
+
+#[test]
+fn a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs() {
+    let mut cluster = start(3, 1);
+    let mishaps = Mishaps::of(&mut cluster, 3);
+    let path = first_segment(&mut cluster);
     // While it is open, no other file gets its inode.
     let file = fs::File::open(&path).unwrap();
     let inode = file.metadata().unwrap().ino();
@@ -118,5 +125,46 @@ fn a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs() {
     let is_new = |_: &Cluster| fs::metadata(&path).ok().filter(|it| it.ino() != inode);
     cluster.wait_for("a peer's copy", is_new).unwrap();
     cluster.wait_until_serving().unwrap();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_history_that_cannot_be_listed_is_set_aside_at_a_start_and_fetched_again() {
+    let mut cluster = start(3, 1);
+    let mishaps = Mishaps::of(&mut cluster, 3);
+    let path = first_segment(&mut cluster);
+    let history = path.parent().unwrap();
+    mishaps.set(Mishap::BadInode, fs::metadata(history).unwrap().ino().cast_signed());
+    let listing =
+        |it: &Cluster| it.get(3, "/v1/node/kernels/0/history").ok().filter(|it| it.status == 503);
+    assert!(
+        String::from_utf8_lossy(&cluster.wait_for("an error", listing).unwrap().body)
+            .contains("cannot list history/")
+    );
+    Mishaps::restart(&mut cluster, 3);
+    assert!(path.exists() && history.with_extension("unlistable-1").exists());
+}
+
+#[test]
+fn a_node_is_not_removed_until_it_has_handed_on_a_segment_that_only_it_has() {
+    let mut cluster = start(4, 1);
+    let mishaps = Mishaps::of(&mut cluster, 3);
+    let path = first_segment(&mut cluster);
+    let name = path.strip_prefix(&cluster.node(3).data_dir).unwrap();
+    let copies = [1, 2].map(|node| cluster.node(node).data_dir.join(name));
+    cluster.wait_for("its copies", |_| copies.iter().all(|it| it.exists()).then_some(())).unwrap();
+    // No copy may be mended from another meanwhile.
+    cluster.terminate(&[1, 2]).unwrap();
+    copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    mishaps.set(Mishap::BadInode, fs::metadata(&path).unwrap().ino().cast_signed());
+    cluster.restart(&[1, 2]).unwrap();
+    cluster.wait_until_serving().unwrap();
+
+    crank(&cluster, &["nodes", "remove", "--no-wait", "3"]);
+    let has_left = |it: &Cluster| it.describe().ok().filter(|it| it.kernels[0].former == [3]);
+    cluster.wait_for("node 3 to be voted out", has_left).unwrap();
+    cluster.expect_to_end(&[3]);
+    mishaps.set(Mishap::BadInode, 0);
+    cluster.wait_until_ended(3).unwrap();
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }

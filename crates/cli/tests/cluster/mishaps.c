@@ -1,6 +1,7 @@
 // Preloaded into a node, this bends what the C library tells it. See mishaps.rs.
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -61,6 +62,12 @@ ssize_t read(int fd, void *bytes, size_t count) {
 
 ssize_t pread64(int fd, void *bytes, size_t count, off64_t at) {
     return is_bad(fd) ? (errno = EIO, -1) : REAL(pread64)(fd, bytes, count, at);
+}
+
+DIR *opendir(const char *path) {
+    struct stat folder;
+    int is_bad = mishaps && stat(path, &folder) == 0 && folder.st_dev == disk && folder.st_ino == mishaps->bad_inode;
+    return is_bad ? (errno = EIO, NULL) : REAL(opendir)(path);
 }
 
 ssize_t write(int fd, const void *bytes, size_t count) {

@@ -16,7 +16,7 @@ pub enum Mishap {
     WriteTears,
     /// As after a suspension, during which the steady clock stood still.
     SteadyClockBehindSeconds,
-    /// The file with this inode cannot be read.
+    /// The file or folder with this inode cannot be read.
     BadInode,
 }
 
@@ -35,10 +35,17 @@ impl Mishaps {
         let path = cluster.folder().join(format!("mishaps-{node}"));
         let switches = File::create(&path).unwrap();
         switches.set_len(4096).unwrap();
+        Self::restart(cluster, node);
+        Self(switches)
+    }
+
+    /// Restarts such a node with its switches as they are.
+    pub fn restart(cluster: &mut Cluster, node: u64) {
+        let [library, path] =
+            ["mishaps.so", &format!("mishaps-{node}")].map(|it| cluster.folder().join(it));
         cluster.terminate(&[node]).unwrap();
         cluster.restart_with(node, &[("LD_PRELOAD", &library), ("MISHAPS", &path)]).unwrap();
         cluster.wait_until_serving().unwrap();
-        Self(switches)
     }
 
     pub fn set(&self, mishap: Mishap, value: impl Into<i64>) {

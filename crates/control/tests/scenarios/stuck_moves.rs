@@ -4,7 +4,9 @@ use crank_control::{Order, Steward};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 
-use crate::world::World;
+use crate::world::{GRACE_S, World};
+
+const KERNEL: KernelId = KernelId(0);
 
 fn wanted_on(world: &World, node: u64) -> usize {
     world.map.groups().filter(|(_, group)| group.wanted.contains(&NodeId(node))).count()
@@ -39,20 +41,60 @@ fn a_newcomer_that_hangs_keeps_no_other_from_getting_its_vote() {
     }
 }
 
-/// The known issue `hung-copy-waits`.
-#[test]
-#[should_panic(expected = "it still votes")]
-fn a_heal_that_hangs_goes_elsewhere() {
-    let (mut world, kernel) = (World::found(1, (6, 1), 1, 3), KernelId(0));
+/// One kernel, whose dead replica has just been sent elsewhere. Returns the dead node and the first newcomer.
+fn healing(nodes: u64, copy_s: u64) -> (World, NodeId, NodeId) {
+    let mut world = World::found(1, (nodes, 1), 1, 3);
     world.rest();
-    let dead = world.map.group(kernel).unwrap().wanted[1];
+    let dead = world.map.group(KERNEL).unwrap().wanted[1];
     world.down.insert(dead);
-    while world.map.group(kernel).unwrap().joining.is_empty() {
+    world.copy_s = copy_s;
+    while world.map.group(KERNEL).unwrap().joining.is_empty() {
         world.step();
     }
-    world.hung.extend(world.map.group(kernel).unwrap().joining.clone());
+    let newcomer = world.map.group(KERNEL).unwrap().joining[0];
+    (world, dead, newcomer)
+}
+
+#[test]
+fn a_heal_that_hangs_goes_elsewhere() {
+    let (mut world, dead, newcomer) = healing(6, 0);
+    world.hung.insert(newcomer);
     world.rest();
-    assert!(!world.voters[&kernel].1.contains(&dead), "it still votes");
+    assert!(!world.voters[&KERNEL].1.contains(&dead), "it still votes");
+}
+
+#[test]
+fn a_heal_finds_the_one_node_on_which_it_does_not_hang_even_under_new_stewards() {
+    for sound in 0..3 {
+        let (mut world, dead, newcomer) = healing(7, 0);
+        let group = world.map.group(KERNEL).unwrap();
+        let mut free: Vec<_> = (1..=7).map(NodeId).filter(|&it| !group.holds(it)).collect();
+        let sound = free.remove(sound);
+        world.hung.extend(free.into_iter().chain([newcomer]));
+        for _ in 0..6 {
+            world.steward = Steward::default();
+            (0..3 * GRACE_S).for_each(|_| _ = world.step());
+        }
+        let voters = &world.voters[&KERNEL].1;
+        assert!(voters.contains(&sound) && !voters.contains(&dead), "{voters:?}");
+    }
+}
+
+#[test]
+fn a_long_copy_that_gets_further_is_not_begun_again() {
+    let (mut world, _, newcomer) = healing(6, 10 * u64::from(GRACE_S));
+    (0..11 * GRACE_S).for_each(|_| _ = world.step());
+    assert!(world.voters[&KERNEL].1.contains(&newcomer));
+}
+
+#[test]
+fn a_copy_of_any_length_ends_whether_or_not_it_shows_its_progress() {
+    for is_silent in [false, true] {
+        let (mut world, dead, _) = healing(6, 50 * u64::from(GRACE_S));
+        world.is_silent = is_silent;
+        (0..200 * GRACE_S).for_each(|_| _ = world.step());
+        assert!(!world.voters[&KERNEL].1.contains(&dead), "it still votes");
+    }
 }
 
 #[test]

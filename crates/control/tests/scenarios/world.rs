@@ -20,6 +20,14 @@ pub struct World {
     /// Nodes that never finish fetching a replica: those that say that their disks are full, and the rest.
     pub full: BTreeSet<NodeId>,
     pub hung: BTreeSet<NodeId>,
+    /// For how many seconds a copy gets further before it is done, if it is long, and how far each has come.
+    pub copy_s: u64,
+    copied: BTreeMap<(KernelId, NodeId), u64>,
+    /// Whether copies keep their progress to themselves.
+    pub is_silent: bool,
+    /// Kernels whose members lack some history, and the replicas that former members therefore keep.
+    pub gaps: BTreeSet<KernelId>,
+    pub leftovers: BTreeSet<(NodeId, KernelId)>,
     pub halted: BTreeSet<(NodeId, KernelId)>,
     /// Each kernel's real members, and the epoch that they are of.
     pub voters: BTreeMap<KernelId, (u64, Vec<NodeId>)>,
@@ -49,6 +57,11 @@ impl World {
             down,
             full,
             hung,
+            copy_s: 0,
+            copied: BTreeMap::new(),
+            is_silent: false,
+            gaps: BTreeSet::new(),
+            leftovers: BTreeSet::new(),
             halted,
             voters,
             random,
@@ -87,11 +100,17 @@ impl World {
             short_of_room: self.full.clone(),
         };
         for (kernel, group) in self.map.groups() {
+            self.copied.retain(|&(of, node), _| of != kernel || group.joining.contains(&node));
+            for &node in &group.joining {
+                *self.copied.entry((kernel, node)).or_default() +=
+                    u64::from(!self.hung.contains(&node));
+            }
             let is_led = self.has_majority(&self.voters[&kernel].1);
             let can_change = is_led
                 && self.has_majority(&group.wanted)
                 && group.joining.iter().all(|node| {
                     ![&self.down, &self.full, &self.hung].iter().any(|it| it.contains(node))
+                        && self.copied[&(kernel, *node)] >= self.copy_s
                 });
             if can_change && self.random.usize(..3) == 0 {
                 self.voters.insert(kernel, (self.map.epoch(kernel), group.wanted.clone()));
@@ -99,14 +118,21 @@ impl World {
             let (epoch, voters) = &self.voters[&kernel];
             let leader =
                 voters.iter().find(|node| is_led && survey.nodes.contains_key(node)).copied();
-            for node in group.holders() {
+            let left = self.leftovers.iter().filter(|it| it.1 == kernel).map(|it| it.0);
+            for node in group.holders().chain(left) {
                 let state = match voters.contains(&node) && is_led {
                     true if self.halted.contains(&(node, kernel)) => ReplicaState::Halted,
                     true => ReplicaState::Serving,
                     false => ReplicaState::CatchingUp,
                 };
-                let sighting =
-                    Sighting { state, leads: leader == Some(node), settled: Some(*epoch) };
+                let progress = self.copied.get(&(kernel, node)).filter(|_| !self.is_silent);
+                let sighting = Sighting {
+                    state,
+                    leads: leader == Some(node),
+                    settled: Some(*epoch),
+                    has_history: state == ReplicaState::Serving && !self.gaps.contains(&kernel),
+                    progress: progress.copied().unwrap_or(0),
+                };
                 survey
                     .nodes
                     .entry(node)

@@ -55,6 +55,8 @@ pub struct Keeper {
     late_loads: u32,
     /// Our history is whole up to here.
     pub history: BatchIndex,
+    /// The archive is reading all of it, and until then no other copy may go.
+    pub is_checking: bool,
     /// Where it has a gap that is still to be filled in from a peer.
     pub lacking: Option<BatchIndex>,
     /// The shared store has it up to here.
@@ -76,13 +78,14 @@ impl Keeper {
     /// Starts again from a checkpoint that was loaded, or from none.
     pub fn reset(&mut self, kept: Option<Checkpoint>) {
         let batch = kept.map_or_else(BatchIndex::default, |kept| kept.batch);
-        let Self { late_loads, history, lacking, stored, .. } = *self;
+        let Self { late_loads, history, is_checking, lacking, stored, .. } = *self;
         *self = Self {
             kept,
             keeping: batch,
             handed: batch,
             late_loads,
             history,
+            is_checking,
             lacking,
             stored,
             ..Self::default()
@@ -101,6 +104,11 @@ impl Keeper {
     pub fn held(&self) -> BatchIndex {
         let before_gap = self.lacking.map(|gap| BatchIndex(gap.0 - 1));
         before_gap.unwrap_or(self.kept_batch()).min(self.kept_batch()).max(self.history)
+    }
+
+    /// How far others may rely on our history.
+    pub fn checked_history(&self) -> BatchIndex {
+        if self.is_checking { self.stored } else { self.history }
     }
 
     pub fn sealed(&self) -> &[Checkpoint] {

@@ -78,7 +78,8 @@ impl Replica {
     /// Tells the archive whom to fetch from: the peers, and until they have all that was before, the former.
     ///
     /// They are not waited for long, or one that is gone would hold up the log at a gap for good. But a gap keeps
-    /// the former from being dismissed, and the leader goes on fetching from those that ask for that.
+    /// the former from being dismissed, and the leader goes on fetching from those that ask for that, however
+    /// long ago they left.
     pub(super) fn name_donors(&mut self, cx: &mut Context) {
         let is_owed = self.archived.max(self.consensus.base()) < self.members.since;
         self.owed_since =
@@ -86,15 +87,18 @@ impl Replica {
         let patience = cx.config.timing.election * FORMER_AWAITED_FOR;
         let is_awaited = is_owed && self.owed_since.is_none_or(|since| cx.since(since) < patience);
         self.undismissed.retain(|_, asked| cx.since(*asked) < cx.config.timing.election * 4);
-        let may_give = |node: &&NodeId| is_awaited || self.undismissed.contains_key(node);
-        let former = self.members.former.iter().filter(may_give);
-        let former = former.filter(|&&it| !self.members.contains(it));
-        let others = self.peers.iter().chain(former).filter(|&&node| node != cx.config.me);
-        let is_told = self.donors.as_ref().is_some_and(|told| told.iter().eq(others.clone()));
-        if !is_told && self.members.is_known() {
-            let donors: Vec<_> = others.copied().collect();
-            self.donors = Some(donors.clone());
-            self.order(cx, Order::Peers(donors));
+        let awaited = self.members.former.iter().filter(|_| is_awaited);
+        let earlier =
+            self.undismissed.keys().filter(|it| !(is_awaited && self.members.former.contains(it)));
+        let former =
+            awaited.chain(earlier).filter(|&&it| !self.members.contains(it) && it != cx.config.me);
+        let is_told = |(members, told): &(Vec<_>, Vec<_>)| {
+            *members == self.peers && told.iter().eq(former.clone())
+        };
+        if !self.donors.as_ref().is_some_and(is_told) && self.members.is_known() {
+            let (members, former) = (self.peers.clone(), former.copied().collect::<Vec<_>>());
+            self.donors = Some((members.clone(), former.clone()));
+            self.order(cx, Order::Peers { members, former });
         }
     }
 

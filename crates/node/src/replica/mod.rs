@@ -86,7 +86,7 @@ pub struct Replica {
     members: Arc<Members>,
     peers: Vec<NodeId>,
     /// Whom the archive was last told to fetch from.
-    donors: Option<Vec<NodeId>>,
+    donors: Option<(Vec<NodeId>, Vec<NodeId>)>,
     /// When each former member last asked this leader for a dismissal, in vain.
     undismissed: BTreeMap<NodeId, Instant>,
     /// Since when it has served without all that the former members had.
@@ -377,7 +377,7 @@ impl Replica {
             hash,
             committed: self.consensus.committed().max(batch),
             checkpoint: self.keeper.kept_batch(),
-            history: self.keeper.history,
+            history: self.keeper.checked_history(),
             stored: self.keeper.stored,
             unacknowledged: self.executor.pressure().unacknowledged,
             stuck_streams: self.lead.iter().flat_map(|lead| lead.streams.stuck(cx)).collect(),

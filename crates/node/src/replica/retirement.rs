@@ -46,13 +46,13 @@ impl Replica {
         let is_needed =
             members.contains(asker) || cx.config.placement.wanted(self.id).is_some_and(is_coming);
         let as_of = self.consensus.last_committed();
-        let held = lead.jury.history(self.keeper.history);
+        let held = lead.jury.history(self.keeper.checked_history());
         if !is_needed && as_of.index >= lead.first.max(members.since) && held >= members.since {
             let index = members.since.max(self.consensus.base());
             let start = Position { term: self.consensus.term_near(index), index };
             let dismissal = Dismissal { boot, as_of, start, members: Arc::clone(members) };
             cx.send(asker, self.id, Body::Dismissal(dismissal));
-        } else if members.former.contains(&asker) {
+        } else if !is_needed {
             self.undismissed.insert(asker, cx.now.steady);
         }
     }

@@ -24,6 +24,7 @@ impl Replica {
             Report::Send(..) if self.is_left_out() => {}
             Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
             Report::History(through) => self.keeper.history = through,
+            Report::Checking(is_on) => self.keeper.is_checking = is_on,
             Report::Stored(through) => self.keeper.stored = through,
             Report::Lacking(batch) => self.keeper.lacking = batch,
             Report::Panicked(message) => {

@@ -161,6 +161,10 @@ pub fn sightings(survey: &Survey) -> crank_control::Survey {
         state: replica.state,
         leads: replica.leader == Some(node) && replica.committed > BatchIndex(0),
         settled: replica.members.is_settled().then_some(replica.members.epoch),
+        has_history: replica.answers && replica.history >= replica.checkpoint,
+        // Once it answers, its batch rises with the kernel's, however its history stands.
+        progress: survey.fetched(node, replica.kernel)
+            + if replica.answers { 0 } else { replica.batch.0 },
     };
     let nodes = survey.nodes().map(|(node, replicas)| {
         (node, replicas.iter().map(|replica| (replica.kernel, sighting(node, replica))).collect())

@@ -47,7 +47,7 @@ pub fn schema() -> Value {
     node["properties"]["certificate_left_s"] = number();
     let kernel = object(json!({
         "id": number(), "leader": leader, "replicas": list_of(shared("Replica")), "size": number(),
-        "wanted": nodes, "joining": nodes, "leaving": nodes, "pinned": switch,
+        "wanted": nodes, "joining": nodes, "leaving": nodes, "former": nodes, "pinned": switch,
     }));
     object(json!({
         "name": text(), "version": number(), "outage": switch,
@@ -209,7 +209,7 @@ pub fn no_replica(node: NodeId, kernel: KernelId) -> ApiError {
 }
 
 fn describe_kernel(survey: &Survey, kernel: KernelId, group: &Group) -> Value {
-    let Group { wanted, joining, leaving, size, pinned, .. } = group;
+    let Group { wanted, joining, leaving, former, size, pinned, .. } = group;
     let has_left = |node| {
         leaving.contains(&node) && survey.is_up(node) && survey.replica(node, kernel).is_none()
     };
@@ -225,7 +225,7 @@ fn describe_kernel(survey: &Survey, kernel: KernelId, group: &Group) -> Value {
     let replicas = holders.iter().map(|&node| describe_replica(survey, node, kernel));
     json!({
         "id": kernel, "leader": leader, "replicas": replicas.collect::<Value>(),
-        "size": size, "wanted": wanted, "joining": joining, "leaving": leaving, "pinned": pinned,
+        "size": size, "wanted": wanted, "joining": joining, "leaving": leaving, "former": former, "pinned": pinned,
     })
 }
 

@@ -44,6 +44,7 @@ pub struct Metrics {
     pub log_writes: Counter,
     pub disk_short: AtomicBool,
     pub archive_failures: Counter,
+    pub files_fetched: Mutex<BTreeMap<KernelId, u64>>,
     pub peer_messages_dropped: Counter,
     pub peer_connections_refused: Counter,
     /// What this node last saw as the steward, for as long as it is that.

@@ -36,7 +36,7 @@ impl Judge {
             | Order::Stored { .. }
             | Order::Preserve(_)
             | Order::Peer(..)
-            | Order::Peers(_)
+            | Order::Peers { .. }
             | Order::Erase
             | Order::Tick => {}
         }

@@ -41,7 +41,11 @@ impl Stage {
 
     /// Gives the second segment other content on some nodes, and returns its name and what it was.
     fn spoil_a_segment(&mut self, nodes: &[u64], content: Bytes) -> (String, Bytes) {
-        let name = self.files(nodes[0]).list(segment::FOLDER).unwrap().remove(1);
+        self.spoil_segment(1, nodes, content)
+    }
+
+    fn spoil_segment(&mut self, nth: usize, nodes: &[u64], content: Bytes) -> (String, Bytes) {
+        let name = self.files(nodes[0]).list(segment::FOLDER).unwrap().remove(nth);
         let file = self.files(nodes[0]).get(&name).unwrap().unwrap();
         self.world.judge.lose(KERNEL, Span::parse(&name).unwrap());
         for &node in nodes {
@@ -135,6 +139,44 @@ fn a_member_that_died_before_a_gap_was_found_is_not_waited_for_once_it_is_replac
         [1, 2, 4].map(NodeId)
     );
     stage.wait(ms(30_000));
+    stage.assert_log_is_cut_despite_a_gap(&[1, 2, 4]);
+    stage.world.audit();
+}
+
+#[test]
+fn a_former_member_hands_a_segment_on_however_often_the_kernel_has_moved_since() {
+    let mut stage = Stage::with_history(3, 1);
+    let (name, file) = stage.spoil_a_segment(&[1], UNREADABLE);
+    stage.move_to(&[2]);
+    stage.open_firms(2);
+    stage.move_to(&[3]);
+    stage.files(1).put(&name, file.clone()).unwrap();
+    stage.wait(ms(30_000));
+    assert_eq!(stage.files(3).get(&name).unwrap(), Some(file), "nobody asks n1");
+    assert!([1, 2].iter().all(|&node| stage.world.status(NodeId(node), KERNEL).is_none()));
+    stage.world.audit();
+}
+
+#[test]
+fn a_former_member_that_left_before_a_lost_segment_was_cut_is_not_waited_for() {
+    let mut stage = Stage::with_history(4, 3);
+    stage.world.stop(NodeId(3), Death::PowerLoss);
+    stage.open_firms(1);
+    let late = stage.files(1).list(segment::FOLDER).unwrap().len() - 2;
+    stage.move_to(&[1, 2, 4]);
+    let (later, _) = stage.spoil_segment(late, &[1, 2, 4], "rot".into());
+    stage.world.start(NodeId(3));
+    stage.wait(ms(10_000));
+    assert!(
+        stage.world.status(NodeId(3), KERNEL).is_some(),
+        "the gap keeps n3 from being dismissed"
+    );
+
+    let earlier = stage.files(1).list(segment::FOLDER).unwrap().remove(late - 1);
+    let [first, last] = [&earlier, &later].map(|name| Span::parse(name).unwrap());
+    stage.world.judge.lose(KERNEL, Span { first: first.first, last: last.last });
+    [1, 2, 4].iter().for_each(|&node| stage.files(node).put(&earlier, "rot".into()).unwrap());
+    stage.wait(ms(20_000));
     stage.assert_log_is_cut_despite_a_gap(&[1, 2, 4]);
     stage.world.audit();
 }

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use crank_kernel::BatchIndex;
 
 use crate::segment::Span;
+use crate::stored::Stored;
 
 /// The segments that are not known to be damaged.
 #[derive(Default)]
 pub(super) struct History {
     by_last: BTreeMap<BatchIndex, Span>,
-    /// The shared store holds every batch up to this one, so none of those is missed.
-    stored: BatchIndex,
+    /// The shared store holds these batches, so none of them is missed.
+    stored: Stored,
     /// There is no gap up to here. It is remembered because it is asked for after every order.
     complete_until: BatchIndex,
 }
@@ -25,16 +26,16 @@ impl History {
 
     pub fn remove(&mut self, span: Span) {
         self.by_last.remove(&span.last);
-        self.set_stored(self.stored);
+        self.recount();
     }
 
-    pub fn stored(&self) -> BatchIndex {
-        self.stored
+    pub fn stored(&self) -> &Stored {
+        &self.stored
     }
 
-    pub fn set_stored(&mut self, through: BatchIndex) {
-        (self.stored, self.complete_until) = (through, through);
-        self.extend();
+    pub fn set_stored(&mut self, stored: Stored) {
+        self.stored = stored;
+        self.recount();
     }
 
     pub fn complete_until(&self) -> BatchIndex {
@@ -44,6 +45,12 @@ impl History {
     /// The first segment that ends at or after a batch.
     pub fn at_or_after(&self, batch: BatchIndex) -> Option<Span> {
         self.by_last.range(batch..).next().map(|(_, &span)| span)
+    }
+
+    /// Where the history goes on after a missing batch, here or in the shared store.
+    pub fn resumes_after(&self, gap: BatchIndex) -> Option<BatchIndex> {
+        let stored = self.stored.after(gap).map(|it| it.span);
+        self.at_or_after(gap).into_iter().chain(stored).map(|span| span.first).min()
     }
 
     pub fn holding(&self, batch: BatchIndex) -> Option<Span> {
@@ -67,10 +74,17 @@ impl History {
     /// The first batch, from this one on, that is neither here nor in the shared store.
     pub fn first_missing(&self, from: BatchIndex) -> BatchIndex {
         let mut batch = from.max(self.complete_until.next());
-        while let Some(span) = self.holding(batch) {
+        while let Some(span) =
+            self.holding(batch).or_else(|| Some(self.stored.holding(batch)?.span))
+        {
             batch = span.last.next();
         }
         batch
+    }
+
+    fn recount(&mut self) {
+        self.complete_until = self.stored.through();
+        self.extend();
     }
 
     fn extend(&mut self) {

@@ -8,7 +8,7 @@
 //!
 //! A segment that the chain contradicts is moved to another folder. It is the record of what was lost.
 
-use crank_kernel::BatchIndex;
+use crank_kernel::{BatchIndex, Hash};
 
 use super::{Archive, Remark, Result};
 use crate::checkpoint::landmark;
@@ -37,6 +37,13 @@ impl Archive {
     pub(super) fn fit(&mut self, segment: &Segment) -> Result<Fit> {
         let span = segment.span();
         let rivals = self.rivals(span, segment.before())?;
+        // What was left to the shared store beyond a gap is known to be history, like the checkpoint.
+        if let Some(stretch) = self.history.stored().after(span.first)
+            && stretch.span.first <= span.last.next()
+        {
+            let joins = stretch.span.first > span.last && stretch.before == segment.digest();
+            return Ok(if joins { Fit::Replaces(rivals) } else { Fit::Wrong });
+        }
         let next = self.intact_holding(span.last.next())?;
         let joined_after = self.history.last_missing(self.kept.checkpoint.batch);
         let after = match &next {
@@ -52,9 +59,9 @@ impl Archive {
         })
     }
 
-    /// Sets aside the segment that contradicts a fetched checkpoint, if one does. Says whether there was room.
-    pub(super) fn make_way_for(&mut self, summary: &Summary) -> Result<bool> {
-        let rival = self.contradicting(summary)?;
+    /// Sets aside the segment that contradicts the history's digest at a batch, if one does. Says whether there was room.
+    pub(super) fn make_way_for(&mut self, batch: BatchIndex, digest: Hash) -> Result<bool> {
+        let rival = self.contradicting(batch, digest)?;
         self.set_aside(rival.as_slice())
     }
 
@@ -101,16 +108,17 @@ impl Archive {
 
     /// The segments that overlap a span, or that do not lead to its start.
     fn rivals(&mut self, span: Span, before: &Summary) -> Result<Vec<Span>> {
-        let mut rivals: Vec<_> = self.contradicting(before)?.into_iter().collect();
+        let mut rivals: Vec<_> =
+            self.contradicting(before.batch, before.digest)?.into_iter().collect();
         rivals.extend(self.history.overlapping(span));
         rivals.dedup();
         Ok(rivals)
     }
 
-    /// The segment that holds a summary's last batch, unless it ends with that summary.
-    fn contradicting(&mut self, summary: &Summary) -> Result<Option<Span>> {
-        let holder = self.intact_holding(summary.batch)?;
-        Ok(holder.filter(|it| it.digest() != summary.digest).map(|it| it.span()))
+    /// The segment that holds a batch, unless it ends with the digest that the history has there.
+    fn contradicting(&mut self, batch: BatchIndex, digest: Hash) -> Result<Option<Span>> {
+        let holder = self.intact_holding(batch)?;
+        Ok(holder.filter(|it| it.digest() != digest).map(|it| it.span()))
     }
 
     fn intact_holding(&mut self, batch: BatchIndex) -> Result<Option<Segment>> {

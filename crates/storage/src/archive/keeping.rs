@@ -156,7 +156,7 @@ impl Archive {
                 {
                     return Ok(false);
                 }
-                self.history.insert(segment.span());
+                self.note_written(segment.span());
                 sealed.segment = None;
             }
         }
@@ -231,7 +231,7 @@ impl Archive {
             // What looks like garbage may be half of a transfer that is about to be resumed.
             Phase::Loading(_) | Phase::Idle => return Ok(()),
         }
-        for name in self.store.list(PIECES)? {
+        for name in self.list(PIECES)?.unwrap_or_default() {
             if PieceId::parse(&name).is_some_and(|id| !needed.contains(&id)) {
                 self.store.delete(&name)?;
             }

@@ -56,8 +56,8 @@ impl Archive {
     pub(super) fn scrub_landmark(&mut self) -> Result<usize> {
         if self.landmarks.unscrubbed.is_empty() && self.ticks >= self.landmarks.next_pass {
             self.landmarks.next_pass = self.ticks + TICKS_BETWEEN_PASSES;
-            let pieces = self.store.list(landmark::PIECES)?;
-            self.landmarks.unscrubbed = [self.store.list(landmark::FOLDER)?, pieces].concat();
+            let names = [self.list(landmark::FOLDER)?, self.list(landmark::PIECES)?];
+            self.landmarks.unscrubbed = names.into_iter().flatten().flatten().collect();
         }
         let Some(name) = self.landmarks.unscrubbed.pop() else { return Ok(0) };
         let Some(file) = self.store.get(&name)? else { return Ok(0) };
@@ -79,7 +79,8 @@ impl Archive {
 
     /// Deletes the landmarks up to a batch, but never the newest, which the next builds on.
     pub(super) fn forget_landmarks(&mut self, through: BatchIndex) -> Result {
-        let batches = landmark::list(&*self.store)?;
+        let names = self.list(landmark::FOLDER)?.unwrap_or_default();
+        let batches: Vec<_> = names.iter().filter_map(|name| landmark::parse(name)).collect();
         let old = batches.partition_point(|&batch| batch <= through).min(batches.len().max(1) - 1);
         if old == 0 {
             return Ok(());
@@ -96,7 +97,7 @@ impl Archive {
             let manifest = Manifest::decode(self.config.kernel, &file);
             needed.extend(manifest.iter().flat_map(Manifest::pieces).map(landmark::piece));
         }
-        for name in self.store.list(landmark::PIECES)? {
+        for name in self.list(landmark::PIECES)?.unwrap_or_default() {
             if !needed.contains(&name) {
                 self.store.delete(&name)?;
             }

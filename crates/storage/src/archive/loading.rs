@@ -167,6 +167,7 @@ impl Archive {
                 transfer.supplier = supplier;
                 if room {
                     transfer.missing.pop();
+                    self.handled.fetched += 1;
                     return self.continue_transfer();
                 }
             }
@@ -186,7 +187,8 @@ impl Archive {
         match self.restore(&manifest)? {
             Err(reason) => self.abandon_transfer(reason.to_string()),
             Ok((kernel, sum)) => {
-                if self.make_way_for(&manifest.summary)? && self.install(manifest)? {
+                let Summary { batch, digest, .. } = manifest.summary;
+                if self.make_way_for(batch, digest)? && self.install(manifest)? {
                     self.remark(Remark::Fetched(kernel.batch()));
                     self.mending.supplier = Some(supplier);
                     return self.loaded(kernel, sum);
@@ -297,7 +299,7 @@ impl Archive {
 
     fn loaded(&mut self, kernel: Kernel, sum: RootSum) -> Result {
         self.phase = Phase::Keeping(Box::new(Keeping::new(sum, &self.kept)));
-        self.doubt_stored()?;
+        self.note_stored(&[])?;
         self.damaged.clear();
         self.reported = None;
         self.report(Report::Loaded { kernel: Box::new(kernel), checkpoint: self.kept.checkpoint });

@@ -15,6 +15,7 @@ use super::{Archive, Handled, Phase, Remark, Result, rereading};
 use crate::checkpoint::{MANIFEST, PieceId};
 use crate::segment::{Segment, Span};
 use crate::store::UNREADABLE;
+use crate::stored::Stretch;
 
 #[derive(Default)]
 pub(super) struct Mending {
@@ -59,6 +60,14 @@ impl Mending {
         }
     }
 
+    /// Somebody has these batches after all, so they are waited for again.
+    fn found(&mut self, span: Span) {
+        self.lost.retain(|&gap, _| !span.contains(gap));
+        for (_, after) in self.lost.range_mut(..span.first) {
+            *after = span.first.min(*after);
+        }
+    }
+
     /// The batch after the gap, if a segment is one that nobody has.
     pub fn lost_before(&self, file: File) -> Option<BatchIndex> {
         let File::Segment(batch) = file else { return None };
@@ -91,7 +100,7 @@ impl Archive {
             self.remark(Remark::Damaged(span.name()));
             self.unread.extend(is_unreadable.then_some(span));
             // No peer replaces one that the shared store has, and it would be in the courier's way.
-            let is_stored = span.last <= self.history.stored();
+            let is_stored = self.history.stored().holds(span.last);
             let mark = if is_unreadable { rereading::MARK } else { "damaged" };
             let is_aside = (is_unreadable || is_stored) && self.copy_aside(span, mark)?;
             if is_aside && is_stored {
@@ -125,11 +134,25 @@ impl Archive {
     }
 
     /// What was found missing while there was nobody to ask is asked for at once.
-    pub(super) fn meet(&mut self, peers: Vec<NodeId>) {
-        (self.peers, self.knows_peers) = (peers, true);
+    pub(super) fn meet(&mut self, members: Vec<NodeId>, former: Vec<NodeId>) -> Result {
+        // After a restart, former members are named only if it may have missed that they left.
+        let had_peers = if self.knows_peers {
+            self.peers.len() > self.former.len()
+        } else {
+            !former.is_empty()
+        };
+        if !members.is_empty() {
+            self.end_check()?;
+        } else if had_peers {
+            self.checked = Some(BatchIndex(0));
+            self.check()?;
+        }
+        self.peers = [members, former.clone()].concat();
+        (self.former, self.knows_peers) = (former, true);
         if matches!(self.phase, Phase::Keeping(_)) {
             self.begin_mending();
         }
+        Ok(())
     }
 
     /// Begins a pass over all that is missing, unless one is under way.
@@ -150,10 +173,14 @@ impl Archive {
         (gap <= self.kept.checkpoint.batch && !is_alone).then_some(gap)
     }
 
-    /// A peer says that the shared store holds the history up to a batch.
-    pub(super) fn skip_stored(&mut self, through: BatchIndex) -> Result {
-        let is_moot = |download: &mut Download| matches!(download.file(), File::Segment(batch) if batch <= through);
-        if self.mending.download.take_if(is_moot).is_some() && self.note_stored(through)? {
+    /// A peer says that the shared store holds a stretch of the history.
+    pub(super) fn skip_stored(&mut self, stretch: Stretch) -> Result {
+        let is_moot = |download: &mut Download| matches!(download.file(), File::Segment(batch) if stretch.span.contains(batch));
+        if self.mending.download.take_if(is_moot).is_some()
+            && self.make_way_for(BatchIndex(stretch.span.first.0 - 1), stretch.before)?
+        {
+            self.note_stored(&[stretch])?;
+            self.mending.found(stretch.span);
             self.mend_next();
         }
         Ok(())
@@ -211,7 +238,7 @@ impl Archive {
             }
             (_, File::Piece(_)) => self.mending.next_piece += 1,
             (step, File::Segment(gap)) => {
-                let ours = self.history.at_or_after(gap).map(|span| span.first);
+                let ours = self.history.resumes_after(gap);
                 let end = self.kept.checkpoint.batch.next();
                 let after = self.mending.beyond.into_iter().chain(ours).fold(end, Ord::min);
                 if (matches!(step, Step::Failed { all_denied: true }) || self.mending.is_known_lost)
@@ -254,6 +281,7 @@ impl Archive {
                 if let Some(rival) = rivals.first() {
                     self.mending.next_batch = rival.first;
                 }
+                self.handled.fetched += 1;
                 self.remark(Remark::GapFilled(span.last));
             }
         }
@@ -262,12 +290,18 @@ impl Archive {
 
     /// Writes a segment in the place of those that it proves wrong. Says whether there was room.
     pub(super) fn fill_gap(&mut self, span: Span, file: Bytes, rivals: &[Span]) -> Result<bool> {
+        self.mending.found(span);
         let room = self.set_aside(rivals)? && self.put(&span.name(), file)?;
         if room {
             self.history.insert(span);
-            self.mending.lost.retain(|&gap, _| !span.contains(gap));
         }
         Ok(room)
+    }
+
+    /// This replica has cut a segment itself.
+    pub(super) fn note_written(&mut self, span: Span) {
+        self.mending.found(span);
+        self.history.insert(span);
     }
 
     fn mend_next(&mut self) {

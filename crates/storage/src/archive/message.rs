@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Manifest, PieceId};
 use crate::envelope::{self, Kind};
+use crate::stored::Stretch;
 use crate::{Damage, Signature};
 
 const KIND: Kind = *b"CWAM";
@@ -26,8 +27,8 @@ pub(super) enum Message {
     /// I have no intact copy. If it is a segment, my history goes on at `next`, which is the wanted
     /// batch itself if I have yet to come that far. If I know that nobody has it, that is so up to `lost_before`.
     Deny { file: File, next: Option<BatchIndex>, lost_before: Option<BatchIndex> },
-    /// You need no segment up to this batch: the shared store has them.
-    Stored { through: BatchIndex },
+    /// You need no segment of this stretch: the shared store has them.
+    Stored(Stretch),
     /// I have sealed this checkpoint. It is said once, unasked.
     Signed { batch: BatchIndex, signature: Signature },
 }

@@ -9,9 +9,11 @@
 //!
 //! | Module | Does |
 //! |---|---|
+//! | `opening` | finds out what is on the disk, and erases it |
 //! | `keeping` | seals checkpoints, writes them, merges their layers and collects garbage |
 //! | `loading` | restores the kernel: from the disk, else from a peer, else from the history |
 //! | `mending` | scrubs, and fetches what is missing or damaged |
+//! | `checking` | reads the whole history once, when its replica is left as the only one |
 //! | `rereading` | tries again the segments that the disk could not read |
 //! | `joining` | tells history from the segments of a past that was given up |
 //! | `serving` | answers the peers who do the same |
@@ -21,6 +23,7 @@
 //! | `pruning` | deletes what the shared store holds |
 
 mod attesting;
+mod checking;
 mod download;
 mod halting;
 mod history;
@@ -30,6 +33,7 @@ mod landmarks;
 mod loading;
 mod mending;
 mod message;
+mod opening;
 mod pruning;
 mod remark;
 mod rereading;
@@ -44,19 +48,19 @@ use crank_node::NodeId;
 use crank_node::archive::{Halt, Order, Report};
 
 pub use halting::HALT;
-pub(crate) use pruning::stored;
 pub use remark::Remark;
+pub(crate) use rereading::retried_as;
 
-use crate::checkpoint::{MANIFEST, Manifest, PIECES, PieceId, landmark};
+use crate::checkpoint::{Manifest, PieceId};
 use crate::segment::Span;
-use crate::{Store, StoreError, UNREADABLE, evidence, reader, segment};
+use crate::{Store, StoreError, UNREADABLE, evidence, segment};
 use attesting::Attesting;
 use history::History;
 use keeping::Keeping;
 use landmarks::Landmarks;
 use loading::Loading;
 use mending::Mending;
-use message::Message;
+use message::{File, Message};
 use serving::{Lease, Ration};
 
 /// What an archive is told when it starts.
@@ -100,11 +104,17 @@ pub struct Archive {
     store: Arc<dyn Store>,
     /// Whom it fetches from. It answers anyone, since a new member may be ahead of the news of it.
     peers: Vec<NodeId>,
+    /// Those of them that are no longer members.
+    former: Vec<NodeId>,
     /// Until it is told who they are, to have no peers does not mean that there are none.
     knows_peers: bool,
     shared: Option<Arc<dyn Store>>,
     /// Whether `kept` and `history` have been read from the store.
     opened: bool,
+    /// The orders that wait for that.
+    put_off: Vec<Order>,
+    /// The folders that the disk failed to list when it was last asked.
+    unlisted: BTreeSet<&'static str>,
     /// Whether it was erased and has had no `Load` since, so that nothing is on its way here.
     erased: bool,
     /// The halt that it was told of since it started.
@@ -116,10 +126,15 @@ pub struct Archive {
     /// The disk could not read the manifest, so `kept` may be older than that.
     is_manifest_unread: bool,
     history: History,
+    /// How far it has read its history since it was left alone, until it has read all.
+    checked: Option<BatchIndex>,
+    /// The disk had no room for the latest note of what the shared store holds.
+    is_stored_unsaved: bool,
     /// The segments that the disk could not read.
     unread: BTreeSet<Span>,
     /// The last `Report::History`, `Lacking` and `Stored`.
     reported: Option<(BatchIndex, Option<BatchIndex>, BatchIndex)>,
+    reported_checking: bool,
     phase: Phase,
     mending: Mending,
     attesting: Attesting,
@@ -144,6 +159,8 @@ pub struct Handled {
     pub reports: Vec<Report>,
     /// For the log, the counters and the simulator's probes.
     pub remarks: Vec<Remark>,
+    /// How many of the peers' files it has written. This tells a copy that is long from one that hangs.
+    pub fetched: u64,
 }
 
 /// The archive cannot go on, and the node must stop. Neither damage nor a full disk is such an error.
@@ -167,16 +184,22 @@ impl Archive {
             config,
             store,
             peers: Vec::new(),
+            former: Vec::new(),
             knows_peers: false,
             shared: None,
             opened: false,
+            put_off: Vec::new(),
+            unlisted: BTreeSet::new(),
             erased: false,
             halt: None,
             damaged: BTreeSet::new(),
             is_manifest_unread: false,
             history: History::default(),
+            checked: None,
+            is_stored_unsaved: false,
             unread: BTreeSet::new(),
             reported: None,
+            reported_checking: false,
             phase: Phase::Idle,
             mending: Mending::default(),
             attesting: Attesting::default(),
@@ -190,9 +213,23 @@ impl Archive {
 
     /// Carries out one order. It blocks for as long as the store does.
     pub fn handle(&mut self, order: Order) -> Result<Handled> {
-        if !self.opened {
-            self.open()?;
+        let mut orders = std::mem::take(&mut self.put_off);
+        orders.push(order);
+        let mut can_open = true;
+        for order in orders {
+            can_open = can_open && (self.opened || self.open()?);
+            // Until it knows its history, it may not write, delete or deny anything. Some orders will come again.
+            match order {
+                order if can_open => self.obey(order)?,
+                Order::Tick | Order::Peer(..) | Order::Stored { .. } => {}
+                order => self.put_off.push(order),
+            }
         }
+        self.report_history();
+        Ok(std::mem::take(&mut self.handled))
+    }
+
+    fn obey(&mut self, order: Order) -> Result {
         match order {
             Order::Load { at_least } => {
                 self.erased = false;
@@ -217,27 +254,31 @@ impl Archive {
             Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
             Order::Stored { through, compared } => self.prune(through, &compared)?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
-            Order::Peers(peers) => self.meet(peers),
+            Order::Peers { members, former } => self.meet(members, former)?,
             Order::Erase => self.erase()?,
             Order::Tick => self.tick()?,
         }
-        self.report_history();
-        Ok(std::mem::take(&mut self.handled))
+        Ok(())
     }
 
     /// Forgets what it has read and what it was doing, as a restart of the process would.
     pub fn restart(&mut self) {
         let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
-        let blank = Self { knows_peers: self.knows_peers, ..blank };
-        let Self { peers, shared, attesting, .. } = std::mem::replace(self, blank);
-        (self.peers, self.shared, self.attesting) = (peers, shared, attesting);
+        let blank = Self {
+            knows_peers: self.knows_peers,
+            reported_checking: self.reported_checking,
+            ..blank
+        };
+        let Self { peers, former, shared, attesting, .. } = std::mem::replace(self, blank);
+        (self.peers, self.former) = (peers, former);
+        (self.shared, self.attesting) = (shared, attesting);
     }
 
     /// Ahead of the order's other reports, so that a replica never knows of a checkpoint without
     /// knowing how the history stands that leads to it.
     fn report_history(&mut self) {
         let (complete, lacking) = (self.history.complete_until(), self.lacking());
-        let stored = self.history.stored();
+        let stored = self.history.stored().through();
         let standing = Some((complete, lacking, stored));
         if matches!(self.phase, Phase::Keeping(_)) && self.reported != standing {
             self.reported = standing;
@@ -249,51 +290,12 @@ impl Archive {
             }
             self.handled.reports.splice(..0, reports);
         }
-    }
-
-    fn open(&mut self) -> Result {
-        self.history = reader::spans(&*self.store)?.into_iter().collect();
-        self.unread = rereading::unread(&*self.store)?;
-        self.read_manifest()?;
-        self.recall_stored()?;
-        self.opened = true;
-        Ok(())
-    }
-
-    fn read_manifest(&mut self) -> Result {
-        let file = self.store.get(MANIFEST)?;
-        self.is_manifest_unread = file == Some(UNREADABLE);
-        match file.map(|file| Manifest::decode(self.config.kernel, &file)) {
-            Some(Ok(manifest)) => self.kept = manifest,
-            Some(Err(_)) => self.remark(Remark::Damaged(MANIFEST.into())),
-            None => {}
+        match (std::mem::replace(&mut self.reported_checking, self.checked.is_some()), self.checked)
+        {
+            (false, Some(_)) => self.handled.reports.insert(0, Report::Checking(true)),
+            (true, None) => self.report(Report::Checking(false)),
+            _ => {}
         }
-        Ok(())
-    }
-
-    /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
-    fn erase(&mut self) -> Result {
-        self.end_halt()?;
-        self.delete_all(MANIFEST, &[PIECES, landmark::FOLDER, landmark::PIECES])?;
-        // Without room for that the history stays, until the order is given again at the next start.
-        if self.save_unconfirmed()? {
-            self.delete_all(pruning::STORED, &[segment::FOLDER])?;
-        }
-        let handled = std::mem::take(&mut self.handled);
-        self.restart();
-        (self.handled, self.erased) = (handled, true);
-        self.report(Report::Erased);
-        Ok(())
-    }
-
-    fn delete_all(&self, file: &str, folders: &[&str]) -> Result {
-        if self.store.get(file)?.is_some() {
-            self.store.delete(file)?;
-        }
-        for folder in folders {
-            self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
-        }
-        Ok(())
     }
 
     fn hear(&mut self, peer: NodeId, bytes: &[u8]) -> Result {
@@ -306,11 +308,13 @@ impl Archive {
                 self.receive_for_mending(peer, file, Some(&chunk))?;
             }
             Some(Message::Deny { file, next, lost_before }) => {
+                let has_left = self.former.contains(&peer);
+                let next = next.filter(|&next| !has_left || file != File::Segment(next));
                 self.mending.note_denial(file, next, lost_before);
                 self.receive_for_loading(peer, file, None)?;
                 self.receive_for_mending(peer, file, None)?;
             }
-            Some(Message::Stored { through }) => self.skip_stored(through)?,
+            Some(Message::Stored(stretch)) => self.skip_stored(stretch)?,
             Some(Message::Signed { batch, signature }) if signature.node == peer => {
                 self.attesting.gather(batch, signature);
             }
@@ -322,9 +326,11 @@ impl Archive {
     fn tick(&mut self) -> Result {
         self.ticks += 1;
         self.save_halt()?;
+        self.save_stored()?;
         self.renew_ration()?;
         self.tick_loading()?;
         self.save()?;
+        self.check()?;
         self.tick_mending()?;
         self.scrub_evidence()?;
         self.expire_leases()

@@ -9,19 +9,9 @@ use std::sync::Arc;
 use crank_kernel::BatchIndex;
 
 use super::{Archive, Phase, Remark, Result, rereading};
-use crate::envelope::{self, Kind};
-use crate::segment::{Segment, Span};
+use crate::segment::{self, Segment, Span};
+use crate::stored::{STORED, Stored, Stretch};
 use crate::{Store, StoreError, UNREADABLE, reader};
-
-/// Says how far the shared store has come, so that a restart during an outage knows it too.
-pub(super) const STORED: &str = "stored";
-
-const KIND: Kind = *b"CWST";
-
-/// What a disk says of that. If the file is damaged, the peers or the courier will say it again.
-pub(crate) fn stored(disk: &dyn Store) -> std::result::Result<BatchIndex, StoreError> {
-    Ok(disk.get(STORED)?.and_then(|file| envelope::unwrap(KIND, &file).ok()).unwrap_or_default())
-}
 
 impl Archive {
     /// Tells it of its kernel's folder in the shared store. It goes there only when it keeps no
@@ -31,56 +21,65 @@ impl Archive {
         self
     }
 
-    pub(super) fn recall_stored(&mut self) -> Result {
-        self.history.set_stored(stored(&*self.store)?);
-        Ok(())
+    /// Notes that the store holds some more batches, and forgets any beyond the kept checkpoint: those may be of a
+    /// past that was given up.
+    pub(super) fn note_stored(&mut self, stretches: &[Stretch]) -> Result {
+        let mut stored = self.history.stored().clone();
+        stretches.iter().for_each(|&stretch| stored.add(stretch));
+        stored.truncate(self.kept.checkpoint.batch);
+        if stored != *self.history.stored() {
+            self.history.set_stored(stored);
+            self.is_stored_unsaved = true;
+        }
+        self.save_stored()
     }
 
-    /// Notes that the store holds every batch up to this one. Says whether there was room to.
-    pub(super) fn note_stored(&mut self, through: BatchIndex) -> Result<bool> {
-        let through = through.min(self.kept.checkpoint.batch);
-        Ok(through <= self.history.stored() || self.set_stored(through)?)
-    }
-
-    /// What lies beyond a checkpoint that was loaded may be of a past that was given up.
-    pub(super) fn doubt_stored(&mut self) -> Result {
-        if self.history.stored() > self.kept.checkpoint.batch {
-            self.history.set_stored(self.kept.checkpoint.batch);
-            self.set_stored(self.kept.checkpoint.batch)?;
+    /// Each tick tries again, if there was no room.
+    pub(super) fn save_stored(&mut self) -> Result {
+        if self.is_stored_unsaved {
+            self.is_stored_unsaved = !self.put(STORED, self.history.stored().encode())?;
         }
         Ok(())
-    }
-
-    fn set_stored(&mut self, through: BatchIndex) -> Result<bool> {
-        let room = self.put(STORED, envelope::wrap(KIND, &through))?;
-        if room {
-            self.history.set_stored(through);
-        }
-        Ok(room)
     }
 
     /// The courier has seen that the store holds every batch up to this one, and has just read some segments back.
+    /// Those may lie beyond a gap.
     pub(super) fn prune(
         &mut self,
-        stored: BatchIndex,
+        through: BatchIndex,
         compared: &[(BatchIndex, BatchIndex)],
     ) -> Result {
-        if !matches!(self.phase, Phase::Keeping(_)) || !self.note_stored(stored)? {
+        if !matches!(self.phase, Phase::Keeping(_)) {
             return Ok(());
         }
         // The newest segment stays in any case.
-        let recent = self.config.tuning.local_batches.max(1);
-        let through = stored.min(BatchIndex(self.kept.checkpoint.batch.0.saturating_sub(recent)));
-        let mut pruned = None;
+        let old =
+            self.kept.checkpoint.batch.0.saturating_sub(self.config.tuning.local_batches.max(1));
         let compared = compared.iter().map(|&(first, last)| Span { first, last });
-        for span in compared.filter(|span| span.last <= through) {
-            self.store.delete(&span.name())?;
-            self.history.remove(span);
-            pruned = Some(span.last);
+        let due: Vec<_> = compared.filter(|span| span.last.0 <= old).collect();
+        let mut stretches = vec![Stretch::through(through)];
+        for &span in &due {
+            if span.last > through
+                && self.history.holding(span.last) == Some(span)
+                && let Some((_, segment)) = self.read_segment(span)?
+            {
+                stretches.push(Stretch { span, before: segment.before().digest });
+            }
+        }
+        // A full disk has room for the note only afterwards. If it is never written, the courier finds it all again.
+        self.note_stored(&stretches)?;
+        let mut pruned = None;
+        for span in due {
+            if self.history.stored().holds(span.last) {
+                self.store.delete(&span.name())?;
+                self.history.remove(span);
+                pruned = pruned.max(Some(span.last));
+            }
         }
         let Some(last) = pruned else { return Ok(()) };
         self.remark(Remark::Pruned(last));
-        self.forget_landmarks(last)
+        self.forget_landmarks(last)?;
+        self.save_stored()
     }
 
     /// Sees that the shared store holds a segment, and reads it back. This is for a restore, whose history may not
@@ -97,7 +96,8 @@ impl Archive {
 
     /// Deletes a segment that has just been [deposited](Self::deposit), as have all before it.
     pub fn leave_to_store(&mut self, span: Span) -> Result {
-        if self.note_stored(span.last)? {
+        self.note_stored(&[Stretch::through(span.last)])?;
+        if !self.is_stored_unsaved {
             self.store.delete(&span.name())?;
             self.history.remove(span);
             self.forget_landmarks(span.last)?;
@@ -107,15 +107,18 @@ impl Archive {
 
     /// Before an erasure, sets aside the segments that count as stored but cannot be read back from the store.
     /// No peer has fetched those, so they may be the last intact copies. Nor has any fetched one that failed to be read.
-    /// Says whether there was room.
+    /// Says whether it is done, which takes room and a folder that can be listed.
     pub(super) fn save_unconfirmed(&mut self) -> Result<bool> {
+        let Some(names) = self.list(segment::FOLDER)? else { return Ok(false) };
         // If the note of how far the store has come cannot be read, any segment may have counted as stored.
-        let noted = self.store.get(STORED)?.map(|file| envelope::unwrap(KIND, &file));
-        let noted = noted.map(|noted| noted.unwrap_or(BatchIndex(u64::MAX))).unwrap_or_default();
-        let stored =
-            self.history.stored().max(self.shared.as_ref().map(|_| noted).unwrap_or_default());
+        let noted = self.store.get(STORED)?.map(|file| Stored::decode(&file));
+        let noted = noted.map(|noted| noted.map_or(BatchIndex(u64::MAX), |it| it.end()));
+        // The peers may know of more than this replica does, and have fetched none of that either.
+        let found = self.shared_spans().last().map(|span| span.last);
+        let stored = self.shared.as_ref().and(noted).max(found).unwrap_or_default();
+        let stored = stored.max(self.history.stored().end());
         let (mut is_reachable, mut room) = (true, true);
-        for span in reader::spans(&*self.store)? {
+        for span in names.iter().filter_map(|name| Span::parse(name)) {
             let ours = if span.last <= stored { self.read_segment(span)? } else { None };
             if let Some((_, ours)) = ours {
                 let found = is_reachable.then(|| self.is_shared(&ours).ok()).flatten();

@@ -7,42 +7,63 @@ use std::collections::BTreeSet;
 
 use super::joining::{Fit, GIVEN_UP, aside};
 use super::{Archive, Remark, Result};
+use crate::UNREADABLE;
 use crate::segment::{self, Segment, Span};
-use crate::{Store, UNREADABLE};
 
 /// What such a second name ends in.
 pub(super) const MARK: &str = "unreadable";
 
-/// A read of a bad sector may take seconds, so only one segment is tried in so many ticks.
+/// A read of a bad sector may take seconds, so only one fails in so many ticks.
 const TICKS_BETWEEN: u64 = 8;
 
-/// The segments that have such a name.
-pub(super) fn unread(store: &dyn Store) -> Result<BTreeSet<Span>> {
+/// The most that come back at once, so that checkpoints do not wait for long.
+const SEGMENTS_A_TURN: usize = 64;
+
+/// The segments that have such a name among these.
+pub(super) fn unread(names: &[String]) -> BTreeSet<Span> {
     let span = |name: &String| {
         let name = name.strip_suffix(MARK)?.strip_suffix('-')?;
         Span::parse(&name.replace(GIVEN_UP, segment::FOLDER))
     };
-    Ok(store.list(GIVEN_UP)?.iter().filter_map(span).collect())
+    names.iter().filter_map(span).collect()
+}
+
+/// The name under which a segment is tried again.
+pub(crate) fn retried_as(span: Span) -> String {
+    aside(span, MARK)
 }
 
 impl Archive {
+    /// Goes on, from a place that changes, for as long as it gets somewhere.
     pub(super) fn reread(&mut self) -> Result {
-        let turn = ((self.ticks / TICKS_BETWEEN) as usize).checked_rem(self.unread.len());
-        let span = turn.and_then(|turn| self.unread.iter().nth(turn).copied());
-        let Some(span) = span.filter(|_| self.ticks.is_multiple_of(TICKS_BETWEEN)) else {
-            return Ok(());
-        };
-        if self.history.holding(span.first).is_some() || span.last > self.kept.checkpoint.batch {
+        if !self.ticks.is_multiple_of(TICKS_BETWEEN) {
             return Ok(());
         }
+        let is_missed = |span: &Span| {
+            self.history.holding(span.first).is_none() && span.last <= self.kept.checkpoint.batch
+        };
+        let mut missed: Vec<_> = self.unread.iter().copied().filter(is_missed).collect();
+        let turn = ((self.ticks / TICKS_BETWEEN) as usize).checked_rem(missed.len());
+        missed.rotate_left(turn.unwrap_or(0));
+        for span in missed.into_iter().take(SEGMENTS_A_TURN) {
+            if !self.retry(span)? {
+                break;
+            }
+            self.unread.remove(&span);
+        }
+        Ok(())
+    }
+
+    /// Says whether that segment need not be tried again.
+    fn retry(&mut self, span: Span) -> Result<bool> {
         // It has only its first name if there was no room for the second.
-        let name = aside(span, MARK);
+        let name = retried_as(span);
         let files = [self.store.get(&name)?, self.store.get(&span.name())?];
         let whole = files.iter().flatten().find_map(|file| {
             Some((file, Segment::decode_as(self.config.kernel, span, file).ok()?))
         });
         match whole {
-            None if files.contains(&Some(UNREADABLE)) => return Ok(()),
+            None if files.contains(&Some(UNREADABLE)) => return Ok(false),
             None => {}
             Some((file, segment)) => match self.fit(&segment)? {
                 Fit::Wrong => {}
@@ -50,10 +71,9 @@ impl Archive {
                     self.store.delete(&name)?;
                     self.remark(Remark::GapFilled(span.last));
                 }
-                Fit::Replaces(_) | Fit::Undecided => return Ok(()),
+                Fit::Replaces(_) | Fit::Undecided => return Ok(false),
             },
         }
-        self.unread.remove(&span);
-        Ok(())
+        Ok(true)
     }
 }

@@ -62,8 +62,8 @@ impl Archive {
                 self.leases.entry(peer).and_modify(|lease| lease.renewed_at = self.ticks);
                 self.read_piece(id)?
             }
-            File::Segment(batch) if batch <= self.history.stored() => {
-                self.handled.send(peer, &Message::Stored { through: self.history.stored() });
+            File::Segment(batch) if let Some(stretch) = self.history.stored().holding(batch) => {
+                self.handled.send(peer, &Message::Stored(stretch));
                 return Ok(());
             }
             File::Segment(batch) => match self.history.holding(batch) {
@@ -85,7 +85,7 @@ impl Archive {
                     File::Piece(_) => None,
                     File::Segment(_) if self.erased => None,
                     File::Segment(batch) if batch > self.kept.checkpoint.batch => Some(batch),
-                    File::Segment(batch) => self.history.at_or_after(batch).map(|span| span.first),
+                    File::Segment(batch) => self.history.resumes_after(batch),
                 };
                 let lost_before = self.mending.lost_before(file);
                 self.handled.send(peer, &Message::Deny { file, next, lost_before });

@@ -70,6 +70,9 @@ pub enum StoreError {
     /// There is no room for a `put`. It may be tried again.
     #[error("the disk is full")]
     Full,
+    /// A node's own disk cannot list this folder. That may pass.
+    #[error("the disk cannot list {0}/")]
+    Unlistable(String),
     /// Anything else, a failed sync included. Nothing can be assumed about the store any more.
     #[error("{0}")]
     Failed(String),

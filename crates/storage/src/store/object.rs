@@ -93,9 +93,18 @@ impl ObjectStore {
         }
     }
 
-    fn names(&self, list: impl FnOnce() -> Listing) -> Result<Vec<String>, StoreError> {
+    fn names(
+        &self,
+        folder: &str,
+        list: impl FnOnce() -> Listing,
+    ) -> Result<Vec<String>, StoreError> {
         let names = async { list().map_ok(|it| it.location.to_string()).try_collect().await };
-        let mut names: Vec<String> = self.wait(names)?;
+        let mut names: Vec<String> = match self.wait(names) {
+            Err(error) if self.is_own && io_causes(&error).any(is_bad_sector) => {
+                return Err(StoreError::Unlistable(folder.into()));
+            }
+            names => names?,
+        };
         names.sort();
         Ok(names)
     }
@@ -168,11 +177,11 @@ impl Store for ObjectStore {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        self.names(|| self.store.list(Some(&folder.into())))
+        self.names(folder, || self.store.list(Some(&folder.into())))
     }
 
     fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
-        self.names(|| self.store.list_with_offset(Some(&folder.into()), &after.into()))
+        self.names(folder, || self.store.list_with_offset(Some(&folder.into()), &after.into()))
     }
 
     fn delete(&self, name: &str) -> Result<(), StoreError> {

@@ -31,6 +31,8 @@ pub struct Faults {
     pub dies_after: Option<usize>,
     /// After so many more puts, there is no room.
     pub fills_after: Option<usize>,
+    /// There is no room for a put while it has so many files.
+    pub capacity: Option<usize>,
     pub puts: usize,
     /// The contents that lie on bad sectors, under whatever name.
     pub unreadable: Vec<Bytes>,
@@ -44,6 +46,9 @@ impl Disk {
         }
         if let (Some(left), true) = (&mut faults.fills_after, is_put) {
             *left = left.checked_sub(1).ok_or(StoreError::Full)?;
+        }
+        if is_put && faults.capacity.is_some_and(|most| self.memory.files().len() >= most) {
+            return Err(StoreError::Full);
         }
         faults.puts += usize::from(is_put);
         Ok(())
@@ -85,7 +90,7 @@ impl Store for Disk {
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         match self.faults.lock().unwrap().unlistable == Some(folder) {
-            true => Err(StoreError::Failed("Input/output error".into())),
+            true => Err(StoreError::Unlistable(folder.into())),
             false => self.memory.list(folder),
         }
     }
@@ -105,6 +110,7 @@ pub struct Member {
     pub sealed: Option<Checkpoint>,
     pub kept: u64,
     pub history: u64,
+    pub is_checking: bool,
     pub lacking: Option<u64>,
     pub remarks: BTreeSet<&'static str>,
 }
@@ -134,6 +140,7 @@ impl Group {
                 sealed: None,
                 kept: 0,
                 history: 0,
+                is_checking: false,
                 lacking: None,
                 remarks: BTreeSet::new(),
             }
@@ -179,6 +186,7 @@ impl Group {
         self.stop(who);
         let member = &mut self.members[who];
         member.disk.faults.lock().unwrap().dies_after = None;
+        member.is_checking = false;
         let archive = Archive::new(member.config.clone(), member.disk.clone());
         let signer = Signer::new(NodeId(who as u64), &[who as u8; 32]);
         member.archive = Some(match self.shared.clone() {
@@ -189,7 +197,8 @@ impl Group {
 
     pub fn introduce(&mut self, who: usize) {
         let peers = (0..self.members.len()).filter(|&peer| peer != who);
-        self.order(who, Order::Peers(peers.map(|peer| NodeId(peer as u64)).collect()));
+        let members = peers.map(|peer| NodeId(peer as u64)).collect();
+        self.order(who, Order::Peers { members, former: Vec::new() });
     }
 
     pub fn order(&mut self, who: usize, order: Order) {
@@ -214,6 +223,7 @@ impl Group {
                 }
                 Report::Sealed(checkpoint) => member.sealed = Some(checkpoint),
                 Report::Beyond(_) | Report::Stored(_) | Report::Stranded | Report::Fetching => {}
+                Report::Checking(is_on) => member.is_checking = is_on,
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
                 Report::Lacking(batch) => member.lacking = batch.map(|batch| batch.0),

@@ -8,7 +8,9 @@ mod read_errors;
 mod script;
 mod scrub;
 mod shared;
+mod unsent_gaps;
 mod unsteady_store;
+mod verdicts;
 
 use bytes::Bytes;
 use crank_kernel::BatchIndex;
@@ -31,8 +33,7 @@ fn two_ahead(batch: u64) -> Group {
 }
 
 fn manifest(group: &Group, who: usize) -> Manifest {
-    let file = group.members[who].disk.get("checkpoint").unwrap().unwrap();
-    Manifest::decode(KERNEL, &file).unwrap()
+    Manifest::decode(KERNEL, &group.members[who].disk.get("checkpoint").unwrap().unwrap()).unwrap()
 }
 
 #[test]

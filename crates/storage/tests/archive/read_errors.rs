@@ -1,7 +1,7 @@
 //! A read error may pass, so it costs nothing that cannot be had again.
 
 use crank_node::archive::Order;
-use crank_storage::{Archive, Store};
+use crank_storage::Store;
 
 use crate::group::{Group, KERNEL};
 use crate::is_loaded;
@@ -125,14 +125,42 @@ fn a_checkpoint_that_could_not_be_read_is_tried_again() {
     }
 }
 
-/// The known issue `unlistable-folder-stops-node`.
 #[test]
-#[should_panic(expected = "the node stops")]
 fn a_folder_that_cannot_be_listed_does_not_stop_the_node() {
-    let mut group = Group::new(2);
-    (0..2).for_each(|who| group.keep_until(who, 20));
-    let member = &group.members[0];
-    member.disk.faults.lock().unwrap().unlistable = Some("history");
-    let mut archive = Archive::new(member.config.clone(), member.disk.clone());
-    assert!(archive.handle(Order::Tick).is_ok(), "the node stops");
+    for folder in ["history", "pieces", "given-up", "checkpoints", "landmark-pieces"] {
+        let mut depot = Depot::new(1);
+        depot.keep_until(20);
+        depot.group.members[0].disk.faults.lock().unwrap().unlistable = Some(folder);
+        depot.group.restart(0, 20);
+        depot.keep_until(40);
+        (0..20).for_each(|_| depot.group.order(0, Order::Tick));
+        let _ = depot.round(0, true);
+        assert!(depot.group.is_up(0), "the node stops");
+        assert!(
+            depot.group.remarked(0, "file_damaged") && !depot.group.remarked(0, "history_lost")
+        );
+        assert_eq!(is_loaded(0)(&depot.group), folder != "history");
+
+        depot.group.members[0].disk.heal();
+        depot.group.until(is_loaded(0));
+        depot.keep_until(60);
+        assert_eq!(depot.group.members[0].history, 60);
+    }
+}
+
+#[test]
+fn an_erasure_that_cannot_list_the_history_keeps_what_the_store_has_lost() {
+    erasure_keeps_the_last_copy(|group| {
+        group.members[0].disk.faults.lock().unwrap().unlistable = Some("history");
+    });
+}
+
+#[test]
+fn segments_that_can_be_read_again_come_back_together() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 100);
+    group.files(0, "history").iter().for_each(|name| group.members[0].disk.jam(name));
+    group.until(|group| group.files(0, "given-up").len() == 25);
+    group.members[0].disk.heal();
+    assert!(group.until(|group| group.members[0].history == 100) <= 8);
 }

@@ -1,7 +1,11 @@
 //! How the scrub shares its pace.
 
-use crate::group::Group;
+use crank_kernel::BatchIndex;
+use crank_node::NodeId;
+use crank_node::archive::Order;
 use crank_storage::Store;
+
+use crate::group::Group;
 
 #[test]
 fn large_checkpoints_do_not_keep_the_scrub_from_the_history() {
@@ -17,4 +21,29 @@ fn large_checkpoints_do_not_keep_the_scrub_from_the_history() {
     disk.flip(segments.last().unwrap());
     let ticks = group.until(|group| group.remarked(0, "file_damaged"));
     assert!(ticks <= TICKS + 1, "it took {ticks} ticks");
+}
+
+/// The others erase their copies as soon as it says that its history is whole.
+#[test]
+fn a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole() {
+    for restarts in [false, true] {
+        let mut group = Group::new(2);
+        let tuning = &mut group.members[0].config.tuning;
+        (tuning.scrub_bytes_per_tick, tuning.supply_bytes_per_tick) = (0, 1);
+        group.restart(0, 0);
+        (0..2).for_each(|who| group.keep_until(who, 40));
+        let name = group.files(0, "history").remove(7);
+        group.members[0].disk.flip(&name);
+        let alone = |former| Order::Peers { members: Vec::new(), former };
+        group.order(0, alone(vec![NodeId(1)]));
+        if restarts {
+            group.boot(0);
+            group.order(0, alone(Vec::new()));
+            group.order(0, Order::Load { at_least: BatchIndex(40) });
+            group.order(0, alone(vec![NodeId(1)]));
+        }
+        group.until(|group| group.members[0].history == 40 && !group.members[0].is_checking);
+        let copies = [0, 1].map(|who| group.members[who].disk.get(&name).unwrap());
+        assert!(copies[0] == copies[1], "the last intact copy would be erased");
+    }
 }

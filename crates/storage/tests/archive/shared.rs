@@ -35,7 +35,7 @@ impl Depot {
         depot
     }
 
-    fn reader(&self, who: usize) -> Reader {
+    pub fn reader(&self, who: usize) -> Reader {
         let disk = self.group.members[who].disk.clone();
         Reader::new(KERNEL, settings(1), disk).sharing(self.shared.kernel(KERNEL))
     }
@@ -174,7 +174,7 @@ fn nothing_is_pruned_for_a_copy_that_is_damaged_or_a_store_that_is_another_s() {
 }
 
 /// Puts segments that end at these batches into the store. They follow batch 20 with other hashes than the script's.
-fn store_another_past(depot: &Depot, ends: &[usize]) -> Vec<String> {
+pub fn store_another_past(depot: &Depot, ends: &[usize]) -> Vec<String> {
     let mut summary = Summary::default();
     SCRIPT[..20].iter().for_each(|batch| summary.advance(batch));
     let put = |&end: &usize| {

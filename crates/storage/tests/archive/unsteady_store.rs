@@ -190,17 +190,45 @@ fn a_replica_that_is_erased_keeps_the_segments_that_it_cannot_read_back() {
 }
 
 #[test]
-fn a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room() {
+fn a_disk_without_a_free_block_is_pruned_until_there_is_room_to_say_so() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(60);
+    let disk = depot.group.members[0].disk.clone();
+    disk.faults.lock().unwrap().capacity = Some(disk.memory.files().len());
+    depot.round(0, true).unwrap();
+    assert_eq!((depot.group.files(0, "history").len(), depot.group.members[0].history), (2, 60));
+    depot.group.restart(0, 60);
+    assert_eq!(depot.group.members[0].history, 60);
+}
+
+#[test]
+fn a_disk_that_stays_full_is_pruned_and_notes_that_once_it_has_room() {
     let mut depot = Depot::new(1);
     depot.keep_until(60);
     let disk = depot.group.members[0].disk.clone();
     disk.faults.lock().unwrap().fills_after = Some(0);
     depot.round(0, true).unwrap();
-    assert_eq!(depot.group.files(0, "history").len(), 15);
-    disk.faults.lock().unwrap().fills_after = None;
+    assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (15, 2));
+    depot.group.order(0, Order::Tick);
+    assert_eq!(depot.group.members[0].history, 60);
+    assert!(!depot.group.remarked(0, "history_lost"));
+    disk.heal();
+    depot.group.order(0, Order::Tick);
+    depot.group.restart(0, 60);
+    assert_eq!(depot.group.members[0].history, 60);
+}
+
+#[test]
+fn a_replica_that_stops_before_it_has_noted_what_it_pruned_learns_it_from_the_store() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(60);
+    depot.group.members[0].disk.faults.lock().unwrap().fills_after = Some(0);
     depot.round(0, true).unwrap();
-    assert!(depot.couriers[0].has_compared(), "only then is its archive told again");
-    assert_eq!(depot.group.files(0, "history").len(), 2);
+    depot.group.members[0].disk.heal();
+    depot.group.restart(0, 60);
+    depot.couriers[0] = depot.courier(0);
+    depot.round(0, true).unwrap();
+    assert_eq!((depot.group.files(0, "history").len(), depot.group.members[0].history), (2, 60));
 }
 
 #[test]
@@ -227,40 +255,13 @@ fn later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment() {
     assert!((0..20).any(|_| depot.round(0, true).is_ok()));
 }
 
-/// Returns what the last of many rounds came to.
-fn lose_a_segment_before_it_is_sent() -> (Depot, Result<(), CourierError>) {
-    let mut depot = Depot::new(1);
+#[test]
+fn a_replica_that_has_not_heard_how_much_is_stored_keeps_what_the_store_has_lost_when_it_is_erased()
+{
+    let mut depot = Depot::new(2);
     depot.keep_until(20);
-    let name = depot.group.files(0, "history").remove(1);
-    depot.group.members[0].disk.delete(&name).unwrap();
-    (0..100).for_each(|_| _ = depot.round(0, true));
-    let result = depot.round(0, true);
-    (depot, result)
-}
-
-#[test]
-fn a_gap_that_holds_up_archiving_is_reported() {
-    assert!(matches!(lose_a_segment_before_it_is_sent().1, Err(CourierError::Gap(_))));
-}
-
-#[test]
-fn the_segments_that_a_gap_holds_up_outlast_the_disks_and_no_export_meets_them() {
-    let (mut depot, _) = lose_a_segment_before_it_is_sent();
-    depot.keep_until(60);
-    assert!(depot.round(0, true).is_err());
-    let (here, there) = (depot.group.files(0, "history"), depot.stored("held-up"));
-    assert_eq!((here.len(), there.len()), (14, 14));
-    for (ours, theirs) in here.iter().zip(&there) {
-        let theirs = depot.shared.kernel(KERNEL).get(theirs).unwrap();
-        assert_eq!(depot.group.members[0].disk.get(ours).unwrap(), theirs);
-    }
-    assert!(depot.shared.inventory(KERNEL).unwrap().spans.is_empty());
-}
-
-/// The known issue `unsent-gap-stops-archiving`.
-#[test]
-#[should_panic(expected = "later history is not sent")]
-fn history_after_a_segment_that_was_lost_before_it_was_sent_is_stored() {
-    let (depot, _) = lose_a_segment_before_it_is_sent();
-    assert!(depot.stored("history").len() >= 3, "later history is not sent");
+    depot.round(0, true).unwrap();
+    depot.shared.kernel(KERNEL).delete(&depot.stored("history")[1]).unwrap();
+    depot.group.order(1, Order::Erase);
+    assert_eq!(depot.group.files(1, "given-up").len(), 1, "the last copy is gone");
 }

@@ -92,3 +92,15 @@ fn a_log_with_a_file_that_cannot_be_read_is_set_aside_unless_it_is_the_only_copy
     let (_, saved) = crate::open(root.path()).open_log(&[QUIET], OnDamage::SetAside).unwrap();
     assert!(saved[&QUIET].damaged && root.path().join("log.damaged").exists());
 }
+
+#[test]
+fn a_copy_of_the_map_on_a_bad_sector_is_passed_over_but_not_taken_for_none() {
+    let root = tempfile::tempdir().unwrap();
+    let memo = crank_storage::Claim::new(root.path()).unwrap().memo();
+    memo.write(&7).unwrap();
+    std::fs::remove_file(root.path().join("map")).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", root.path().join("map")).unwrap();
+    assert_eq!(memo.read().unwrap(), Some(7));
+    std::fs::remove_file(root.path().join("map.copy")).unwrap();
+    assert!(memo.read::<i32>().is_err());
+}

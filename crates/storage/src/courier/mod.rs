@@ -10,6 +10,8 @@
 //! segment on the disk.
 //! It shares nothing with the archive but the files, so a store that is slow or gone holds up nobody.
 
+mod beyond;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -19,15 +21,14 @@ use crank_node::archive::{Order, Recorded};
 use crate::checkpoint::{Manifest, PieceId, landmark};
 use crate::segment::{self, Segment, Span};
 use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader, tail};
+use beyond::Beyond;
 
 /// For how many rounds a follower leaves a segment to the leader.
 const PATIENCE_ROUNDS: u32 = 15;
 
-/// For how many rounds a segment may be missing here and in the store before that is reported.
+/// For how many rounds a segment may be missing here and in the store before that is reported, and later ones
+/// are sent without it.
 const GAP_ROUNDS: u32 = 60;
-
-/// The store's folder for the segments that such a gap holds up. Nothing reads it, so an export still ends before the gap.
-const HELD_UP: &str = "held-up";
 
 /// After so many rounds without a new segment, the batches since the last are sent as they are.
 const TAIL_ROUNDS: u32 = 5;
@@ -56,8 +57,7 @@ pub struct Courier {
     compared: Vec<Span>,
     /// The segments here that are not known to be history, and that the store does not have.
     unmatched: BTreeSet<Span>,
-    /// The segments that are known to be in [`HELD_UP`].
-    held_up: BTreeSet<Span>,
+    beyond: Beyond,
     /// The first batch that the store has lost and this disk has pruned, and how many rounds ago that was found.
     lost: Option<(BatchIndex, u32)>,
     /// Rounds since `stored` moved, or since the store last failed.
@@ -89,7 +89,7 @@ pub enum CourierError {
     Lost(BatchIndex),
     /// The next segment is neither here nor in the store, and has long not come.
     #[error(
-        "neither it nor this node has batch {0}, so later history stays on the disks, with copies in its held-up/"
+        "neither it nor this node has batch {0}; later history is stored, but exports end before that"
     )]
     Gap(BatchIndex),
     /// The store has a segment that overlaps the next one, of batches that were given up in a recovery.
@@ -121,7 +121,7 @@ impl Courier {
             local_batches,
             compared: Vec::new(),
             unmatched: BTreeSet::new(),
-            held_up: BTreeSet::new(),
+            beyond: Beyond::default(),
             lost: None,
             still: 0,
             is_carrying: false,
@@ -165,36 +165,21 @@ impl Courier {
             (self.still, self.is_carrying) = (0, false);
             return Err(error);
         }
-        // This comes last, so that the archive deletes just after it.
-        self.compared = self.compare_due(&kept, &spans, &spares)?;
         let next = self.reached().next();
         let is_lacking = next <= kept.checkpoint.batch && !spans.iter().any(|it| it.contains(next));
         let is_held_up = is_lacking && self.still > GAP_ROUNDS;
-        if is_held_up && leads {
-            self.deliver_held_up(&[spares, spans].concat())?;
+        if is_held_up {
+            self.carry_beyond(leads, &kept, &spans, &spares)?;
         }
+        // This comes last, so that the archive deletes just after it.
+        self.compared = self.compare_due(&kept, &spans, &spares)?;
         match self.lost {
             Some((batch, _)) => Err(CourierError::Lost(batch)),
-            None if is_held_up => Err(CourierError::Gap(next)),
+            None if is_held_up => {
+                Err(CourierError::Gap(next.max(self.local.stored()?.through().next())))
+            }
             None => Ok(()),
         }
-    }
-
-    /// Sends what cannot join the store's history, so that it outlasts the disks. It does not count as stored.
-    fn deliver_held_up(&mut self, spans: &[Span]) -> Result<()> {
-        let unsent =
-            spans.iter().filter(|it| it.last > self.reached() && !self.held_up.contains(it));
-        for span in unsent.copied().take(SEGMENTS_A_ROUND).collect::<Vec<_>>() {
-            let Ok(segment) = self.local.segment(span) else { continue };
-            // One that is before a gap may be of a past that was given up.
-            let name = span.name().replace(segment::FOLDER, HELD_UP);
-            let name = format!("{name}-{}", segment.digest());
-            if self.store.get(&name)?.is_none() {
-                self.store.put_new(&name, segment.encode())?;
-            }
-            self.held_up.insert(span);
-        }
-        Ok(())
     }
 
     fn carry(
@@ -213,7 +198,7 @@ impl Courier {
             tail::begin(&*self.store)?;
             (self.stored, self.lost) = (Some(Default::default()), None);
             self.unmatched.clear();
-            self.held_up.clear();
+            self.beyond = Beyond::default();
         }
         for _ in 0..SEGMENTS_A_ROUND {
             let next = self.reached().next();
@@ -252,8 +237,14 @@ impl Courier {
         spares: &[Span],
     ) -> Result<Vec<Span>> {
         let old = kept.checkpoint.batch.0.saturating_sub(self.local_batches.max(1));
-        let through = self.stored().min(BatchIndex(old));
-        let is_due = |span: &&Span| span.last <= through && !self.unmatched.contains(span);
+        let is_stored =
+            |span: &Span| span.last <= self.reached() || self.beyond.sent.contains(span);
+        let is_due = |span: &&Span| {
+            self.is_identified
+                && span.last.0 <= old
+                && is_stored(span)
+                && !self.unmatched.contains(span)
+        };
         // It may take more than a round sends, or a backlog would never shrink.
         let due = spares.iter().chain(spans).filter(is_due).take(2 * SEGMENTS_A_ROUND);
         let mut compared = Vec::new();
@@ -262,6 +253,8 @@ impl Courier {
             let Ok(ours) = self.local.segment(span) else { continue };
             match self.digest_of(span)? {
                 Some(theirs) if theirs == ours.digest() => compared.push(span),
+                // The next round sends it again, or says what is in its way.
+                _ if span.last > self.reached() => _ = self.beyond.sent.remove(&span),
                 _ if spares.contains(&span) => _ = self.unmatched.insert(span),
                 Some(_) => return Err(CourierError::Occupied(span)),
                 None => {
@@ -277,7 +270,7 @@ impl Courier {
     /// Passes over batches that are not on this disk, to the nearest point at which we can compare, if
     /// the store has no gap up to there, or once had none. Says whether it did.
     fn skip_gap(&mut self, spans: &[Span], kept: &Manifest) -> Result<bool> {
-        let (gap, once_stored) = (self.reached().next(), self.local.stored()?);
+        let (gap, once_stored) = (self.reached().next(), self.local.stored()?.through());
         let mut next = gap;
         for theirs in reader::spans(&*self.store)? {
             if theirs.first != next {
@@ -306,11 +299,11 @@ impl Courier {
                 Some(&first) => self.local.segment(first)?.before().clone(),
                 None => kept.summary.clone(),
             };
-            if !(next..=once_stored).contains(&resume.batch) {
-                return Err(CourierError::Lost(next));
+            self.lost = Some((next, 0));
+            if (next..=once_stored).contains(&resume.batch) {
+                self.stored = Some((resume.batch, resume.digest));
+                return Ok(true);
             }
-            (self.stored, self.lost) = (Some((resume.batch, resume.digest)), Some((next, 0)));
-            return Ok(true);
         }
         Ok(false)
     }

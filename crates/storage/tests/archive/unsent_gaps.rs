@@ -1,0 +1,126 @@
+//! A segment that every replica has lost before any had sent it.
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Hash};
+use crank_node::archive::Order;
+use crank_storage::segment::Segment;
+use crank_storage::{CourierError, Store, Summary};
+
+use crate::group::{KERNEL, SCRIPT};
+use crate::shared::{Depot, store_another_past};
+
+/// Loses batches 5 to 8 of 20, and returns their file.
+fn lose_a_segment(size: usize) -> (Depot, String, Bytes) {
+    let mut depot = Depot::new(size);
+    depot.keep_until(20);
+    let name = depot.group.files(0, "history").remove(1);
+    let file = depot.group.members[0].disk.get(&name).unwrap().unwrap();
+    depot.group.members.iter().for_each(|it| it.disk.delete(&name).unwrap());
+    depot
+        .group
+        .until(|group| group.members.iter().all(|it| it.history == 4 && it.lacking.is_none()));
+    (depot, name, file)
+}
+
+/// Returns what the last of the leader's rounds came to.
+fn many_rounds(depot: &mut Depot) -> Result<(), CourierError> {
+    for who in (0..100).flat_map(|_| 0..depot.couriers.len()).collect::<Vec<_>>() {
+        let _ = depot.round(who, who == 0);
+    }
+    depot.round(0, true)
+}
+
+#[test]
+fn history_after_a_segment_that_was_lost_before_it_was_sent_is_stored() {
+    let (mut depot, ..) = lose_a_segment(1);
+    for (batch, restarts) in [(20, false), (60, false), (100, true)] {
+        depot.keep_until(batch);
+        if restarts {
+            depot.group.restart(0, batch);
+            depot.couriers[0] = depot.courier(0);
+        }
+        assert!(matches!(many_rounds(&mut depot), Err(CourierError::Gap(BatchIndex(5)))));
+        assert_eq!(
+            depot.stored("history").len() as u64,
+            batch / 4 - 1,
+            "later history is not sent"
+        );
+        assert_eq!((depot.group.files(0, "history").len(), depot.group.members[0].history), (2, 4));
+        for recorded in &SCRIPT[..batch as usize] {
+            let hash = (!(5..=8).contains(&recorded.index.0)).then_some(recorded.hash);
+            assert_eq!(depot.reader(0).hash(recorded.index).unwrap(), hash);
+        }
+    }
+}
+
+#[test]
+fn a_rebuilt_replica_fetches_nothing_that_was_pruned_beyond_a_gap_and_the_gap_can_still_be_filled()
+{
+    let (mut depot, name, file) = lose_a_segment(3);
+    depot.keep_until(60);
+    assert!(many_rounds(&mut depot).is_err());
+    assert_eq!(depot.disk.faults.lock().unwrap().puts, depot.disk.memory.files().len());
+    depot.group.wipe(2);
+    depot.group.restart(2, 60);
+    depot.couriers[2] = depot.courier(2);
+    depot.group.until(|group| group.members[2].kept == 60 && group.members[2].lacking.is_none());
+    assert_eq!((depot.group.files(2, "history").len(), depot.group.members[2].history), (2, 4));
+
+    depot.group.members[1].disk.put(&name, file).unwrap();
+    depot.group.restart(1, 60);
+    depot.group.until(|group| group.members.iter().all(|it| it.history == 60));
+    many_rounds(&mut depot).unwrap();
+    assert_eq!(depot.stored("history").len(), 15);
+    for who in 0..3 {
+        assert_eq!(depot.couriers[who].stored(), BatchIndex(60));
+        assert_eq!(depot.group.files(who, "history").len(), 2);
+    }
+}
+
+#[test]
+fn a_segment_of_another_past_does_not_fill_a_gap_whose_successors_were_pruned() {
+    let (mut depot, name, _) = lose_a_segment(2);
+    depot.keep_until(60);
+    assert!(many_rounds(&mut depot).is_err());
+    let mut summary = Summary::default();
+    SCRIPT[..4].iter().for_each(|batch| summary.advance(batch));
+    let mut batches = SCRIPT[4..8].to_vec();
+    batches[3].hash = Hash::default();
+    let wrong = Segment::new(KERNEL, &mut summary, &batches).unwrap().encode();
+
+    // Member 1 comes back with a disk from that past.
+    depot.group.wipe(1);
+    depot.group.members[1].disk.put(&name, wrong).unwrap();
+    depot.group.restart(1, 60);
+    while depot.group.members[1].kernel.is_none() {
+        depot.group.deliver(1);
+    }
+    depot.group.order(0, Order::Tick);
+    depot.group.until(|group| !group.files(1, "given-up").is_empty());
+    assert!(depot.group.members.iter().all(|it| it.history == 4));
+    assert!(many_rounds(&mut depot).is_err() && !depot.stored("history").contains(&name));
+}
+
+#[test]
+fn nothing_beyond_a_gap_is_stored_after_or_beside_a_past_that_was_given_up() {
+    for end in [24, 26] {
+        let (mut depot, ..) = lose_a_segment(1);
+        let rival = store_another_past(&depot, &[end]);
+        depot.keep_until(60);
+        let name = depot.group.files(0, "history").remove(4);
+        depot.group.members[0].disk.delete(&name).unwrap();
+        assert!(matches!(many_rounds(&mut depot), Err(CourierError::Occupied(_))));
+        assert_eq!(depot.stored("history").last(), rival.last());
+    }
+}
+
+#[test]
+fn a_segment_beyond_a_gap_that_the_store_loses_is_sent_again_before_it_is_pruned() {
+    let (mut depot, ..) = lose_a_segment(1);
+    assert!(many_rounds(&mut depot).is_err());
+    let name = depot.group.files(0, "history").remove(0);
+    depot.shared.kernel(KERNEL).delete(&name).unwrap();
+    depot.keep_until(60);
+    assert!(many_rounds(&mut depot).is_err());
+    assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (14, 2));
+}
