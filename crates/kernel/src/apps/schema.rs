@@ -11,8 +11,10 @@ use std::ptr;
 use serde_json::Value;
 
 use self::case::{Case, SHOWN_MAX, describe, kind_of, weight, whole_weight};
+use self::spread::spread;
 
 mod case;
+mod spread;
 
 /// Schemas that refer to themselves are followed no deeper.
 const DEPTH_MAX: usize = 100;
@@ -35,8 +37,10 @@ const ANNOTATIONS: [&str; 11] = [
     "deprecated",
     "format",
 ];
-const UNDERSTOOD: [&str; 17] = [
+const UNDERSTOOD: [&str; 19] = [
     KEYS,
+    "propertyNames",
+    "patternProperties",
     "type",
     "const",
     "enum",
@@ -75,7 +79,7 @@ pub(super) fn differences(old: &str, new: &str, demand: Demand) -> impl Iterator
     if old == new {
         return found.into_iter();
     }
-    match [old, new].map(serde_json::from_str::<Value>) {
+    match [old, new].map(|text| serde_json::from_str(text).map(|root| spread(&root, text.len()))) {
         [Ok(old), Ok(new)] => {
             let directions: &[bool] = match demand {
                 Demand::NoNarrower => &[true],
@@ -210,9 +214,11 @@ impl<'a> Search<'a> {
             (false, None) => "absent",
         };
         let is_strict = matches!(self.demand, Demand::NoNarrower | Demand::Same);
-        if let Some(keys) = read.get(KEYS) {
-            let written = write.get(KEYS).unwrap_or(&ANYTHING);
-            found.extend(self.compare(written, keys, &format!("{path}.<key>"))?);
+        for keyword in [KEYS, "propertyNames"] {
+            if let Some(keys) = read.get(keyword) {
+                let written = write.get(keyword).unwrap_or(&ANYTHING);
+                found.extend(self.compare(written, keys, &format!("{path}.<key>"))?);
+            }
         }
         let [written_rest, read_rest] = [write, read].map(|it| it.get("additionalProperties"));
         let named = [write, read].into_iter().filter_map(|it| it["properties"].as_object());
@@ -231,11 +237,13 @@ impl<'a> Search<'a> {
                 found.extend(self.compare(written, taken, &path)?);
             }
         }
-        // A reader that has patterns of its own has been required to have the same ones.
-        if let (None, Some(taken)) = (read.get("patternProperties"), read_rest) {
-            for written in
-                write["patternProperties"].as_object().into_iter().flat_map(|it| it.values())
-            {
+        let patterns = |it: &'a Value| it["patternProperties"].as_object().into_iter().flatten();
+        let keys = |it| patterns(it).map(|(pattern, _)| pattern);
+        if read.get("patternProperties").is_some() && !keys(write).eq(keys(read)) {
+            found.push(format!("{}: its `patternProperties` cannot be shown to agree", at(path)));
+        }
+        for (pattern, written) in patterns(write) {
+            if let Some(taken) = read["patternProperties"].get(pattern).or(read_rest) {
                 found.extend(self.compare(written, taken, &format!("{path}.*"))?);
             }
         }
@@ -269,7 +277,7 @@ impl<'a> Search<'a> {
             return self.list_cases(side, target, depth + 1, cases);
         }
         if let Some(union) = ["anyOf", "oneOf"].into_iter().find(|it| schema.get(it).is_some()) {
-            // Keywords beside a union hold for each of its members, which is more than this knows.
+            // Keywords beside a union hold for each of its members, and have been spread over them if that could be done.
             is_only(union).then_some(())?;
             let mut members = list(&schema[union]).iter();
             return members.try_for_each(|member| self.list_cases(side, member, depth + 1, cases));
@@ -307,5 +315,7 @@ fn at(path: &str) -> String {
     if path.is_empty() { String::new() } else { format!(" at {path}") }
 }
 
+#[cfg(test)]
+mod rust_types;
 #[cfg(test)]
 mod tests;

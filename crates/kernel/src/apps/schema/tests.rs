@@ -173,3 +173,26 @@ fn values_under_a_pattern_are_compared_too() {
     assert!(!found(&numbered("string"), &named("integer"), NoNarrower).is_empty());
     assert!(!found(&named("integer"), &numbered("string"), NoWider).is_empty());
 }
+
+#[test]
+fn the_work_on_keywords_beside_unions_is_bounded() {
+    let bomb = |title| {
+        let level = |depth: u32| {
+            let next = json!({"$ref": format!("#/$defs/{}", depth + 1)});
+            (
+                depth.to_string(),
+                json!({"type": "object", "anyOf": [next, next], "oneOf": [next, next]}),
+            )
+        };
+        let levels = (0..45).map(level).chain([("45".into(), json!({"type": "object"}))]);
+        json!({"title": title, "$ref": "#/$defs/0", "$defs": levels.collect::<Value>()})
+    };
+    let circle = |title| {
+        let inner = json!({"type": "object", "$ref": "#"});
+        json!({"title": title, "properties": {"a": inner, "b": inner}, "type": "object"})
+    };
+    for schema in [bomb, circle] {
+        let found = found(&schema("old"), &schema("new"), Same);
+        assert_eq!(found, [": the schemas are too intricate to compare"]);
+    }
+}

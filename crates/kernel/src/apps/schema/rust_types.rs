@@ -1,0 +1,134 @@
+//! The schemas that the Rust SDK gives ordinary types can be compared.
+
+#![allow(dead_code, reason = "only the schemas matter")]
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crankworks::__private::schema;
+use crankworks::data;
+
+use super::Demand::*;
+use super::differences;
+
+#[data]
+struct Old {
+    qty: u32,
+}
+
+/// A copy under another name, as a migration needs.
+#[data]
+struct Copy {
+    qty: u32,
+}
+
+#[data]
+struct Wider {
+    qty: u64,
+}
+
+#[data]
+#[serde(tag = "kind")]
+enum Tagged<T> {
+    Buy(T),
+    Sell(T),
+    Nothing,
+}
+
+#[data]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Side {
+    /// With a description, each variant has a schema of its own.
+    Buy,
+    Sell,
+}
+
+#[data]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Id(String);
+
+#[data]
+enum External<T> {
+    Limit(T),
+    Market(u8),
+}
+
+#[data]
+struct Flat<T> {
+    id: u64,
+    #[serde(flatten)]
+    rest: T,
+}
+
+#[data]
+struct TwiceFlat<T> {
+    #[serde(flatten)]
+    one: Tagged<Old>,
+    #[serde(flatten)]
+    other: T,
+}
+
+#[data]
+#[serde(untagged)]
+enum Untagged<T> {
+    Record(T),
+    Named { name: String },
+}
+
+#[data]
+struct Tree<T> {
+    inner: T,
+    below: BTreeMap<u8, Tagged<Tree<T>>>,
+}
+
+/// Each type is given with `T` in it.
+macro_rules! misjudged {
+    ($($of:ty),* $(,)?) => {
+        [$({
+            type Of<T> = $of;
+            let old = schema::<Of<Old>>();
+            let (copy, wider) = (schema::<Of<Copy>>(), schema::<Of<Wider>>());
+            let fits = |old, new, demand| differences(old, new, demand).next().is_none();
+            let verdicts = [
+                fits(&old, &copy, Same),
+                fits(&old, &wider, NoNarrower),
+                fits(&wider, &old, NoWiderAndWhole),
+                !fits(&old, &wider, Same),
+                !fits(&old, &wider, NoWider),
+                !fits(&wider, &old, NoNarrower),
+            ];
+            let why: Vec<_> = differences(&old, &copy, Same).collect();
+            verdicts.contains(&false).then(|| format!("{}: {verdicts:?} {why:?} {old}", stringify!($of)))
+        }),*]
+    };
+}
+
+#[test]
+fn a_type_fits_its_copy_and_a_wider_argument_wherever_it_is() {
+    let misjudged = misjudged!(
+        Vec<Option<T>>,
+        (T, [T; 2], BTreeSet<Id>),
+        Result<T, Side>,
+        BTreeMap<String, T>,
+        BTreeMap<u64, T>,
+        BTreeMap<i8, Vec<T>>,
+        BTreeMap<Id, T>,
+        BTreeMap<Side, T>,
+        BTreeMap<char, T>,
+        BTreeMap<std::net::IpAddr, T>,
+        Tagged<T>,
+        Tagged<External<T>>,
+        Tagged<BTreeMap<String, T>>,
+        Flat<T>,
+        Flat<Option<T>>,
+        Flat<BTreeMap<String, T>>,
+        Flat<External<T>>,
+        Flat<Tagged<T>>,
+        Flat<Option<Tagged<T>>>,
+        Flat<Untagged<T>>,
+        TwiceFlat<External<T>>,
+        Untagged<T>,
+        Tree<T>,
+    );
+    let misjudged: Vec<_> = misjudged.into_iter().flatten().collect();
+    assert!(misjudged.is_empty(), "{}", misjudged.join("\n"));
+}
