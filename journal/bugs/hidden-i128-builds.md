@@ -28,3 +28,6 @@ Modules are larger. Such a type is refused even as a result that only clients ge
 ## Independent check
 
 The code was read. A refusal needs serde's own complaint about a sample, so no way to a false one was found. `rust-state-never-readable` and `stored-values-change` were run unchanged, and show no bug.
+
+A second check judged eighteen more types, and four were missed: two with a 128-bit key, and two in which the way to the integer led past a key or an address that the sample did not fit. Their cranks would have failed whole.
+Samples now have keys and addresses of the right kind, and leave other maps empty. The test has those cases.

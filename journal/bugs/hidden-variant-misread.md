@@ -26,11 +26,10 @@ An earlier variant may still be narrower, as an address is than a string. For a 
 
 Modules are larger. Two variants that differ only by a `deserialize_with`, or by a `try_from` on a struct, look alike in a schema and are refused.
 
-## Still open
+## What it left
 
-`generic-variant-misread`, whose test is expected to fail. A generic enum cannot read itself back where it is written, since its parameters need have no decoder there. So if its earlier variant is narrower, `ctx.call` can send a
-value that is taken for that one. To demand a decoder would refuse every generic type that holds such an enum, and every borrowed argument.
+See [generic-variant-misread](generic-variant-misread.md).
 
 ## Independent check
 
-About forty more types were judged. Tagged variants with one content were refused, and a flattened enum was missed: [both are fixed](tagged-variants-refused.md). No fix was found for `generic-variant-misread` that keeps ordinary generic types.
+About forty more types were judged. Tagged variants with one content were refused, and a flattened enum was missed: [both are fixed](tagged-variants-refused.md).

@@ -22,3 +22,7 @@ The cases with `Legacy` and `Cancel` in `schema::refusals`. The earlier search w
 ## Cost
 
 None.
+
+## Independent check
+
+Nineteen more types were judged, most of them with tagged, flattened or nested enums, and no verdict was wrong. By reading, a list that serde takes for a struct was found to be missed. That was reproduced and [fixed](list-read-as-struct.md).

@@ -12,6 +12,7 @@ pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     let (derives, refusals) = (derives(), shape::refuse_unreadable(&item));
     let shadowed = shape::refuse_shadowed(&item);
     let traits = shape::note_variants(&mut item);
+    shape::demand_decoders(&mut item);
     let mark =
         item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
     quote!(#derives #mark #item #traits #refusals #shadowed)

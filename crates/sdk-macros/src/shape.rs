@@ -5,11 +5,20 @@ use std::mem::discriminant;
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
-use syn::{Attribute, Data, DeriveInput, Error, Field, Fields, Meta, Variant, parse_quote};
+use syn::{
+    Attribute, Data, DeriveInput, Error, Field, Fields, GenericParam, Meta, TypeParamBound,
+    Variant, parse_quote,
+};
 
 /// The types that pass their contents to serde as they are. Another may have an encoding of its own.
 const PLAIN: [&str; 9] =
     ["Option", "Box", "Vec", "BTreeMap", "BTreeSet", "String", "u64", "i128", "u128"];
+
+/// The generic types that are known to be no untagged enums.
+const COLLECTIONS: [&str; 10] = [
+    "Option", "Result", "Box", "Cow", "Vec", "VecDeque", "BTreeMap", "BTreeSet", "HashMap",
+    "HashSet",
+];
 
 /// Refuses each 128-bit integer that is in plain sight where serde cannot read one. The SDK finds the others in the schema.
 pub fn refuse_unreadable(item: &DeriveInput) -> TokenStream {
@@ -75,8 +84,8 @@ pub fn note_variants(item: &mut DeriveInput) -> TokenStream {
     let Data::Enum(data) = &item.data else { return quote!() };
     let is_untagged = says(&item.attrs, "untagged")
         || data.variants.iter().any(|variant| says(&variant.attrs, "untagged"));
-    // With these, the bounds of serde's functions are not the usual ones.
-    if !is_untagged || is_converted(item) || item.generics.lifetimes().next().is_some() {
+    // With these, it is another type that is written.
+    if !is_untagged || says(&item.attrs, "remote") || says(&item.attrs, "into") {
         return quote!();
     }
     let (name, serde) = (&item.ident, quote!(::crankworks::__private::serde));
@@ -87,18 +96,35 @@ pub fn note_variants(item: &mut DeriveInput) -> TokenStream {
         quote!(Self::#variant { .. } => #mark)
     });
     let (mut writing, mut reading) = (item.generics.clone(), item.generics.clone());
-    writing.type_params_mut().for_each(|it| it.bounds.push(parse_quote!(#serde::Serialize)));
-    reading.type_params_mut().for_each(|it| it.bounds.push(parse_quote!(#serde::Deserialize<'de>)));
-    reading.params.insert(0, parse_quote!('de));
+    // `Data` is the most that bounds of the author's own can usefully ask.
+    let [readable, decodable]: [TypeParamBound; 2] = match says(&item.attrs, "bound") {
+        true => [parse_quote!(::crankworks::Data), parse_quote!(::crankworks::Data)],
+        false => [
+            parse_quote!(::crankworks::__private::Readable),
+            parse_quote!(#serde::Deserialize<'de>),
+        ],
+    };
+    writing.type_params_mut().for_each(|it| it.bounds.push(readable.clone()));
+    reading.type_params_mut().for_each(|it| it.bounds.push(decodable.clone()));
+    let borrows = |Field { ty, attrs, .. }: &Field| {
+        says(attrs, "borrow") || ty.to_token_stream().to_string().contains('&')
+    };
+    let borrows =
+        data.variants.iter().any(|it| says(&it.attrs, "borrow") || it.fields.iter().any(borrows));
+    let borrowed = item.generics.lifetimes().filter(|_| borrows).map(|it| &it.lifetime);
+    reading.params.insert(0, parse_quote!('de: #(#borrowed)+*));
     let (writing, reading) = (writing.split_for_impl().0, reading.split_for_impl().0);
     let (_, arguments, conditions) = item.generics.split_for_impl();
-    // The parameters of a generic enum need have no decoder where it is written.
-    let note_part =
-        item.generics.params.is_empty().then(|| quote!(::crankworks::__private::note_part(self);));
+    // The copy borrows from the bytes that it is read from.
+    let copy = item.generics.params.iter().map(|parameter| match parameter {
+        GenericParam::Lifetime(_) => quote!('_),
+        GenericParam::Type(it) => it.ident.to_token_stream(),
+        GenericParam::Const(it) => it.ident.to_token_stream(),
+    });
     let traits = quote! {
         impl #writing #serde::Serialize for #name #arguments #conditions {
             fn serialize<__S: #serde::Serializer>(&self, to: __S) -> ::core::result::Result<__S::Ok, __S::Error> {
-                #note_part
+                ::crankworks::__private::note_part(self, |bytes| ::crankworks::__private::rewrite::<#name<#(#copy),*>>(bytes));
                 ::crankworks::__private::note_variant(match *self { #(#arms),* });
                 Self::serialize(self, to)
             }
@@ -114,6 +140,45 @@ pub fn note_variants(item: &mut DeriveInput) -> TokenStream {
     let remote = name.to_string();
     item.attrs.push(parse_quote!(#[serde(remote = #remote)]));
     traits
+}
+
+/// Lets a generic type hold a generic enum with untagged variants, which can be written only if its parameters can be read.
+pub fn demand_decoders(item: &mut DeriveInput) {
+    let parameters: Vec<_> = item.generics.type_params().map(|it| it.ident.to_string()).collect();
+    let own_name = item.ident.to_string();
+    let fields: Vec<_> = match &mut item.data {
+        _ if says(&item.attrs, "bound") => return,
+        Data::Struct(data) => data.fields.iter_mut().collect(),
+        Data::Enum(data) => {
+            let variants = data.variants.iter_mut().filter(|it| !is_taken_in_hand(&it.attrs));
+            variants.flat_map(|variant| &mut variant.fields).collect()
+        }
+        Data::Union(_) => return,
+    };
+    for field in fields.into_iter().filter(|field| !is_taken_in_hand(&field.attrs)) {
+        let tokens = spell(field.ty.to_token_stream());
+        let before = |marks: &'static [&str]| {
+            tokens.windows(2).filter(|it| marks.contains(&&*it[1])).map(|it| &it[0])
+        };
+        let may_hold = before(&["<"]).any(|it| !COLLECTIONS.contains(&&**it) && *it != own_name);
+        // Serde has bounds of its own for these.
+        let is_indirect = tokens.iter().any(|it| it == "PhantomData")
+            || before(&[":", "as"]).any(|it| parameters.contains(it));
+        let used = parameters.iter().filter(|it| tokens.contains(it));
+        let bounds: Vec<_> =
+            used.map(|it| format!("{it}: ::crankworks::__private::Readable")).collect();
+        if may_hold && !is_indirect && !bounds.is_empty() {
+            let bounds = bounds.join(", ");
+            field.attrs.push(parse_quote!(#[serde(bound(serialize = #bounds))]));
+        }
+    }
+}
+
+/// Whether a field or a variant is not written as its type would be.
+fn is_taken_in_hand(attributes: &[Attribute]) -> bool {
+    ["bound", "with", "serialize_with", "skip", "skip_serializing"]
+        .iter()
+        .any(|it| says(attributes, it))
 }
 
 /// Whether its author has taken its encoding in hand.
@@ -136,6 +201,15 @@ fn words(tokens: TokenStream) -> Vec<String> {
         TokenTree::Ident(word) => vec![word.to_string()],
         TokenTree::Group(group) => words(group.stream()),
         _ => Vec::new(),
+    };
+    tokens.into_iter().flat_map(within).collect()
+}
+
+/// The words and the marks between them.
+fn spell(tokens: TokenStream) -> Vec<String> {
+    let within = |token| match token {
+        TokenTree::Group(group) => spell(group.stream()),
+        other => vec![other.to_string()],
     };
     tokens.into_iter().flat_map(within).collect()
 }

@@ -4,7 +4,7 @@ use crank_abi::{ActorType, Ask, FailureKind};
 use serde::Serialize;
 
 use crate::call::Call;
-use crate::encoding::{Data, check_sendable, decode, with_untagged};
+use crate::encoding::{Data, check_parts, check_sendable, decode, with_untagged};
 use crate::migration::Step;
 use crate::question::{Question, Tag};
 use crate::{Caller, Error, Result, crank, host};
@@ -95,16 +95,12 @@ pub fn unknown_method(actor_type: &str, method: &str) -> ! {
 
 /// Spends the reply handle on a handler's result.
 pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
-    answer_if(result, |_| ());
+    answer_if(result, check_parts);
 }
 
-/// The same, for a result that an actor can decode. A client is given only its JSON, in which a variant has no name to lose.
+/// The same, for a result that an actor can decode.
 pub fn answer_data<T: Data>(result: Result<Answer<T>>) {
-    answer_if(result, |value| {
-        if matches!(crank::with(|crank| crank.caller()), Caller::Actor { .. }) {
-            check_sendable(value, "result");
-        }
-    });
+    answer_if(result, |value| check_sendable(value, "result"));
 }
 
 #[inline(always)]
@@ -112,7 +108,10 @@ fn answer_if<T: Serialize>(result: Result<Answer<T>>, check_untagged: impl FnOnc
     match result {
         Ok(Answer::Value(value)) => {
             let mut question = Question::new(Tag::Return);
-            if with_untagged(|| question.value(&value)).1 {
+            // A client is given only the JSON, in which a variant has no name to lose.
+            if with_untagged(|| question.value(&value)).1
+                && matches!(crank::with(|crank| crank.caller()), Caller::Actor { .. })
+            {
                 check_untagged(&value);
             }
             question.tell();

@@ -68,7 +68,8 @@ fn refine(mut root: Value, complain: fn(&[u8]) -> Option<String>) -> String {
         root.pointer_mut(&pointer).expect("it was just visited")[keyword] = note;
     }
     let text = root.to_string();
-    let too_wide = || text.contains("int128").then(|| unreadable::find(&root, complain))?;
+    let may_be_wide = text.contains("int128") || text.contains("patternProperties");
+    let too_wide = || may_be_wide.then(|| unreadable::find(&root, complain))?;
     if let Some(refusal) = shadowed::find(&root).or_else(too_wide) {
         panic!("{refusal}");
     }

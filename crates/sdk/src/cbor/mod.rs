@@ -10,6 +10,7 @@
 mod decode;
 mod encode;
 mod integers;
+mod numbers;
 #[cfg(test)]
 mod tests;
 

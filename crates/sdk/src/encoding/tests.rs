@@ -164,3 +164,35 @@ fn a_type_with_the_same_schema_reads_a_nested_option() {
     assert_eq!(decode::<(Option<u64>, Option<u64>, ())>(&bytes).unwrap(), (None, Some(5), ()));
     assert_eq!(decode::<serde_json::Value>(&bytes).unwrap(), serde_json::json!([null, 5, null]));
 }
+
+#[test]
+fn a_value_that_would_be_read_as_another_of_the_same_length_is_not_stored() {
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    struct Fee {
+        #[serde(rename(serialize = "pence"), default)]
+        cents: u64,
+    }
+    assert!(Encoded::of(&Fee { cents: 0 }).read_back().is_ok());
+    assert!(Encoded::of(&Fee { cents: 5 }).read_back().is_err());
+}
+
+/// JSON has only strings for keys.
+#[test]
+fn a_client_can_send_a_map_with_number_keys_wherever_it_is() {
+    let bytes = encode(&serde_json::json!({"kind": "Struct", "inner": {"7": true}}));
+    let inner = BTreeMap::from([(7, true)]);
+    assert_eq!(
+        decode::<Internal<BTreeMap<u64, bool>>>(&bytes).unwrap(),
+        Internal::Struct { inner }
+    );
+    let inner = BTreeMap::from([("7".into(), true)]);
+    assert_eq!(
+        decode::<Internal<BTreeMap<String, bool>>>(&bytes).unwrap(),
+        Internal::Struct { inner }
+    );
+    let bytes = encode(&BTreeMap::from([(u128::MAX.to_string(), true)]));
+    assert_eq!(
+        decode::<BTreeMap<u128, bool>>(&bytes).unwrap(),
+        BTreeMap::from([(u128::MAX, true)])
+    );
+}

@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "only the schemas matter")]
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV6};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,8 @@ fn a_wide_integer_that_cannot_be_read_is_refused_wherever_it_hides() {
         Tagged<i128>, Tagged<Qty<Option<u128>>>, Either<String, Vec<i128>>, Flat<Qty<i128>>,
         Flat<Adjacent<i128>>, Flat<BTreeMap<String, i128>>, (Qty<i128>, [Tagged<Qty<i128>>; 2]),
         BTreeMap<u64, Mixed<Tagged<i128>>>, Tagged<Adjacent<i128>>, Chain,
+        Tagged<BTreeMap<i128, u8>>, Tagged<BTreeMap<u64, i128>>, Tagged<BTreeMap<Ipv4Addr, i128>>,
+        Tagged<(SocketAddrV6, i128)>, Tagged<(BTreeMap<u64, u8>, BTreeMap<bool, u8>, i128)>,
     );
     check!(
         false,
@@ -64,7 +66,8 @@ fn a_wide_integer_that_cannot_be_read_is_refused_wherever_it_hides() {
         Tree,
         Adjacent<i128>,
         Adjacent<Qty<Adjacent<u128>>>,
-        (i128, Tagged<u64>)
+        (i128, Tagged<u64>),
+        BTreeMap<u128, Tagged<BTreeMap<u64, u8>>>
     );
 }
 
@@ -87,5 +90,28 @@ fn a_variant_that_an_earlier_one_takes_is_refused_wherever_it_hides() {
         Mixed<String>, Option<Option<Qty<u8>>>, Option<Either<(), u8>>, Flat<Option<Tagged<u8>>>,
         Either<u64, Either<String, i64>>, Either<Qty<Option<u64>>, Qty<Option<String>>>,
         Legacy<Qty<u64>>, Legacy<Cancel>, Either<Cancel, Qty<u64>>, Either<Cancel, Legacy<String>>,
+    );
+}
+
+#[test]
+fn a_list_that_would_be_read_as_the_fields_of_an_earlier_struct_is_refused() {
+    let read = crate::encoding::decode::<Either<Limit<u64>, Vec<u64>>>(&[0x82, 1, 2]);
+    assert!(matches!(read, Ok(Either::First(Limit { qty: 1, price: 2 }))));
+    check!(
+        true,
+        "give the enum a `tag`",
+        Either<Limit<u64>, Vec<u64>>,
+        Either<Limit<String>, (u64, String)>,
+        Either<Vec<Qty<u8>>, Vec<Vec<u8>>>,
+    );
+    check!(
+        false,
+        "",
+        Either<Vec<u64>, Limit<u64>>,
+        Either<Qty<u64>, Vec<Qty<u64>>>,
+        Either<Qty<u64>, (u64, u64)>,
+        Either<Limit<String>, Vec<u64>>,
+        Either<Limit<u64>, [u64; 1]>,
+        Either<Tagged<u8>, Vec<Tagged<u8>>>,
     );
 }

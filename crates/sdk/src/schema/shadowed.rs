@@ -54,6 +54,7 @@ impl<'a> Search<'a> {
     /// Whether one schema takes the ordinary values of another. A narrow number may come before a wide one, unless it is
     /// in a field: two records that differ by that alone are too alike.
     fn takes(&mut self, earlier: &'a Value, later: &'a Value, is_field: bool, depth: u32) -> bool {
+        let is_named = reference(earlier).is_some();
         let (earlier, later) = (self.resolve(earlier), self.resolve(later));
         if std::ptr::eq(earlier, later) {
             return true;
@@ -96,6 +97,9 @@ impl<'a> Search<'a> {
                     .chain(variants(later).is_empty().then_some(&Value::Null));
                 has("object") && added.any(|it| self.takes_members(earlier, later, it, depth))
             }
+            Some("array") if is_named && has("object") => {
+                self.takes_as_fields(earlier, later, depth)
+            }
             Some("array") => has("array") && self.takes_items(earlier, later, is_field, depth),
             Some("integer") => {
                 has("number") || has("integer") && (is_field || spans(earlier, later))
@@ -133,6 +137,19 @@ impl<'a> Search<'a> {
             && later
                 .get("additionalProperties")
                 .is_none_or(|it| *it == false || takes(rest, it, false))
+    }
+
+    /// Inside an untagged enum, serde also reads a struct from a list of its fields. Their order is not in the schema.
+    fn takes_as_fields(&mut self, earlier: &'a Value, later: &'a Value, depth: u32) -> bool {
+        let Some(fields) = earlier["properties"].as_object() else { return false };
+        let items = || list(&later["prefixItems"]).iter().chain(later.get("items"));
+        let needed: Vec<_> = fields.values().filter(|it| it.get("default").is_none()).collect();
+        let count = |word| later[word].as_u64().map(|it| it as usize);
+        count("minItems").is_none_or(|least| least <= fields.len())
+            && count("maxItems").is_none_or(|most| most >= needed.len())
+            && needed
+                .into_iter()
+                .all(|field| items().any(|it| self.takes(field, it, true, depth + 1)))
     }
 
     fn takes_items(

@@ -36,7 +36,7 @@ pub fn find(root: &Value, complain: fn(&[u8]) -> Option<String>) -> Option<Strin
 enum Sample {
     Plain(Value),
     List(Vec<Sample>),
-    Map(Vec<(String, Sample)>),
+    Map(Vec<(Value, Sample)>),
 }
 
 impl Serialize for Sample {
@@ -120,12 +120,7 @@ impl<'a> Search<'a> {
             }
             Some("integer" | "number") => plain(json!(1)),
             Some("boolean") => plain(json!(false)),
-            Some("string") => plain(json!(match format {
-                "ip" | "ipv4" => "0.0.0.0",
-                "ipv6" => "::",
-                "socket address" => "0.0.0.0:1",
-                _ => "1",
-            })),
+            Some("string") => plain(text(schema)),
             Some("array") => self.items(schema),
             Some("object") => self.members(schema),
             _ => plain(Value::Null),
@@ -149,8 +144,6 @@ impl<'a> Search<'a> {
         let named = |word| schema[word].as_object().into_iter().flatten();
         let mut members: Vec<_> = named("properties").map(|(name, it)| (&**name, it)).collect();
         members.sort_by_key(|(_, it)| it.get("const").is_none());
-        let rest = named("patternProperties").map(|(_, it)| it);
-        members.extend(rest.chain(schema.get("additionalProperties")).map(|it| ("1", it)));
 
         let mut all = Samples::of(Sample::Map(Vec::new()));
         for (name, member) in members {
@@ -163,8 +156,29 @@ impl<'a> Search<'a> {
                 None => {}
             }
         }
+
+        // A map's usual sample is empty, since it may not take the key. No schema says how wide a key that cannot be read is.
+        let numbered = named("patternProperties").map(|(_, it)| (json!(1), it));
+        let others = schema.get("additionalProperties").map(|it| (text(&schema["x-keys"]), it));
+        for (key, value) in numbered.chain(others) {
+            let Some(Samples { any, mut wide }) = self.samples(value) else { continue };
+            wide.extend(key.is_number().then_some(any));
+            let wide = wide.into_iter().map(|it| Sample::Map(vec![(key.clone(), it)])).collect();
+            all = all.with(Samples { any: Sample::Map(Vec::new()), wide }, merge);
+        }
         Some(all)
     }
+}
+
+/// A string that a schema probably takes.
+fn text(schema: &Value) -> Value {
+    json!(match schema["format"].as_str().unwrap_or_default() {
+        "ip" | "ipv4" | "IP address" | "IPv4 address" => "0.0.0.0",
+        "ipv6" | "IPv6 address" => "::",
+        "socket address" | "IPv4 socket address" => "0.0.0.0:1",
+        "IPv6 socket address" => "[::]:1",
+        _ => "1",
+    })
 }
 
 fn merge(one: Sample, other: Sample) -> Sample {

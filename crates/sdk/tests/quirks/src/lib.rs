@@ -108,6 +108,35 @@ enum PlainOrder {
     Sell { qty: u64 },
 }
 
+/// A generic type that holds one.
+#[crankworks::data]
+#[serde(transparent)]
+struct Ticket<T> {
+    order: Order<T>,
+}
+
+/// The same enum with a lifetime, and with bounds of its own.
+#[crankworks::data]
+#[serde(untagged)]
+enum BorrowedOrder<'a> {
+    Buy { qty: Lot },
+    Sell { qty: u64 },
+    Cancel(&'a str),
+}
+
+#[crankworks::data]
+#[serde(untagged, bound = "T: crankworks::Data")]
+enum BoundOrder<T> {
+    Buy { qty: Lot },
+    Sell { qty: T },
+}
+
+/// It holds no such enum, so its parameter may borrow.
+#[crankworks::data]
+struct Page<T> {
+    items: Vec<T>,
+}
+
 fn order(side: String) -> Order<u64> {
     match side.as_str() {
         "buy" => Order::Buy { qty: Lot(5) },
@@ -192,6 +221,29 @@ impl Store {
     #[public]
     async fn sell_untyped(ctx: Context<Self>, qty: u64) -> crankworks::Result<bool> {
         ctx.call("store", "other", "is_purchase", &&PlainOrder::Sell { qty }).await
+    }
+
+    /// Says whether a sale arrives as a purchase, if it is sent in some way whose type has no decoder at hand.
+    #[public]
+    async fn sell_as(ctx: Context<Self>, (way, qty): (String, u64)) -> crankworks::Result<bool> {
+        let (store, other, method) = ("store", "other", "is_purchase");
+        match way.as_str() {
+            "generic" => ctx.call(store, other, method, &Order::Sell { qty }).await,
+            "held" => ctx.call(store, other, method, &Ticket { order: Order::Sell { qty } }).await,
+            "borrowed" => ctx.call(store, other, method, &BorrowedOrder::Sell { qty }).await,
+            "bound" => ctx.call(store, other, method, &BoundOrder::Sell { qty }).await,
+            _ => ctx.call(store, other, "sale", &qty).await.map(Self::is_purchase),
+        }
+    }
+
+    #[public]
+    fn announce(ctx: Context<Self>, side: String) {
+        ctx.emit("sides", &Page { items: vec![side.as_str()] });
+    }
+
+    #[view]
+    fn sale(qty: u64) -> &'static Order<u64> {
+        Box::leak(Box::new(Order::Sell { qty }))
     }
 
     #[view]

@@ -65,10 +65,18 @@ fn an_untyped_call_does_not_turn_a_sale_into_a_purchase() {
 }
 
 #[test]
-#[should_panic(expected = "generic-variant-misread")]
 fn nor_does_it_if_the_enum_is_generic() {
     Simulation::new().seeds(1).run(|cluster| {
         let arrived = cluster.call("store/s/pass_untyped", "sell").ok();
         assert_ne!(arrived, Some(true.into()), "generic-variant-misread");
+    });
+}
+
+#[test]
+fn nor_if_it_is_in_a_generic_type_or_borrows_or_has_bounds_or_is_a_borrowed_result() {
+    Simulation::new().seeds(1).run(|cluster| {
+        let arrived = ["generic", "held", "borrowed", "bound", "result"]
+            .map(|way| [5, 50].map(|qty| cluster.call("store/s/sell_as", (way, qty)).ok()));
+        assert_eq!(arrived, [(); 5].map(|()| [None, Some(false.into())]));
     });
 }
