@@ -28,7 +28,7 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 - A hot actor [does not split by itself](bugs/splits-during-outage.md) while any kernel is down.
 - A request that is [like one that is stuck](bugs/requests-pile-up-behind-dead-kernel.md) behind a dead kernel is refused, even if it would have gone elsewhere.
 - A method whose calls keep leaving [dead letters](bugs/late-letter-dropped-with-flood.md) is refused until an operator closes some.
-- An old task that may have [moved a row](bugs/old-task-moves-a-row.md) holds its vat up until the new version says whether it has.
+- An old task that may have [moved a row](bugs/old-task-moves-a-row.md) holds its vat up until the new version says whether it has. So does one that would [drop a new field](bugs/old-task-carries-a-value.md), until that version allows it.
 
 ## Formats and protocols
 

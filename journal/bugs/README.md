@@ -58,6 +58,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [full-disks-look-well](full-disks-look-well.md): The status looked well while full disks refused every call.
 - [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
 - [gap-stops-healing](gap-stops-healing.md): A kernel with a gap in its history could not replace a dead member.
+- [generic-variant-misread](generic-variant-misread.md): In Rust, a variant of a generic untagged enum arrived as another.
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
@@ -83,6 +84,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [leaders-never-stay](leaders-never-stay.md): While followers loaded behind a cut link, the lead changed hands every two seconds.
 - [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
 - [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md): A dead letter is dropped because others came by way of the same actor.
+- [list-read-as-struct](list-read-as-struct.md): In Rust, a client's list arrived as an earlier variant that holds a struct.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
 - [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.
 - [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
@@ -97,13 +99,16 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [news-of-a-loss-is-lost](news-of-a-loss-is-lost.md): After vouches for two kernels, a call took effect twice and nothing was listed.
 - [news-of-a-loss-pushes-out-first-run](news-of-a-loss-pushes-out-first-run.md): The packet that told of a loss pushed out the message that it had to find.
 - [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
+- [number-keys-unsendable](number-keys-unsendable.md): In Rust, no client could send a map with number keys inside a tagged enum.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
+- [old-task-carries-a-value](old-task-carries-a-value.md): A row that an old task carried out of its map, or swapped, lost its new fields.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
 - [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
 - [one-full-disk-stops-healing](one-full-disk-stops-healing.md): One node with a full disk stopped all healing.
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
 - [orders-report-falsely](orders-report-falsely.md): Operators' commands said what was not so.
+- [ordinary-schemas-refused](ordinary-schemas-refused.md): An app with a map of structs under number keys, or with a tagged struct, could not be upgraded.
 - [outbound-quota-stalls-undo](outbound-quota-stalls-undo.md): Someone else's slow calls kept a refund from being sent.
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [pause-while-reopened-splits-replicas](pause-while-reopened-splits-replicas.md): A pause that came just after a vouch left state that no checkpoint held.
@@ -158,6 +163,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [rust-client-keeps-dead-stream](rust-client-keeps-dead-stream.md): The Rust client kept sending into a dead stream.
 - [rust-error-keeps-writes](rust-error-keeps-writes.md): A Rust method that returned `Err` through an alias kept its writes.
 - [rust-state-never-readable](rust-state-never-readable.md): A Rust actor could store a state that it could never read.
+- [same-length-misread](same-length-misread.md): In Rust, a value was stored although it would be read as another of the same length.
 - [schema-hangs-kernel](schema-hangs-kernel.md): One deploy hung a kernel for good.
 - [scrub-starved-by-checkpoints](scrub-starved-by-checkpoints.md): Large checkpoints kept the scrub from the history.
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.

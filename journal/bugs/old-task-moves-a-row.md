@@ -33,10 +33,9 @@ fail, showed the loss. The TypeScript side has no test with a kernel; `stale::a_
 An old task that finishes one job and adds another to the same map pauses its vat, if the first has a new field that is set, until a version with `is_move` is deployed or the app is rolled back.
 The guest ABI has a new variant, `Direction::Moved`. A crank of old code that adds a row pays for converting the rows that its task has taken. Those are changes of results.
 
-## Still open
+## What it left
 
-`old-task-carries-a-value`, whose test is expected to fail. The kernel does not follow a value into another map, the root value or a message, since no migration relates the two shapes. Nor does it once
-the task has taken more than 4 MiB. [Swaps and copies](old-task-swaps-rows.md) are now followed, within the limits given there.
+See [old-task-carries-a-value](old-task-carries-a-value.md).
 
 ## Independent check
 

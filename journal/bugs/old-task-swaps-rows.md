@@ -25,7 +25,6 @@ A saved task has a new list, which is a change of format. Old code pays for a co
 A task that adds a row and after an await removes another, with a new field that is set, now pauses its vat if there is no `is_move`, as it did in the other order.
 If `is_move` says no to many rows that one crank has changed in place, each is compared with each, and that can pass the fuel for conversions. Those are changes of results.
 
-## Still open
+## What it left
 
-`old-task-carries-a-value`, whose test is expected to fail. With no `is_move`, a swap is not followed. It makes the same asks as a transfer that leaves each of two balances at the other's amount, and to hold back
-all of those would pause ordinary code. Nor is a swap with an await between its writes, a copy that new code has written since, or a copy with over 256 rows added after it.
+See [old-task-carries-a-value](old-task-carries-a-value.md).

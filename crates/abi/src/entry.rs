@@ -57,6 +57,9 @@ pub enum Direction<'a> {
         #[serde(with = "serde_bytes")]
         taken: &'a [u8],
     },
+    /// Neither way. Such a task has seen the value, which has the new shape, and removes it or puts it elsewhere: may what the
+    /// old shape cannot say of it be left behind? The result is a `bool` in postcard.
+    Dropped,
 }
 
 /// What every crank is told, whatever it delivers.

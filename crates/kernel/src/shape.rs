@@ -8,7 +8,8 @@
 //!
 //! What an old task writes lacks whatever the new shape added. Where it replaces a value of the new shape,
 //! it is therefore migrated at once, and the migration is shown the value that it replaces. A row that the task has
-//! [taken out](crate::taken), and puts back or moves, replaces what was taken.
+//! [taken out](crate::taken), and puts back or moves, replaces what was taken. Nothing else that it has seen in part
+//! loses the rest, unless the migration says that it may.
 //!
 //! Shape 0 is stored bare, so an app that has never migrated pays one comparison for each value.
 
@@ -52,6 +53,16 @@ fn mark(shape: Shape, value: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
         return value;
     }
     [&[MARK, shape.0], &*value].concat().into()
+}
+
+/// Why old code may be about to part a value from what it cannot see of it.
+#[derive(Clone, Copy)]
+pub(crate) enum Doubt {
+    Removal,
+    Move,
+    Swap,
+    /// The kernel cannot remember all that the task has written over.
+    TooMany,
 }
 
 /// One actor's state, as one module's code sees it. A `map` of nothing is the root value.
@@ -140,15 +151,47 @@ impl Lens<'_> {
             .flatten())
     }
 
-    /// Holds back a run that may have moved a row.
-    pub fn doubt_move(&self, map: &str) -> Halt {
-        let Address { actor_type, id } = self.actor;
-        let number = u32::from(self.shape_of(self.program, Some(map)).0) + 1;
+    /// Holds back a run, unless each migration that hides something of a stored value from the code lets that be dropped.
+    /// After a rollback the code is no longer behind, and what it writes is all that there is.
+    #[cold]
+    pub fn check_drop(
+        &self,
+        map: Option<&str>,
+        stored: &[u8],
+        doubt: Doubt,
+        fuel: &mut u64,
+    ) -> Result<(), Halt> {
+        if !self.is_behind(map) {
+            return Ok(());
+        }
+        let (shape, value) = unmark(stored);
+        let mut value = Cow::Borrowed(value);
+        for below in (self.shape_of(self.program, map).0..shape.0).rev().map(Shape) {
+            let seen = self.migrate(map, below, &value, Direction::Down, fuel)?;
+            if self.migrate(map, below, &seen, Direction::Up { replaced: None }, fuel)? != *value
+                && self.migrate(map, below, &value, Direction::Dropped, fuel)? != [1]
+            {
+                return Err(self.refuse_drop(map, below, doubt));
+            }
+            value = seen.into();
+        }
+        Ok(())
+    }
+
+    fn refuse_drop(&self, map: Option<&str>, below: Shape, doubt: Doubt) -> Halt {
+        let (Address { actor_type, id }, number) = (self.actor, u32::from(below.0) + 1);
+        let or_same = "says with `is_move` (`isMove`) which row is which, or ";
+        let (deed, other_way) = match doubt {
+            Doubt::Removal => ("removes it, and may have copied it elsewhere", ""),
+            Doubt::Move => ("takes it out, and adds a row that may be the same one", or_same),
+            Doubt::Swap => ("writes over it, and seems to put it under another key", or_same),
+            Doubt::TooMany => ("writes over more rows than can be followed", or_same),
+        };
         let message = format!(
-            "code from before an upgrade has taken a row out of the map `{map}` of {actor_type}/{id} \
-             and adds another, which may need fields of the first; roll back, or deploy a version in \
-             which that map's migration {number} tells a moved row from a new one with `is_move` \
-             (`isMove` in TypeScript)"
+            "code from before an upgrade cannot see all of {} of {actor_type}/{id}, but {deed}; roll \
+             back, or deploy a version in which its migration {number} {other_way}lets the new \
+             fields go with `may_drop` (`mayDrop` in TypeScript)",
+            name_value(map)
         );
         Halt::Failure(Failure::new(FailureKind::Migration, message))
     }
@@ -172,7 +215,7 @@ impl Lens<'_> {
     }
 
     /// A run that would convert more is held back, like one whose migration fails.
-    fn check_budget(&self, fuel: u64) -> Result<(), Halt> {
+    pub fn check_budget(&self, fuel: u64) -> Result<(), Halt> {
         if fuel <= CONVERSION_FUEL {
             return Ok(());
         }
@@ -235,7 +278,7 @@ impl Lens<'_> {
     ) -> Result<Vec<u8>, Halt> {
         let Address { actor_type, id } = self.actor;
         let failed = |why: &str| {
-            let place = map.map_or("the state".into(), |map| format!("a row of the map `{map}`"));
+            let place = name_value(map);
             let way = if direction == Direction::Down { "down" } else { "up" };
             let number = u32::from(below.0) + 1;
             let message = format!(
@@ -256,4 +299,8 @@ impl Lens<'_> {
         *fuel += spent;
         converted.map_err(|failure| failed(&failure.message))
     }
+}
+
+fn name_value(map: Option<&str>) -> String {
+    map.map_or("the state".into(), |map| format!("a row of the map `{map}`"))
 }

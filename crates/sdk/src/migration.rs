@@ -32,9 +32,17 @@ pub trait Migration {
     /// Whether a row that such a task adds to the map is one that it has taken out, under a new key.
     /// If so, `up` is shown the taken row as `replaced`.
     ///
-    /// With no answer, a value that is unchanged has moved, and any other holds its task back.
+    /// With no answer, a value that is unchanged has moved, and for any other [`may_drop`](Self::may_drop) is asked.
     fn is_move(_taken: Self::Before, _added: Self::Before) -> Option<bool> {
         None
+    }
+
+    /// Whether such a task may drop what the old shape cannot say of a value, when it reads the value and then removes it
+    /// or destroys the actor. The task may have copied the rest of it anywhere.
+    ///
+    /// If not, the task is held back. A value that `up` can make again from `down` has nothing to lose, and is not asked about.
+    fn may_drop(_value: Self::After) -> bool {
+        false
     }
 }
 
@@ -78,6 +86,7 @@ fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {
             let is_move = M::is_move(decode_stored(taken, what), decode_stored(value, what));
             Ok(is_move.map_or(vec![0], |is_move| vec![1, is_move.into()]))
         }
+        Direction::Dropped => Ok(vec![M::may_drop(decode_stored(value, what)).into()]),
     };
     match converted {
         Ok(value) => host::tell(&Ask::Return(&value)),

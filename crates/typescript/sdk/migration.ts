@@ -15,9 +15,14 @@ export interface Migration<Before, After> {
   down(after: After): Before;
   /**
    * Whether a row that such a task adds to the table is one that it has taken out, under a new key. If so, `up` is shown
-   * the taken row as `replaced`. With no answer, a value that is unchanged has moved, and any other holds its task back.
+   * the taken row as `replaced`. With no answer, a value that is unchanged has moved, and for any other `mayDrop` is asked.
    */
   isMove?(taken: Before, added: Before): boolean | undefined;
+  /**
+   * Whether such a task may drop what the old shape cannot say of a value, when it reads the value and then deletes it or
+   * destroys the actor. If not, the task is held back. A value that `up` can make again from `down` is not asked about.
+   */
+  mayDrop?(value: After): boolean;
 }
 
 type Steps = Migration<any, any>[];

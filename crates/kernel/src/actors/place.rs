@@ -74,6 +74,10 @@ impl RowName {
         Self(Name::of([&end]))
     }
 
+    pub fn map(&self) -> &str {
+        str::from_utf8(self.map_and_key().0).expect("it was made of a string")
+    }
+
     pub fn map_and_key(&self) -> (&[u8], &[u8]) {
         map_and_key(self.0.bytes())
     }

@@ -16,9 +16,14 @@ use crate::network::Weather;
 
 const KERNELS: usize = 3;
 
-#[allow(clippy::disallowed_methods, reason = "the test reads the module that it has built")]
 pub fn typescript() -> Vec<u8> {
-    let project = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("typescript/tests/shops");
+    build_project("shops")
+}
+
+#[allow(clippy::disallowed_methods, reason = "the test reads the module that it has built")]
+pub fn build_project(name: &str) -> Vec<u8> {
+    let project =
+        Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("typescript/tests").join(name);
     let module = crank_typescript::build(&project).unwrap_or_else(|error| panic!("{error}"));
     std::fs::read(module).unwrap()
 }

@@ -20,6 +20,7 @@ const enum Direction {
   Up,
   Down,
   Moved,
+  Dropped,
 }
 
 const enum Status {
@@ -160,11 +161,17 @@ function migrate(end: number): Status {
   const replaced = direction === Direction.Up && readByte() === 1 ? readStored(after, "value") : undefined;
   const taken = direction === Direction.Moved ? readStored(before, "value") : undefined;
   seek(valueAt);
-  const value = readStored(isDown ? after : before, "value");
+  const value = readStored(isDown || direction === Direction.Dropped ? after : before, "value");
   seek(end);
   if (direction === Direction.Moved) {
     const isMove = migration.isMove?.(taken, value), start = begin(Ask.Return);
     writeBytes(isMove === undefined ? [0] : [1, isMove ? 1 : 0]);
+    tell(start);
+    return Status.Done;
+  }
+  if (direction === Direction.Dropped) {
+    const mayDrop = migration.mayDrop?.(value) === true, start = begin(Ask.Return);
+    writeBytes([mayDrop ? 1 : 0]);
     tell(start);
     return Status.Done;
   }

@@ -57,3 +57,16 @@ fn a_migration_says_whether_a_row_has_moved() {
         assert_eq!(outcome.asks, [postcard::to_allocvec(&Ask::Return(&answer)).unwrap()]);
     }
 }
+
+#[test]
+fn a_migration_says_whether_new_fields_may_be_dropped() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    for (note, may_drop) in [(b'a', true), (b'b', false)] {
+        let value = &[&b"\xa2\x65count\x01\x64note\x61"[..], &[note]].concat();
+        let direction = Direction::Dropped;
+        let asked = Conversion { actor_type: "noted", migration: 0, value, direction };
+        let outcome = Delivery::of(&Entry::Migrate(asked)).run(&module);
+        let answer = postcard::to_allocvec(&may_drop).unwrap();
+        assert_eq!(outcome.asks, [postcard::to_allocvec(&Ask::Return(&answer)).unwrap()]);
+    }
+}

@@ -3,6 +3,7 @@
 //! They share a module, to be built once. A test picks one by changing a byte of the file.
 
 mod booking;
+mod cards;
 mod fees;
 mod first;
 mod hidden;
@@ -42,6 +43,9 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'3' => ("3", Registered::of::<third::Purse>()),
         b'4' => ("4", Registered::of::<others::skewed::Purse>()),
         b'5' => ("5", Registered::of::<others::opened::Purse>()),
+        b'C' => ("cards", Registered::of::<cards::old::Purse>()),
+        b'D' => ("strict", Registered::of::<cards::strict::Purse>()),
+        b'E' => ("lenient", Registered::of::<cards::lenient::Purse>()),
         b'a' => ("plain", Registered::of::<fees::plain::Purse>()),
         b'b' => ("with_fee", Registered::of::<fees::with_fee::Purse>()),
         b'c' => ("polite", Registered::of::<fees::polite::Purse>()),

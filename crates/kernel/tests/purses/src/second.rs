@@ -58,6 +58,10 @@ impl<const UNLUCKY: i64> Migration for PocketCents<UNLUCKY> {
     fn is_move(taken: i64, added: i64) -> Option<bool> {
         (UNLUCKY == i64::MIN).then_some(added == taken || added == taken + 1)
     }
+
+    fn may_drop(_: Sum) -> bool {
+        UNLUCKY == i64::MIN
+    }
 }
 
 pub struct Cents<const UNLUCKY: i64>;

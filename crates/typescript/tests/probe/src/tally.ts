@@ -133,6 +133,7 @@ const withNote: Migration<number, { count: number; note: string }> = {
   up: (count, replaced) => ({ count, note: replaced?.note ?? "" }),
   down: ({ count }) => count,
   isMove: (taken, added) => (taken === 0 ? undefined : added === taken + 1),
+  mayDrop: ({ note }) => note === "a",
 };
 
 @actor
