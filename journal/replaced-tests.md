@@ -340,3 +340,8 @@ These were changed along with their fixes, and nobody else has checked them yet.
 | `a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room` | It demanded that a full disk is not pruned, which was [the bug](bugs/full-disk-never-pruned.md). Its successor demands the pruning, and the note once there is room |
 | The two tests of a gap that holds up archiving | `held-up/` is [gone](bugs/unsent-gap-stops-archiving.md). `unsent_gaps.rs` demands the same report, and the same segments in the store's history |
 | The archive tests' stand-in for a replica | Its disk gives the new error for a folder that cannot be listed |
+
+## An old task's swap
+
+The expected failure of `old-task-carries-a-value` demanded that a swap keep its rows' new fields with no `is_move`. That swap makes the same asks as a transfer, so the task is now [held back](bugs/old-task-carries-a-value.md).
+The test demands that, then deploys `is_move`, and demands the same summary as before. The third version of `purses` has a `may_drop`, since the test of moves has it say that a taken row is gone for good. This has had no independent check.

@@ -41,6 +41,8 @@ which is shown both values, can refuse.
 It now demands that the task waits, and the same summary once `is_move` is deployed. Five of these tests were seen to fail with the question of `may_drop` taken out. `the_same_holds_in_typescript` has a carry, a swap and two ordinary tasks,
 and `stale::a_migration_says_whether_new_fields_may_be_dropped` asks TypeScript's migration directly.
 
+`old-task-wipes-new-field` was run unchanged on this fix, and shows no bug.
+
 ## Cost
 
 An old task that consumes a row, or destroys its actor, after new code has set a new field there, pauses its vat until a version with `may_drop` is deployed or the app is rolled back. So does one that calls another actor while it has such a row out,
