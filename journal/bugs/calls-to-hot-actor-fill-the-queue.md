@@ -37,5 +37,5 @@ The first fix looked for one actor with most of the calls. Beside two slow actor
 A sample of the queue could not find more than about ten actors, so beside twenty a neighbour's call was refused again. A leader now counts its undecided calls exactly, by actor and by method (`node/src/replica/census.rs`).
 A call gets a place in the reserve if its actor or its method has at most half as much waiting as that of the average call, and under a sixteenth of what is left of the reserve.
 
-`a_queue_that_is_full_of_calls_to_many_actors_takes_one_to_another_actor_or_method` tests both. With one call to each of thousands of actors, another call of the same method is like all of them, and is refused with them.
+`a_queue_that_is_full_of_calls_to_many_actors_takes_one_to_another_actor_or_method` tests both, and failed before. With one call to each of thousands of actors, another call of the same method is like all of them, and is refused with them.
 The cost: a leader updates two small hash tables three times for each call, which was not measured.

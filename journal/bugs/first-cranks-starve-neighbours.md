@@ -22,7 +22,7 @@ To let newcomers go first would starve whoever came before a stream of them. To 
 ## Test
 
 That test, which was expected to fail until now. It allows two costly cranks instead of four, and also floods by way of relays, sleeps and replies. `a_costly_call_to_each_of_many_vats_holds_up_no_other_method_or_principal` floods from clients.
-The queue's random test now rests lanes too.
+Both failed when lanes did not rest. The queue's random test now rests lanes too.
 
 ## Cost
 

@@ -34,7 +34,7 @@ By default one principal gets about 190 KB a second of large results from calls 
 
 Keys, and outcomes of up to 256 bytes, were bounded by the principal's rate alone, and an admin has none. A kernel now counts each principal's part of its pages of keys (`kernel/src/keys/volume.rs`). Once they take sixteen quotas together,
 which is 4 GiB by default, a principal with more than its even share of a quarter of that is refused until some expire. Its repeats are still answered.
-`keys::a_principal_whose_keys_keep_too_many_small_outcomes_is_refused_until_some_expire` tests that.
+`keys::a_principal_whose_keys_keep_too_many_small_outcomes_is_refused_until_some_expire` failed without the refusal.
 
 The cost: by default one kernel sustains about 10,000 calls a second that each have a different outcome of 256 bytes, or 70,000 with equal ones. A page is read twice more, which was not measured. No format has changed.
 

@@ -22,7 +22,7 @@ To park the sending or the receiving vat was rejected, since one principal could
 
 ## Test
 
-That test, which was expected to fail until now. `requests_that_were_admitted_together_wait_while_there_are_far_too_many_letters` checks the stop, by way of one actor and of many, and that all of them end well once letters are closed.
+That test, which was expected to fail until now. `requests_that_were_admitted_together_wait_while_there_are_far_too_many_letters` checks the stop, by way of one actor and of many, and that all of them end well once letters are closed. It failed with the stop taken out.
 Three older tests demanded that letters be dropped or that a whole method be refused, and [were changed](../replaced-tests.md#letters-that-are-never-dropped).
 
 ## Cost

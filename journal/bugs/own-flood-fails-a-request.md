@@ -34,7 +34,7 @@ Now a crank that finds no room is taken back and *put off*, if a timer, a sleep 
 Tasks could all wait for each other, so one request at a time may use a reserve of 64 MiB, until it ends or for an hour.
 
 Both tests now pass, and the one in `keys` demands that the whole flood ends well too. `quotas::requests_that_must_all_grow_twice_before_any_can_end_all_end_well` checks the reserve, and that a timer which is put off
-runs once and can be cancelled. [Two other tests were changed](../replaced-tests.md#cranks-that-are-put-off).
+runs once and can be cancelled. The first two failed when nothing was put off, and the third without the reserve. [Two other tests were changed](../replaced-tests.md#cranks-that-are-put-off).
 
 The cost: a crank that is put off runs again, in up to a tenth of the kernel's time, and later timers of its actor can overtake it. Format: the kernel's head names the request that has the reserve.
 

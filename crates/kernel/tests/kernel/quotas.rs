@@ -258,7 +258,7 @@ fn requests_that_must_all_grow_twice_before_any_can_end_all_end_well() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
     (0..200_000).for_each(|_| cluster.step());
-    let grow = [Add(1), Sleep(DAY_MS), Hoard(2 * MB), Sleep(60_000), Hoard(MB), Sleep(1)];
+    let grow = [Add(1), Sleep(DAY_MS), Hoard(2 * MB), Sleep(60_000), LargeTimers(1, MB / 2)];
     let tickets: Vec<_> = (0..338).map(|_| cluster.begin("hog", &grow)).collect();
     cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(1000)])]);
     cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(5000)])]);
