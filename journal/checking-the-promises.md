@@ -35,9 +35,36 @@ The later runs were of builds by `cargo xtask build --quick`. All their clusters
 | `de1bd30` | Seven of the eleven clusters, seed 321431 | **`damage` failed** in `three` and `five`: [a new bug](bugs/scrub-starved-by-checkpoints.md), now fixed. **`outages` failed** for `trades-pile-up`, whose fix came later. Ten more failed only for lack of the other clusters' evidence |
 | `bb79001` | `besieged` and `beset` | Stopped half way, to make room for the next run. No observation had been wrong, and the records were not judged |
 | `bb79001`, with the scrub's fix | The full run, seed 454188 | 64 passed, 0 failed |
-| The same | The storm, in all nine forms, the plain one on five nodes; and once more with two vouches | All ten held. It does not judge waits. The longest were 12 s, and 42 s in one run with vouches, which was not looked into. Repeats of known keys still got 429 |
+| The same | The storm, in all nine forms, the plain one on five nodes; and once more with two vouches | All ten held. It does not judge waits. The longest were 12 s, and 42 s in one run with vouches, which was [the script's own](#the-wait-of-42-seconds). Repeats of known keys still got 429 |
 
 No run of these commits saw a wrong answer or lost data. Fixes that came after `bb79001`, but for the scrub's, were in none of them.
+
+## The run on f9b989a
+
+This was a release build, with all clusters side by side at a load of 100 to 250. The seed was 496310, and the result **51 passed, 13 failed**. No rule saw a wrong answer or lost data.
+Five clusters stopped early, and nine of the failures only follow from that.
+
+| Where | What | Cause |
+|---|---|---|
+| `beset`, `meddled` | Nodes never met again after restarts, which in `meddled` also failed `rollbacks` | [A bug](bugs/slow-witnesses-keep-nodes-apart.md), now fixed. Slow links alone reproduce it. That it was the only cause here is likely, but not shown |
+| `five`, `spread` | `goes-on` failed in `forget_by_old_disk` | [The check's mistake](replaced-tests.md#the-pause-for-a-copy-of-a-disk): it began a fault while a node was still demoted |
+| `roomy` | `shape`: a sound call got 400 | [A bug](bugs/late-body-called-bad.md), now fixed |
+| `besieged` | `costly-floods`: the flood had not arrived after two minutes | It was arriving steadily, at two notices a second, and 265 of 400 had come. The machine was too busy for that fault, which was left as it is |
+
+So `dead-machines`, `detours`, `outages`, `key-rules`, `tidewater` and `http` were not tried on that commit. The full run was not repeated.
+With those fixes, the storm with two vouches held, and `forget_by_old_disk` passed on `three`.
+
+Scripts that were written for one use then tried 33 promises that no rule judges, or judges only in part. [PROMISES.md](../checks/promises/PROMISES.md) has each result, after "Tried once".
+They found [a read with a revoked token](bugs/cut-off-door-reads-with-revoked-token.md), now fixed, and [the loss of a halted replica's evidence](bugs/evidence-lost-at-a-kill.md).
+None was added to the check. No run has had a link of little bandwidth.
+
+## The wait of 42 seconds
+
+The storm gives up on a call after 25 s, so it can report an answer after 42 s only if its own process has stood still for at least 17. Its log shows that: steps that take a second took a minute,
+and 13,042 of its own remedies timed out. So that figure says nothing of the nodes.
+
+By reading, a call's limit runs from before its body and its actor's type are waited for, and the node's loop, which runs no actor, ends it. Only a secure node that has just started or woken
+waits beforehand, for about two seconds. With a limit of 3 s, the latest of 7,779 answers through kills and cuts took 3.1 s. In the full run above, the latest from a node that was not paused took 5.4 s.
 
 ## The failure on a9fa1a2
 

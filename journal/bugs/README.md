@@ -248,4 +248,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
+- [evidence-lost-at-a-kill](evidence-lost-at-a-kill.md): A replica that is killed just after it halts loses its evidence.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

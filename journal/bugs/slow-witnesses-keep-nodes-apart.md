@@ -6,7 +6,7 @@ Reproduction: `slow-witnesses-keep-nodes-apart`
 
 In a full run of `checks/promises` at a load of 250, two secure clusters stopped after their nodes had restarted, one for six minutes. Their links went through starved proxies.
 Nodes logged "no other node has confirmed that it is still a member". The open clusters beside them went on.
-With 0.33 s of delay each way on every link, a secure cluster of five that restarted did the same.
+With 0.33 s of delay each way on every link, the nodes of a secure cluster of five that restarted logged the same, and did not all become ready.
 
 ## Cause
 
@@ -21,6 +21,9 @@ The same rule judges the answers. If they speak for the process, its next call i
 ## Test
 
 `nodes_that_start_together_hear_each_other_though_all_witnesses_are_slow`. It was seen to fail without the fix.
+
+With real processes, those slow links and an election timeout of 3 s, all nodes were ready after 17 s. Without the fix they were not after 45 s.
+At the default timeout of 0.8 s, which is little more than such a round trip, they were still not all ready after 30 s with the fix. That was not looked into.
 
 ## Cost
 
