@@ -52,9 +52,9 @@ Five clusters stopped early, and nine of the failures only follow from that.
 | `besieged` | `costly-floods`: the flood had not arrived after two minutes | It was arriving steadily, at two notices a second, and 265 of 400 had come. The machine was too busy for that fault, which was left as it is |
 
 So `dead-machines`, `detours`, `outages`, `key-rules`, `tidewater` and `http` were not tried on that commit. The full run was not repeated.
-With those fixes, the storm with two vouches held, and `forget_by_old_disk` passed on `three`.
+With those fixes, the storm held with two vouches and with keys that expire, with no wait over 10.1 s, and `forget_by_old_disk` passed on `three`.
 
-Scripts that were written for one use then tried 33 promises that no rule judges, or judges only in part. [PROMISES.md](../checks/promises/PROMISES.md) has each result, after "Tried once".
+Scripts that were written for one use then tried 34 promises that no rule judges, or judges only in part. [PROMISES.md](../checks/promises/PROMISES.md) has each result, after "Tried once".
 They found [a read with a revoked token](bugs/cut-off-door-reads-with-revoked-token.md), now fixed, and [the loss of a halted replica's evidence](bugs/evidence-lost-at-a-kill.md).
 None was added to the check. No run has had a link of little bandwidth.
 
