@@ -42,6 +42,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [fast-clock-hides-late-command](fast-clock-hides-late-command.md): A fast clock let a late resume lift a later pause.
 - [firms-park-each-other](firms-park-each-other.md): With a low quota two firms parked each other for good.
 - [first-cranks-starve-neighbours](first-cranks-starve-neighbours.md): One costly message to each of many vats makes a newcomer wait for them all.
+- [first-lost-batch-believed](first-lost-batch-believed.md): After a vouch, a reply from the first lost batch was believed, with no incident.
 - [first-refusal-comes-late](first-refusal-comes-late.md): The first refusal without a majority came after over two seconds.
 - [first-value-forgotten](first-value-forgotten.md): A field that was set to its first value took the next version's.
 - [flapping-links](flapping-links.md): Trades waited for over five seconds while a leader's links came and went.

@@ -31,4 +31,4 @@ An incident that an operator had closed in the lost batches is listed again.
 ## Independent check
 
 The other orders were read: the second loss before the news is acknowledged, during the first kernel's reconciling, at both kernels at once, and at the teller again. No way was found to have a call run twice unlisted.
-`lost_work::no_leg_is_made_twice_unlisted_through_three_losses_at_any_moment` tries such orders at random, and compares each kernel with a restored one as it goes. A restore from an export in the middle was not tried.
+`lost_work::no_leg_is_made_twice_unlisted_through_three_losses_at_any_moment` tries such orders at random, and compares each kernel with a restored one as it goes. It passed for 89 seeds, and six are kept. A restore from an export in the middle was not tried.

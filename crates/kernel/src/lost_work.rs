@@ -33,7 +33,7 @@ const CHANGE: &[u8] = b"\xa1\x66change";
 /// What a reopened kernel tells a peer.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Loss {
-    /// The first batch that it has lost.
+    /// The batch that reopened it. Lost ones may also have the numbers of the elections or uncommitted batches before that.
     pub batch: BatchIndex,
     /// The numbers of the frames that lost batches sent to the peer.
     pub orphaned: Range<u64>,
@@ -81,7 +81,6 @@ impl State {
         waiting: &[Message],
         work: &mut Work,
     ) -> Result<(), Fault> {
-        self.mark_orphans(waiting.iter().filter(|it| it.is_from(peer, loss.batch)))?;
         let mut sent = self.mail.streams.sent_to(peer, 0)?;
         let is_for_peer = |it: &&Message| self.mail.slots.owner(it.lane.to) == peer;
         sent.extend(self.mail.waiting().filter(is_for_peer).cloned());
@@ -89,6 +88,11 @@ impl State {
         let recent = &mut self.mail.streams.recent;
         let lost = recent.list_once(peer, Way::Out, loss.lost)?;
         let orphaned = recent.list_once(peer, Way::In, loss.orphaned)?;
+        // A batch's number tells only of those that are forgotten, and not of all: an election may have taken it since.
+        let sums = BTreeSet::from_iter(orphaned.messages.iter().map(|it| it.letter.checksum()));
+        let is_orphan =
+            |it: &&Message| sums.contains(&it.letter.checksum()) || it.is_from(peer, loss.batch);
+        self.mark_orphans(waiting.iter().filter(is_orphan))?;
 
         let mut replies = replies_in(&orphaned.messages)?;
         self.list_lost(peer, &lost.messages, &mut replies, work)?;

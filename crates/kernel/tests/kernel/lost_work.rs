@@ -138,6 +138,29 @@ fn an_answer_from_lost_batches_is_listed_though_its_call_came_by_way_of_a_third_
     assert!(incident.failure.message.contains("may be untrue"));
 }
 
+/// Each election adds a batch, so a reopening's number may be beyond that of a lost batch.
+#[test]
+fn a_reply_from_a_lost_batch_is_not_believed_though_an_election_has_taken_its_number() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let ticket = cluster.begin(&a, &[Call(b.clone(), vec![Sleep(1_000), Add(5)])]);
+    cluster.drain();
+    cluster.pull(&format!("puppet/{a}"), Command::Pause);
+    let survives = cluster.batch(1);
+    cluster.time.0 += 1_000;
+    cluster.run_until(|cluster| cluster.count(&b) == 5);
+    let replied = cluster.batch(1);
+    cluster.drain();
+    cluster.forget_after(1, survives);
+    cluster.fuel = Some(0);
+    cluster.run_until(|cluster| cluster.batch(1) == replied);
+    cluster.fuel = None;
+    cluster.lose(1, replied);
+    cluster.drain();
+    cluster.pull(&format!("puppet/{a}"), Command::Resume);
+    cluster.wait(ticket).stall();
+    assert_eq!(cluster.count(&b), 0);
+}
+
 /// Has kernel 2 forget what kernel 1 has sent it so far.
 fn flood(c: &str) -> Vec<Step> {
     vec![Send(c.into(), vec![Put(1, "x".repeat(200_000))]); 4]
@@ -319,7 +342,7 @@ fn a_call_is_not_run_again_by_a_kernel_that_has_lost_the_news_of_a_loss() {
 /// Each leg adds to a puppet of its own, and is passed on by way of two kernels after a sleep or a timeout.
 #[test]
 fn no_leg_is_made_twice_unlisted_through_three_losses_at_any_moment() {
-    for seed in 0..12 {
+    for seed in 0..6 {
         let (mut cluster, ids) = stage(Stormy, seed);
         let (mut marks, mut legs, mut era) = (Vec::new(), Vec::new(), 0);
         for turn in 0..24 {

@@ -104,9 +104,17 @@ impl Survivors {
                 let taken = taken.filter(|it| it.kernel == stretch.loser);
                 return crank.id.batch <= stretch.left_by && taken.count() < sent.count();
             }
-            matches!(crank.source, Source::Delivery(it)
-                if it.kernel == stretch.loser && (stretch.lost..=stretch.left_by).contains(&it.batch))
+            let Source::Delivery(source) = crank.source else { return false };
+            source.kernel == stretch.loser
+                && source.batch <= stretch.left_by
+                && !self.has_surviving_cause(crank)
         })
+    }
+
+    fn has_surviving_cause(&self, crank: &Delivery) -> bool {
+        let Source::Delivery(source) = crank.source else { return true };
+        let mut sends = self.cranks.get(&source).into_iter().flat_map(|cause| &cause.sends);
+        sends.any(|sent| sent.vat == crank.vat && sent.content == crank.content)
     }
 
     /// Sorts the cranks that `matters` accepts into what is left of each request. A crank belongs with the one that
@@ -179,11 +187,9 @@ impl Survivors {
             return None;
         };
         let has_lost_cause = |crank: &Delivery| {
-            let Source::Delivery(source) = crank.source else { return false };
-            let mut sends = self.cranks.get(&source).into_iter().flat_map(|cause| &cause.sends);
             // The second run's cause may have the name of the lost one.
-            crank.source == repeat.source
-                || !sends.any(|sent| sent.vat == crank.vat && sent.content == crank.content)
+            matches!(crank.source, Source::Delivery(_))
+                && (crank.source == repeat.source || !self.has_surviving_cause(crank))
         };
         let has_answered = |crank: &Delivery| {
             let mut course = self.course(crank, |_| true).cranks.into_iter();

@@ -10,10 +10,9 @@ pub struct Departures(BTreeMap<(KernelId, KernelId), BTreeMap<u64, BatchIndex>>)
 
 /// A stretch of a stream that was too old to be listed one by one.
 pub struct Stretch {
-    /// The kernel that has the incident, and the one that has lost batches from `lost` on.
+    /// The kernel that has the incident, and the one that has lost batches.
     pub witness: KernelId,
     pub loser: KernelId,
-    pub lost: BatchIndex,
     /// Whether the stream leads to the loser.
     pub is_outward: bool,
     /// The sender's batch by which the last of them had left.
@@ -33,14 +32,13 @@ impl Departures {
     pub fn stretch_of(&self, witness: KernelId, incident: &Incident) -> Option<Stretch> {
         let (words, _) = incident.failure.message.split_once(" it; they are too old")?;
         let words = Vec::from_iter(words.split(' '));
-        let ["kernel", loser, "lost", "its", "batches", "from", lost, .., last, way] = words[..]
-        else {
+        let ["kernel", loser, "lost", "its", "batches", .., last, way] = words[..] else {
             panic!("{words:?} name no stretch");
         };
         let number = |word: &str| word.parse::<u64>().expect("it is a number");
         let (loser, is_outward) = (KernelId(number(loser) as u32), way == "to");
         let stream = &self.0[&if is_outward { (witness, loser) } else { (loser, witness) }];
         let (_, &left_by) = stream.range(number(last)..).next().expect("it was in a packet");
-        Some(Stretch { witness, loser, lost: BatchIndex(number(lost)), is_outward, left_by })
+        Some(Stretch { witness, loser, is_outward, left_by })
     }
 }

@@ -1,0 +1,29 @@
+# After a vouch, a reply from the first lost batch was believed, with no incident
+
+Reproduction: none with real nodes. The test below shows it. The simulator led to it at seed 5063 of `--only majority-wipe,paused-vat`, once `check_legs` no longer skipped seeds with messages that were too old
+to be listed, and with the room for recent messages cut to 24 KiB for that run. The judge's first form had made the same mistake as the kernel, and that was what failed there.
+
+## How it showed
+
+A reply that told of an effect waited at a paused caller. The callee's kernel lost the batch that had made the effect. The caller was resumed, and told its client that all was done. Its kernel listed nothing.
+
+## Cause
+
+A peer knew a waiting message for an orphan by its batch: that of the reopening, or a later one. But the election before a reopening adds a batch too, so the first lost batch has a lower number.
+The reply was not listed either, since one that still waits is taken to be delivered as stalled. The kernel's tests had no elections.
+
+## Fix
+
+A waiting message is also an orphan if it is among the frames that lost batches sent (`kernel/src/lost_work.rs`). That covers a log that ends in uncommitted batches too.
+
+## Test
+
+`kernel/lost_work::a_reply_from_a_lost_batch_is_not_believed_though_an_election_has_taken_its_number`. It was seen to fail without the fix.
+
+## Still open
+
+By reading: such a reply is still believed if its kernel has forgotten the frame. The incident for messages that are too old to be listed then names its number.
+
+## Cost
+
+A reply that a surviving batch had made and only a lost one had sent now stalls its caller too, if it still waits. No format changed.
