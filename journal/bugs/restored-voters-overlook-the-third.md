@@ -36,3 +36,9 @@ A test in `lost_majority` does the same with real processes. Their refusal had n
 - If both other replicas of three restart together beside a dead one, or three of five, the kernel waits for that one or for an empty node in its place. It did so before there were demotions too.
 - So does one whose second voter restarts on an older log before the first has caught up.
 - `Members::demoted` is also set in the joint step of a move, in batches and messages. In the joint steps of a move and a promotion, the demoted member's signature counts among the outgoing.
+
+## Not yet explained
+
+The wide search `wide_one_good_disk_in_an_absence`, which CI does not run, fails after about four million states. It finds no loss up to there. It finds a state in which one voter has caught up and the two
+still do not go on without the demoted member, in a scenario that lets both of their disks be old. That path has not been studied, so either the replicas wait needlessly or the demand is too strong there.
+`wide_absence`, which spoils only a minority, holds in all of its 1,952,677 states.
