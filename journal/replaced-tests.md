@@ -345,3 +345,8 @@ These were changed along with their fixes, and nobody else has checked them yet.
 
 The expected failure of `old-task-carries-a-value` demanded that a swap keep its rows' new fields with no `is_move`. That swap makes the same asks as a transfer, so the task is now [held back](bugs/old-task-carries-a-value.md).
 The test demands that, then deploys `is_move`, and demands the same summary as before. The third version of `purses` has a `may_drop`, since the test of moves has it say that a taken row is gone for good. This has had no independent check.
+
+## The simulator waits for a damaged batch to be mended after a vouch too
+
+Seed 1799168654000636 with `--sagas`, at `f9b989a`, failed inside the simulator. A bit had been flipped in a batch in one replica's memory, which a replica notices only when somebody asks for that batch. Without a vouch, the
+simulator asks, and waits until it has been mended. After a vouch it took the mending for granted. It now demands it there too (`World::agrees`), which is one more condition.

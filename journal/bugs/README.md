@@ -111,6 +111,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [orders-report-falsely](orders-report-falsely.md): Operators' commands said what was not so.
 - [ordinary-schemas-refused](ordinary-schemas-refused.md): An app with a map of structs under number keys, or with a tagged struct, could not be upgraded.
 - [outbound-quota-stalls-undo](outbound-quota-stalls-undo.md): Someone else's slow calls kept a refund from being sent.
+- [overload-answers-nobody](overload-answers-nobody.md): An overloaded kernel ran every call too late, and answered none.
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [pause-while-reopened-splits-replicas](pause-while-reopened-splits-replicas.md): A pause that came just after a vouch left state that no checkpoint held.
 - [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.

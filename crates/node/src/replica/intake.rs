@@ -39,6 +39,8 @@ pub struct Waiter {
     pub callee: [Sender; 2],
     /// A hash of its whole request, taken only while repeats are about.
     pub mark: Option<Hash>,
+    /// Whether it came to a full queue, and took a place in the reserve.
+    pub is_in_reserve: bool,
 }
 
 /// Invariant: a waiter is in exactly one of the three collections.
@@ -74,9 +76,9 @@ impl Intake {
         self.queue.len() + self.attempts.len()
     }
 
-    /// When the client that has waited longest for a batch came.
-    pub fn queued_since(&self) -> Option<Instant> {
-        self.queue.front().map(|(_, waiter)| waiter.since)
+    /// The client that has waited longest for a batch.
+    pub fn first_queued(&self) -> Option<&Waiter> {
+        self.queue.front().map(|(_, waiter)| waiter)
     }
 
     /// Clients' inputs that are in no batch yet.

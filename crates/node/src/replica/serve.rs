@@ -145,19 +145,21 @@ impl Replica {
             return Err(self.unavailable(why));
         }
         let callee = Sender::of_callee(&operation);
+        let is_in_reserve = writes && self.has_too_much_input(cx);
         let intake = &mut self.lead.as_mut().expect("only a leader admits").intake;
         let mark = match &operation {
             Operation::Call(request, Until::Finished) => intake.mark(request),
             _ => None,
         };
         let since = cx.now.steady;
-        let waiter = |until| Waiter { origin, until, since, date, sender, callee, mark };
+        let waiter =
+            |until| Waiter { origin, until, since, date, sender, callee, mark, is_in_reserve };
         if let Some(saved) = intake.join(waiter(Until::Finished)) {
             self.respond(cx, origin, Response::Reply(saved));
             return Ok(());
         }
         let is_full = match writes {
-            true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender, callee),
+            true => is_in_reserve && !self.is_crowded_out(cx, sender, callee),
             false => self.has_too_many_reads(cx, sender),
         };
         if is_full {
@@ -231,7 +233,7 @@ impl Replica {
             let is_stale = |since| cx.since(since) > patience;
             lead.intake.undecided() >= limits.queued_requests
                 || lead.intake.queued_bytes() >= limits.queued_bytes()
-                || lead.intake.queued_since().is_some_and(is_stale)
+                || lead.intake.first_queued().is_some_and(|it| is_stale(it.since))
         })
     }
 
@@ -240,6 +242,12 @@ impl Replica {
         let (Some(Lead { intake, .. }), limits) = (&self.lead, &cx.config.limits) else {
             return false;
         };
+        // Some always have less waiting than others, so by turns they would keep the queue too long for any answer to be in time.
+        let patience = cx.config.timing.election / 2;
+        if intake.first_queued().is_some_and(|it| it.is_in_reserve && cx.since(it.since) > patience)
+        {
+            return false;
+        }
         // At twice the limit of bytes, packets from other kernels are dropped.
         let has_room = |halves: usize| {
             intake.undecided() < limits.queued_requests * (2 + halves) / 2

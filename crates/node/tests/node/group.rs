@@ -27,6 +27,8 @@ pub struct Group {
     /// These nodes' loads wait there likewise.
     pub loading: Vec<NodeId>,
     waiting: Vec<(NodeId, Effect)>,
+    /// If there is this list, each run's result waits in it for the next step of time.
+    pub late_runs: Option<Vec<(NodeId, Event)>>,
     /// These two nodes hear nothing from each other.
     pub cut: Option<[NodeId; 2]>,
     /// Each node's archive says this of its history when it seals a checkpoint, and zeros if it is not named.
@@ -72,6 +74,7 @@ impl Group {
             slow: None,
             loading: Vec::new(),
             waiting: Vec::new(),
+            late_runs: None,
             cut: None,
             histories: BTreeMap::new(),
             kept: Vec::new(),
@@ -170,6 +173,7 @@ impl Group {
 
     fn settle(&mut self) {
         let now = self.now();
+        self.events.extend(self.late_runs.iter_mut().flat_map(std::mem::take));
         for (node, effect) in std::mem::take(&mut self.waiting) {
             self.carry_out(node, effect);
         }
@@ -221,7 +225,11 @@ impl Group {
             }
             Effect::Run(run) if self.frozen != Some(node) => {
                 self.runs += 1;
-                self.post(node, Event::Ran(run.perform()));
+                let ran = Event::Ran(run.perform());
+                match &mut self.late_runs {
+                    Some(late) => late.push((node, ran)),
+                    None => self.post(node, ran),
+                }
             }
             Effect::Archive(_, Order::Load { .. }) if self.unloadable == Some(node) => {
                 self.post(node, Event::Archive(KERNEL, Report::Panicked("in a restore".into())));

@@ -143,3 +143,27 @@ fn a_queue_that_is_full_of_calls_to_many_actors_takes_one_to_another_actor_or_me
         assert_eq!(finished.count(), expected, "beside {actors} actors");
     }
 }
+
+/// The kernel takes one call a step and is offered four, by two principals. One of them always has less waiting.
+#[test]
+fn a_kernel_that_is_overloaded_for_long_goes_on_answering() {
+    let limits = Limits { batch_bytes: 1, batches_in_flight: 1, ..Limits::default() };
+    let mut group = with_puppets(limits);
+    group.late_runs = Some(Vec::new());
+    for second in 0..15 {
+        group.replies.clear();
+        for number in second * 400..(second + 1) * 400 {
+            let perform = call(|it| {
+                it.principal = format!("principal{}", number / 3 % 2);
+                (it.actor, it.method) = (ActorId::new("puppet", "a"), "perform".into());
+                (it.key, it.argument) = (Key::Text(number.to_string()), NOTHING.into());
+            });
+            group.ask(NODES[0], perform);
+            if number % 4 == 3 {
+                group.pass(Duration::from_millis(10));
+            }
+        }
+        let finished = group.replies.iter().filter(|it| matches!(it, Reply::Finished(_))).count();
+        assert!(finished > 40, "only {finished} of 100 were answered in second {second}");
+    }
+}

@@ -36,12 +36,15 @@ impl World {
         self.shape.placement.kernels().all(agrees)
     }
 
-    /// Whether the replicas of each kernel all serve, and show the same batch and hash.
+    /// Whether the replicas of each kernel all serve, show the same batch and hash, and have no damaged batch in memory.
     pub(crate) fn agrees(&self) -> bool {
         self.shape.placement.kernels().all(|kernel| {
             let statuses = self.statuses(kernel);
             let view = |(_, status): &(_, ReplicaStatus)| (status.state, status.batch, status.hash);
-            self.is_placed(kernel) && statuses.iter().all(|it| view(it) == view(&statuses[0]))
+            self.is_placed(kernel)
+                && statuses
+                    .iter()
+                    .all(|it| view(it) == view(&statuses[0]) && self.has_intact_tail(it.0, kernel))
         })
     }
 

@@ -1,0 +1,27 @@
+# An overloaded kernel ran every call too late, and answered none
+
+Reproduction: simulator seed 1799168654000189 with `--sagas`, at `f9b989a`, and the test below.
+
+## How it showed
+
+A minute after the last fault, three healthy replicas still cut 86 batches a second, and no client had been given an outcome for 50 seconds. Every attempt ended as 429 or 504.
+
+## Cause
+
+A leader refuses input once the first call in its queue has waited half an election timeout, because a longer queue fills with copies whose senders have given up. But it keeps a reserve for calls whose
+principal, actor or method has less waiting than the others. The reserve was bounded only by a count. One or another always has less, so by turns they kept the queue at its greatest length. Each call then
+reached a batch after its sender had stopped waiting, and each sender put in another copy.
+
+## Fix
+
+The reserve takes nothing while the first call in the queue is itself from the reserve, and has waited for over half an election timeout (`node/src/replica/serve.rs`). The kernel is then simply overloaded.
+
+## Test
+
+`a_kernel_that_is_overloaded_for_long_goes_on_answering` in `node/tests/node/views.rs`. Without the fix, it gives no outcome from the ninth second on. With it, 52 to 100 in each second, of the 100 that the kernel can run.
+
+The seed passes with the same change made to `f9b989a`.
+
+## Cost
+
+Beside a flood that makes one of its calls wait that long for a batch, a neighbour's next calls get 429 until that one is in a batch.
