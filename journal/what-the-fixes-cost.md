@@ -29,10 +29,13 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 - A request that is [like one that is stuck](bugs/requests-pile-up-behind-dead-kernel.md) behind a dead kernel is refused, even if it would have gone elsewhere.
 - A method whose calls keep leaving [dead letters](bugs/late-letter-dropped-with-flood.md) is refused until an operator closes some.
 - An old task that may have [moved a row](bugs/old-task-moves-a-row.md) holds its vat up until the new version says whether it has. So does one that would [drop a new field](bugs/old-task-carries-a-value.md), until that version allows it.
+- While a kernel's history has a gap that nobody can fill, a node that has left its group is [removed only with `--force`](bugs/removal-forgets-last-copy.md).
+- In a secure cluster, a replica of the control kernel [must reach a majority once](bugs/removed-node-poses-as-control-leader.md) before it hears a peer that has restarted.
+- A branch's [room for assets](bugs/recount-too-large.md) lasts for its actor's life. Changes to further assets go to the home.
 
 ## Formats and protocols
 
-`FORMAT` went from 1 to 3, the peer protocol from 2 to 4, and the guest ABI from no number to 2. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
+`FORMAT` went from 1 to 4, the peer protocol from 2 to 5, and the guest ABI from no number to 2. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
 
 | In format 2 | Changes |
 |---|---|
@@ -57,3 +60,14 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 | Disks and the shared store | The file `halt`, the folder `held-up`, and the standing `removing` in the map |
 | Peers | Relayed messages; `Leaderless`; readings of clocks; referrals, verdicts and testimonies; `Deny` between archives; the status of nodes and replicas |
 | HTTP | `stuck_streams` in `/v1/cluster`; the standing `removing`; `POST /v1/nodes/N/remove` takes a node that holds replicas |
+
+| In format 4 | Changes |
+|---|---|
+| Batches | The joint step of a move names the demoted members |
+| A kernel's state | Two new sections, for cranks that are put off and lanes that rest. Tasks, eras, calls out, streams' positions, rests and the first runs of lost calls have new fields |
+| Streams | The frames `Limits` and `Taken`; the tally and its question |
+| Results | The order of cranks after a costly one, what a vouch writes off, which letters are kept, the fuel of writes and of old tasks, and which deploys are refused |
+| Guests | The asks `Total` and `Totals`, the direction `Dropped`, and new maps and messages of the escrow. Build every app again |
+| Disks and the shared store | The files `stored` and `unchecked`; `former` members in the map. The folder `held-up` is gone |
+| Peers | `Stored` between archives; the orders `List` and `VouchAsListed`; the status of nodes and replicas |
+| HTTP | `former` in `/v1/cluster` |
