@@ -322,7 +322,7 @@ These changes have been checked by nobody but their author.
 | The hogs of `quotas::a_trade_settles_on_a_kernel_that_other_requests..` grow at a reply, and not after a sleep | The test knows that the kernel is full by a hog's failure, and sleepers no longer fail |
 ## The kernel adds up a split actor
 
-These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). The verdicts are those of the change's author.
+These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). An independent check has read each change, and agrees with these verdicts.
 
 | Change | Verdict |
 |---|---|
@@ -331,6 +331,14 @@ These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). The v
 | `typescript::branch_rows` leaves out `escrow_names` and `escrow_heard`, as it did `escrow_moved` | A branch now keeps those on purpose. Accounts of both maps still count, each once |
 | `a_branch_that_fails_to_open_causes_no_wrong_refusal` and `accounts_that_the_home_fails_to_take_over_are_not_lost` relied on the bug to make a message fail. They now deploy a twin with slow arithmetic | *As strict.* Their demands are the same, and show that the message did fail |
 | The planted bugs `read-misses-closing-branch` and `closed-branch-keeps-accounts` were fitted to the new code | *The same bugs* |
+
+What `twins` has lost of reads in a merge and of recounts, `shops::an_actor_that_is_paused_at_any_moment_of_a_merge_can_be_read` and `lost_destroys` demand of both languages on real kernels.
+That check made two changes of its own, which nobody else has checked.
+
+| Change | Why |
+|---|---|
+| `bad_input` asks for `Total` and `Totals` where it asked for `ReadBranches` and `BranchResult` | [Those are gone](bugs/old-split-app-runs-wrongly.md). It still demands that no crank reads branches, that none is read beyond the kernels, and that no guest's method runs as a branch's view |
+| The kernel's tests build the TypeScript shop once in a run | Each built it for every cluster, and all builds took turns. The module and all demands are the same |
 ## Storage's last known issues
 
 These were changed along with their fixes, and nobody else has checked them yet.

@@ -35,7 +35,7 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 
 ## Formats and protocols
 
-`FORMAT` went from 1 to 4, the peer protocol from 2 to 5, and the guest ABI from no number to 2. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
+`FORMAT` went from 1 to 4, the peer protocol from 2 to 5, and the guest ABI from no number to 3. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
 
 | In format 2 | Changes |
 |---|---|
@@ -56,7 +56,7 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 | A kernel's state | New sections for vats that rest, peers' quotas, jams and the messages last taken in. Origins, tasks, timers, incidents, eras and pages of keys have new fields |
 | Streams | The frames `Limits`, `Jam` and `Taken`; a longer `Loss` and tally |
 | Results | The order of cranks and alarms, the prices of loads and of floating point, which vats are parked, and which deploys are refused |
-| Guests | The ask `UnheardLoss`, the direction `Moved`, the view `escrow_made`, and the escrow's `probe` and `ready`. The ABI's number is the same, but build every app again to get the fixes |
+| Guests | The direction `Moved`, and the escrow's `probe` and `ready`. Every app must be built again |
 | Disks and the shared store | The file `halt`, the folder `held-up`, and the standing `removing` in the map |
 | Peers | Relayed messages; `Leaderless`; readings of clocks; referrals, verdicts and testimonies; `Deny` between archives; the status of nodes and replicas |
 | HTTP | `stuck_streams` in `/v1/cluster`; the standing `removing`; `POST /v1/nodes/N/remove` takes a node that holds replicas |

@@ -38,6 +38,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
 - [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
+- [false-books-are-added-up-free](false-books-are-added-up-free.md): A guest could have the kernel read long rows for next to no fuel.
 - [false-summary-restored](false-summary-restored.md): A checkpoint with a false summary passed replay and was restored.
 - [fast-clock-hides-late-command](fast-clock-hides-late-command.md): A fast clock let a late resume lift a later pause.
 - [firms-park-each-other](firms-park-each-other.md): With a low quota two firms parked each other for good.
@@ -102,6 +103,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
 - [number-keys-unsendable](number-keys-unsendable.md): In Rust, no client could send a map with number keys inside a tagged enum.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
+- [old-split-app-runs-wrongly](old-split-app-runs-wrongly.md): A split app that was built earlier was deployed, and ran a destroyed actor's timer.
 - [old-task-carries-a-value](old-task-carries-a-value.md): A row that an old task carried out of its map, or swapped, lost its new fields.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
 - [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
@@ -157,6 +159,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [results-shut-out-everybody](results-shut-out-everybody.md): In an open cluster, one client's large results had every call refused.
 - [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
 - [retired-keys-in-hex](retired-keys-in-hex.md): The keys of a retired map were shown in hex.
+- [revert-crosses-a-destroy](revert-crosses-a-destroy.md): A change that was taken back after a destroy gave the successor its amounts.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
 - [rotten-entry-pins-log](rotten-entry-pins-log.md): One rotten entry kept all later log files from being freed.

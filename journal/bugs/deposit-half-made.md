@@ -21,3 +21,7 @@ That test, in both languages. It was seen to fail without the fix, in Rust.
 ## Cost
 
 None.
+
+## Independent check
+
+By reading, the amounts are taken back exactly, also if an asset is named twice or had only rights before.

@@ -28,3 +28,8 @@ An actor that keeps changing new assets uses up its branches' room for good. Cha
 Each branch has room for about 50,000 short names with up to 14 kernels, and for 2,000 with 256. A `destroy` frees it.
 
 A change that gives a branch an asset, or leaves it without one, takes up to four more asks. The count has moved from the status's `owned_bytes` to the new map `escrow_names`.
+
+## Independent check
+
+By reading, the count of names covers every asset that a branch owns or has moved, in both languages alike. A branch whose room is used up writes nothing and asks the home, also to end a hold.
+The home decides that as any other change, so nothing waits for the room and nothing is refused for it. `a_branch_owns_no_more_assets_than_a_read_can_carry` goes past the bound with changes and with holds.

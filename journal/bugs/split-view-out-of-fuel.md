@@ -22,3 +22,7 @@ That test, which was expected to fail until now. It runs in both languages, and 
 ## Cost
 
 To read or write an account that owns nothing takes two asks instead of one. Its row stays behind, unused, while the account owns something. There is the new map `escrow_empty`.
+
+## Independent check
+
+By reading, a row that stays behind in `escrow_empty` is always written over when its account is next empty, and both libraries merge the two maps in the order of the keys. Nothing was found.

@@ -26,3 +26,7 @@ That test, and for the opposite case `a_timer_that_is_set_for_a_successor_fires_
 ## Cost
 
 Each former branch keeps a row in the new map `escrow_heard`. The escrow's message `cleared` and the status's `uncleared` are gone, `change` has `split`, and `destroyed` has `ended`.
+
+## Independent check
+
+By reading, every timer of a branch names a split, in both languages alike. But a module that was built before this fix [was not refused](old-split-app-runs-wrongly.md), and had lost the older protection too. That is fixed.

@@ -27,3 +27,8 @@ That test, and `typescript_has_the_fuel_for_what_rust_had_sent_to_split_or_merge
 
 A merge in Rust takes a crank for every 450 assets, instead of every 7,000. There are the new asks `Total` and `Totals`. A branch's result is postcard instead of CBOR.
 The view `escrow_made` is gone, and `escrow_part` gives only a part's status.
+
+## Independent check
+
+The kernel's sums were read beside the library's old ones, for wrapping, negative sums, holds, pages and recounts. No difference in a result was found, and no way to a panic.
+But a guest could have the kernel do [work that it did not pay for](false-books-are-added-up-free.md), which is fixed.

@@ -13,7 +13,7 @@ use crate::actors::{ActorName, Span};
 use crate::branches::{MOVED, Status};
 use crate::holds::HOLDS;
 use crate::reader::Halt;
-use crate::rules::ASK_FUEL;
+use crate::rules::{ASK_FUEL, BYTE_FUEL};
 use crate::shape::unmark;
 use crate::state::State;
 use crate::sums::{Page, Part, Sums};
@@ -100,8 +100,7 @@ impl<'a> Books<'a> {
             let found = self.state.actors.range(&self.name, &span)?;
             for (key, row) in &found.rows {
                 let row = unmark(row).1;
-                // Only a row as large as a page costs more than an ask.
-                let cost = ASK_FUEL.max(if map == PAGES { row.len() as u64 } else { 0 });
+                let cost = ASK_FUEL.max(BYTE_FUEL * row.len() as u64);
                 self.fuel = self.fuel.checked_sub(cost).ok_or_else(too_many)?;
                 read(key, row).ok_or_else(|| {
                     Halt::violation(format!("a row of `{map}` is not the escrow's"))

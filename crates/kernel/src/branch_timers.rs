@@ -11,6 +11,7 @@ use crank_abi::{Address, Caller, Envelope, home_id, parse_branch_id};
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::books::member;
+use crate::branches::STATUS_BYTES_MAX;
 use crate::crank::Crank;
 use crate::message::{Manner, Start};
 use crate::shape::unmark;
@@ -25,6 +26,7 @@ impl Crank<'_> {
             return Ok(0);
         }
         let heard = self.state.actors.row(&ActorName::new(self.vat, actor), HEARD.0, HEARD.1)?;
+        let heard = heard.filter(|row| row.len() <= STATUS_BYTES_MAX);
         Ok(heard.and_then(|row| member(unmark(row).1, "split")?.u64().ok()).unwrap_or(0))
     }
 

@@ -14,23 +14,21 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use crank_abi::{Address, Caller, Envelope, Location, MethodKind, VatId, branch_id, home_id};
+use crank_abi::{Address, Caller, Envelope, Location, VatId, branch_id, home_id};
 use minicbor::Decoder;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
-use crate::reader::{Halt, check_size};
+use crate::reader::Halt;
 use crate::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
 use crate::shape::unmark;
 use crate::state::State;
 use crate::sums::Split;
 use crate::totals::Totals;
 use crate::work::Work;
-use crate::{Answer, Attempt, Code, Fault, Invocation, NAME_BYTES_MAX, Problem, Source};
+use crate::{Answer, Attempt, Fault, Invocation, Source};
 
-/// The largest argument for the view of a branch. It is sent to every kernel.
-const ARGUMENT_BYTES_MAX: usize = 4 << 10;
 /// CBOR's null, the argument whose results serve for any other.
 pub(crate) const EVERYTHING: &[u8] = &[0xf6];
 /// The escrow library's method and view, the map and key of a part's status, and the maps of what merges have moved
@@ -40,13 +38,15 @@ pub(crate) const ESCROW_VIEW: &str = "escrow_part";
 pub(crate) const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
 pub(crate) const MOVED: &str = "escrow_moved";
 const NAMES: &str = "escrow_names";
+/// The kernel reads a status, and what a branch has heard, for no fuel of their own. So it reads no longer row than this.
+pub(crate) const STATUS_BYTES_MAX: usize = 512;
 
 /// What a view wants to read from its actor's branches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BranchRead {
     /// The branches are those of the kernels below this number.
     pub branches: u32,
-    /// The view to run on each.
+    /// What each is to add up: one of the kernel's own views.
     pub view: String,
     /// Its argument, as CBOR.
     pub argument: Bytes,
@@ -75,22 +75,15 @@ pub(crate) struct Branches<'a> {
     given: Option<&'a BranchResults>,
     wanted: Cell<Option<BranchRead>>,
     was_asked: Cell<bool>,
-    recounts: Cell<bool>,
     pub totals: Totals,
-    kernels: u32,
     fuel: u64,
 }
 
 impl<'a> Branches<'a> {
-    pub fn new(given: Option<&'a BranchResults>, kernels: u32) -> Self {
+    pub fn new(given: Option<&'a BranchResults>) -> Self {
         let fuel = if given.is_some() { SPLIT_VIEW_FUEL } else { CRANK_FUEL };
-        let (wanted, was_asked, recounts, totals) = Default::default();
-        Self { given, wanted, was_asked, recounts, totals, kernels, fuel }
-    }
-
-    /// For the view of a branch, which has none of its own.
-    fn of_branch() -> Self {
-        Self { fuel: SPLIT_VIEW_FUEL, ..Self::new(None, 0) }
+        let (wanted, was_asked, totals) = Default::default();
+        Self { given, wanted, was_asked, totals, fuel }
     }
 
     /// The most that the run may spend.
@@ -107,11 +100,6 @@ impl<'a> Branches<'a> {
         again: bool,
     ) -> Result<(), Halt> {
         self.was_asked.set(true);
-        check_size("a view's name", view, NAME_BYTES_MAX)?;
-        check_size("the argument for a branch's view", argument, ARGUMENT_BYTES_MAX)?;
-        if branches > self.kernels {
-            return Err(Halt::violation("an actor has at most one branch on each kernel"));
-        }
         let given = self.given.filter(|given| !again && given.read.view == view);
         let is_other = given.is_some_and(|given| given.read.argument != argument);
         // A view that asks for two things would otherwise have them read in turn for ever.
@@ -131,15 +119,6 @@ impl<'a> Branches<'a> {
     pub fn read_again(&self, branches: u32, view: &str, argument: &[u8]) -> Halt {
         let halt = self.read(branches, view, argument, true).err();
         halt.unwrap_or_else(|| Halt::violation("an actor that is whole owns a negative amount"))
-    }
-
-    /// Notes that the view allows for lost batches of which its actor has yet to hear.
-    pub fn note_recounts(&self) {
-        self.recounts.set(true);
-    }
-
-    pub fn recounts(&self) -> bool {
-        self.recounts.get()
     }
 
     pub fn result(&self, branch: u32) -> Result<&[u8], Halt> {
@@ -247,28 +226,6 @@ impl State {
         Some(Message::new(lane, &letter, &mut work.scratch))
     }
 
-    /// Runs a view of an actor's branch on this kernel, with that actor as the caller.
-    pub fn view_branch(&self, home: Envelope<'_>, fuel: &mut u64) -> Result<Answer, Fault> {
-        let (id, caller) = (branch_id(home.to.id, self.id.0), Caller::Actor(home.to));
-        let to = Address { id: &id, ..home.to };
-        if self.has_escrow(to)
-            && let Some(answer) = self.view_books(to, home.method, home.argument, fuel)?
-        {
-            return Ok(answer);
-        }
-        match self.apps.resolve(Some(caller), to, home.method) {
-            Ok(target) if target.kind == MethodKind::View => {
-                let (envelope, branches) = (Envelope { to, ..home }, Branches::of_branch());
-                Ok(match self.run_view(&target, caller, envelope, &branches, fuel)? {
-                    Answer::View(Ok(result)) => Answer::Branch(result),
-                    failed => failed,
-                })
-            }
-            Ok(_) => Ok(Answer::Refused(Problem::new(Code::UnknownMethod, "that is not a view"))),
-            Err(failure) => Ok(Answer::Refused(Problem::unresolved(failure))),
-        }
-    }
-
     /// Runs a view for a client with the results of the branches, after it has read the one on this kernel.
     pub fn combine(
         &self,
@@ -309,6 +266,7 @@ impl Status {
     /// One that cannot be read may have a branch anywhere.
     pub fn read(row: &[u8], kernels: u32) -> Self {
         let members = || {
+            (row.len() <= STATUS_BYTES_MAX).then_some(())?;
             let (mut row, mut status) = (Decoder::new(row), Self::default());
             for _ in 0..row.map().ok()?? {
                 match row.str().ok()? {

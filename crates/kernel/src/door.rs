@@ -178,9 +178,9 @@ impl State {
             Ok(target) => target,
             Err(problem) => return Ok(Answer::Refused(problem)),
         };
-        let branches = Branches::new(given, self.mail.slots.kernels);
+        let branches = Branches::new(given);
         let answer = self.run_view(&target, caller, envelope, &branches, fuel)?;
-        if branches.was_asked() && self.would_miscount(to, branches.recounts())? {
+        if branches.was_asked() && self.eras.is_reconciling() {
             let detail = "this kernel was reopened, and the actor has yet to recover; retry later";
             return Ok(Answer::Refused(Problem::new(Code::Unavailable, detail)));
         }

@@ -1,7 +1,7 @@
 //! Telling the parts of split actors that batches were lost, so that the escrow library can work each actor out anew.
 //!
 //! A home on the reopened kernel may have forgotten that it had split. So the peers name its branches in their tallies,
-//! and it hears of them before it runs anything else. A view that is read until then can ask whether such news waits.
+//! and it hears of them before it runs anything else. Until then a read of that actor [recounts](crate::books).
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -82,11 +82,6 @@ impl State {
             }
         }
         Ok(false)
-    }
-
-    /// Whether an actor's view would trust a status that may be out of date. One that recounts has asked about that.
-    pub fn would_miscount(&self, actor: Address<'_>, recounts: bool) -> Result<bool, Fault> {
-        Ok(self.eras.is_reconciling() || (!recounts && self.has_yet_to_hear_of_loss(actor)?))
     }
 
     /// The branches here, open or not. One that has nothing stored, but a message or a task waiting, may be about to open.

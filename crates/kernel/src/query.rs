@@ -73,7 +73,7 @@ pub enum Query {
     Events(Since),
     /// Which calls to the outside have no answer yet?
     Fetches,
-    /// Run a view of an actor's branch on this kernel. The answer is [`Answer::Branch`], unless the view fails.
+    /// Add up an actor's branch on this kernel. The answer is [`Answer::Branch`], unless that fails.
     Branch {
         /// The actor, not its branch.
         actor: ActorId,

@@ -164,19 +164,6 @@ impl Reader<'_> {
                 append(answer, &Rows { rows: rows.collect(), more });
                 Ok(ASK_FUEL * values.len() as u64)
             }
-            (Ask::ReadBranches { branches, view, argument, again }, Some(_)) => {
-                self.branches()?.read(branches, view, argument, again).map(|()| 0)
-            }
-            (Ask::BranchResult(branch), Some(_)) => {
-                answer.extend_from_slice(self.branches()?.result(branch)?);
-                Ok(0)
-            }
-            (Ask::UnheardLoss, Some(Lens { state, actor, .. })) => {
-                self.branches()?.note_recounts();
-                let is_unheard = state.has_yet_to_hear_of_loss(*actor)?;
-                append(answer, &if is_unheard { state.mail.slots.kernels } else { 0 });
-                Ok(0)
-            }
             (Ask::Total(asset), Some(Lens { state, actor, .. })) => {
                 let adder =
                     Adder { state, actor: *actor, branches: self.branches()?, overhead: converted };

@@ -6,27 +6,30 @@
 use std::cell::OnceCell;
 
 use bytes::Bytes;
-use crank_abi::Address;
+use crank_abi::{Address, Envelope, branch_id};
 use minicbor::Decoder;
 
 use crate::books::Books;
-use crate::branches::{Branches, EVERYTHING};
+use crate::branches::{Branches, ESCROW_VIEW, EVERYTHING};
 use crate::reader::{Halt, check_size};
 use crate::rules::{ASK_FUEL, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX, SPLIT_VIEW_FUEL};
 use crate::state::State;
 use crate::sums::{Part, Split, Sums};
-use crate::{Answer, Fault};
+use crate::{Answer, Code, Fault, Problem, VALUE_BYTES_MAX};
 
-/// The views of a branch that the kernel answers itself. The second is for a recount, and the number of the actor's last
+/// The views of a branch, which the kernel answers itself. The second is for a recount, and the number of the actor's last
 /// `destroy` follows it. The argument of each is one asset, or null for all.
 const OWNED: &str = "#owned";
 const MADE: &str = "#made-";
+/// The library keeps a branch's amounts to half of this. Other code could make a result that no message can carry.
+const RESULT_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
 /// A sum below this has wrapped round from above 2^63 - 1.
 const WRAPPED_BELOW: i64 = i64::MIN / 2;
 
 /// What one run of a view has added up. It does that only once, however often it asks.
 #[derive(Default)]
 pub(crate) struct Totals {
+    is_loss_unheard: OnceCell<bool>,
     branches: OnceCell<Sums>,
     /// The holds, and the amounts that are not zero.
     all: OnceCell<(u64, Vec<(String, u64)>)>,
@@ -73,9 +76,17 @@ impl<'a> Adder<'a> {
     /// Gives sums that are not negative, and the fuel that the home's rows took.
     fn add_up(&mut self, only: Option<&str>) -> Result<(Sums, u64), Halt> {
         let mut books = Books::open(self.state, self.actor, self.branches.fuel())?;
-        self.branches.note_recounts();
-        let recounts =
-            books.status.is_recovering || self.state.has_yet_to_hear_of_loss(self.actor)?;
+        let sums = self.add_parts(&mut books, only);
+        let fuel = self.branches.fuel() - books.fuel;
+        sums.inspect_err(|_| *self.overhead += fuel).map(|sums| (sums, fuel))
+    }
+
+    fn add_parts(&mut self, books: &mut Books<'_>, only: Option<&str>) -> Result<Sums, Halt> {
+        let is_unheard = &self.branches.totals.is_loss_unheard;
+        if is_unheard.get().is_none() {
+            _ = is_unheard.set(self.state.has_yet_to_hear_of_loss(self.actor)?);
+        }
+        let recounts = books.status.is_recovering || is_unheard.get() == Some(&true);
         let (ended, branches) = (books.status.ended, self.state.mail.slots.kernels);
         let (view, split) = match recounts {
             true => (format!("{MADE}{ended}"), Split { branches, ..Split::default() }),
@@ -105,43 +116,37 @@ impl<'a> Adder<'a> {
         for sum in sums.amounts.values_mut().filter(|_| recounts) {
             *sum = if *sum < WRAPPED_BELOW { i64::MAX } else { (*sum).max(0) };
         }
-        if sums.is_possible() {
-            Ok((sums, self.branches.fuel() - books.fuel))
-        } else {
-            Err(again())
-        }
+        if sums.is_possible() { Ok(sums) } else { Err(again()) }
     }
 }
 
 impl State {
-    /// Answers a view of a branch on this kernel, if it is one of the kernel's own.
-    pub fn view_books(
-        &self,
-        branch: Address<'_>,
-        view: &str,
-        argument: &[u8],
-        fuel: &mut u64,
-    ) -> Result<Option<Answer>, Fault> {
-        let ended = view.strip_prefix(MADE).and_then(|ended| ended.parse().ok());
-        if view != OWNED && ended.is_none() {
-            return Ok(None);
+    /// Answers a view of an actor's branch on this kernel.
+    pub fn view_branch(&self, home: Envelope<'_>, fuel: &mut u64) -> Result<Answer, Fault> {
+        let id = branch_id(home.to.id, self.id.0);
+        let branch = Address { id: &id, ..home.to };
+        if let Err(failure) = self.apps.resolve(None, branch, ESCROW_VIEW) {
+            return Ok(Answer::Refused(Problem::unresolved(failure)));
         }
-        let only = Decoder::new(argument).str().ok();
-        let part = Books::open(self, branch, SPLIT_VIEW_FUEL).and_then(|mut books| {
+        let ended = home.method.strip_prefix(MADE).and_then(|ended| ended.parse().ok());
+        if home.method != OWNED && ended.is_none() {
+            let problem = Problem::new(Code::UnknownMethod, "a branch has no such view");
+            return Ok(Answer::Refused(problem));
+        }
+        let only = Decoder::new(home.argument).str().ok();
+        let result = Books::open(self, branch, SPLIT_VIEW_FUEL).and_then(|mut books| {
             let part = match ended {
                 Some(ended) => books.made(ended, only),
                 None => books.owned(only),
             };
             *fuel += SPLIT_VIEW_FUEL - books.fuel;
-            part
+            let result = postcard::to_extend(&part?, Vec::new()).expect("a part always encodes");
+            check_size("a branch's result", &result, RESULT_BYTES_MAX).map(|()| result)
         });
-        Ok(Some(match part {
-            Ok(part) => {
-                let result = postcard::to_extend(&part, Vec::new()).expect("a part always encodes");
-                Answer::Branch(Bytes::from(result))
-            }
+        Ok(match result {
+            Ok(result) => Answer::Branch(Bytes::from(result)),
             Err(halt) => Answer::View(Err(halt.into_failure()?)),
-        }))
+        })
     }
 }
 

@@ -107,6 +107,7 @@ fn a_module_that_cannot_be_deployed() {
         (running("(i32.const 1)"), &["manifest"]),
         (module(b"\xff\xff\xff", "", ""), &["manifest"]),
         (described_as(&good, "", ""), &["version 1 of the guest ABI", "rebuild"]),
+        (described_as(&[&good[..], b"abi\x02"].concat(), "", ""), &["version 2 of the guest ABI"]),
         (described_as(b"any shape abi\xc8", "", ""), &["version 200 of the guest ABI"]),
         (module(&postcard(&twice), "", ""), &["twice"]),
     ] {
@@ -316,33 +317,27 @@ fn bookkeeping_excuses_only_what_is_done_while_it_is_on() {
 #[test]
 fn branches_are_read_only_by_a_clients_view_and_only_those_that_can_exist() {
     let mut cluster = mimics();
-    let read = |branches, view, argument| {
-        say(&Ask::ReadBranches { branches, view, argument, again: false })
-    };
     let branch = Address { id: "victim@branch-1", ..VICTIM };
-    for ask in [read(2, "look", b""), say(&Ask::BranchResult(0)), say(&Ask::Locate(branch))] {
-        assert_fails(&mut cluster, FailureKind::Violation, &[ask, answer(b"")]);
+    for ask in [Ask::Total("cash"), Ask::Totals(0), Ask::Locate(branch)] {
+        assert_fails(&mut cluster, FailureKind::Violation, &[say(&ask), answer(b"")]);
     }
-    let long = "x".repeat(100_000);
-    for ask in [
-        read(3, "look", b""),
-        read(2, &long, b""),
-        read(2, "look", long.as_bytes()),
-        say(&Ask::BranchResult(u32::MAX)),
-    ] {
-        let viewed = cluster.view_bytes("mimic/m", "look", moves(&[ask, answer(b"")]));
-        assert!(matches!(viewed, Answer::View(Err(_))), "{viewed:?}");
-    }
-
-    let script = moves(&[read(2, "look", b""), answer(b"")]);
-    let viewed = cluster.view_bytes("mimic/m", "look", script.clone());
-    assert!(matches!(viewed, Answer::NeedsBranches(_)), "{viewed:?}");
-    let of_branch = |view: &str| {
-        let (actor, argument) = (actor("mimic/m"), script.clone());
-        cluster.query(1, &Query::Branch { actor, view: view.into(), argument })
+    let look = |cluster: &Cluster, asset| {
+        cluster.view_bytes("mimic/m", "look", moves(&[say(&Ask::Total(asset)), answer(b"")]))
     };
-    assert!(matches!(of_branch("look"), Answer::View(Err(_))), "a branch has no branches");
-    assert!(matches!(of_branch("act"), Answer::Refused(_)));
+    let long = "x".repeat(100_000);
+    assert!(matches!(look(&cluster, &long), Answer::View(Err(_))));
+
+    let status = encode(&json!({"branches": 3}));
+    let value = Some(&status[..]);
+    act(&mut cluster, &[say(&Ask::Put { map: "escrow_status", key: &[0], value }), answer(b"")]);
+    let Answer::NeedsBranches(read) = look(&cluster, "cash") else { panic!("it is not split") };
+    assert_eq!(read.branches, 2);
+    let script = moves(&[say(&Ask::Total("cash")), answer(b"")]);
+    for view in ["look", "act", &read.view] {
+        let (actor, argument) = (actor("mimic/m"), script.clone());
+        let viewed = cluster.query(1, &Query::Branch { actor, view: view.into(), argument });
+        assert!(matches!(viewed, Answer::Refused(_)), "{viewed:?}");
+    }
     act(&mut cluster, &[say(&Ask::Forward(Envelope { method: "look", ..to_victim(&script) }))])
         .failure();
 }
@@ -460,8 +455,6 @@ fn garbled_asks_never_harm_the_host() {
         Ask::Bookkeeping(false),
         Ask::Locate(VICTIM),
         Ask::Kernels,
-        Ask::ReadBranches { branches: 2, view: "look", argument: b"", again: false },
-        Ask::BranchResult(0),
         Ask::Total("cash"),
         Ask::Totals(0),
     ];

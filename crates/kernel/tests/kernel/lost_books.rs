@@ -40,7 +40,7 @@ pub fn assert_free(cluster: &mut Cluster, count: i64) {
     cluster.call(SHOP, "change", &order("seats", -count, 0)).bytes();
 }
 
-fn booking(change: i64, pause_ms: u32) -> Value {
+pub fn booking(change: i64, pause_ms: u32) -> Value {
     let mut booking = order("seats", change, pause_ms);
     booking["commits"] = true.into();
     booking

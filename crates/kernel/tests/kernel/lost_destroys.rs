@@ -3,7 +3,7 @@
 use crank_kernel::{Command, KernelId};
 
 use crate::cluster::Cluster;
-use crate::lost_books::assert_free;
+use crate::lost_books::{assert_free, booking};
 use crate::shops::{SHOP, order, run, seats, shops};
 
 pub fn replace_the_shop(cluster: &mut Cluster) {
@@ -82,5 +82,84 @@ fn an_actor_whose_destroy_was_lost_has_its_own_changes_and_not_its_successors() 
         cluster.lose(1 - away, survives);
         cluster.drain();
         assert_free(&mut cluster, 80);
+    }
+}
+
+#[test]
+fn a_commit_that_is_repeated_after_a_loss_takes_nothing_from_a_successor() {
+    for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+        run(&mut cluster, "split");
+        let hold = cluster.start(&till, "reserve", &booking(-4, 1_000));
+        cluster.drain();
+        let survives = cluster.batch(away);
+        cluster.pass_time(1_000);
+        cluster.wait(hold).bytes();
+        run(&mut cluster, "merge");
+        replace_the_shop(&mut cluster);
+        cluster.drain();
+        cluster.lose(away, survives);
+        cluster.drain();
+        assert_free(&mut cluster, 10);
+    }
+}
+
+#[test]
+fn a_change_that_is_taken_back_after_a_destroy_leaves_a_successor_alone() {
+    for change in [-30, 1 << 60] {
+        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+            run(&mut cluster, "split");
+            // The branch asks the home and then closes. It hears the answer only after the `destroy`, and fails.
+            cluster.network.cut_off = Some(KernelId(1 - away as u32));
+            let regret = cluster.start(&till, "regret", &(order("seats", change, 0), ["apply"]));
+            (0..30).for_each(|_| cluster.step());
+            let merge = cluster.start(SHOP, "merge", &());
+            (0..30).for_each(|_| cluster.step());
+            cluster.network.cut_off = Some(KernelId(away as u32));
+            cluster.wait(merge).bytes();
+            assert_eq!(seats(&cluster), 100 + change);
+            replace_the_shop(&mut cluster);
+            cluster.network.cut_off = None;
+            cluster.wait(regret).failure();
+            cluster.drain();
+            assert_free(&mut cluster, 10);
+            cluster.assert_no_incidents();
+        }
+    }
+}
+
+/// Both kernels go back, each to after one of the steps, the second while the first one's recovery may be under way.
+#[test]
+fn two_losses_around_a_destroy_leave_one_actor_with_its_own_changes() {
+    for (home_keeps, branch_keeps, pause) in
+        [(1, 0, 0), (2, 5, 5), (3, 1, 11), (4, 0, 5), (3, 5, 0)]
+    {
+        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+            let mut batches = Vec::new();
+            for step in 0..6 {
+                match step {
+                    0 | 4 => run(&mut cluster, "split"),
+                    1 => _ = cluster.call(&till, "change", &order("seats", -20, 0)).bytes(),
+                    2 => run(&mut cluster, "merge"),
+                    3 => replace_the_shop(&mut cluster),
+                    _ => _ = cluster.call(&till, "change", &order("seats", 7, 0)).bytes(),
+                }
+                cluster.drain();
+                batches.push([cluster.batch(0), cluster.batch(1)]);
+            }
+            let mut losses = [(away, branch_keeps), (1 - away, home_keeps)];
+            losses.rotate_left(home_keeps % 2);
+            for (kernel, keeps) in losses {
+                cluster.lose(kernel, batches[keeps][kernel]);
+                (0..pause).for_each(|_| cluster.step());
+            }
+            cluster.drain();
+            let count = match (home_keeps, branch_keeps) {
+                (..3, 0) => 100,
+                (..3, _) => 80,
+                (_, 5) => 17,
+                _ => 10,
+            };
+            assert_free(&mut cluster, count);
+        }
     }
 }

@@ -103,8 +103,13 @@ pub fn moves(moves: &[Move]) -> Bytes {
 
 /// The app `mimic`, which makes the moves in its argument.
 pub fn mimic() -> Vec<u8> {
+    mimic_with(&manifest("mimic"))
+}
+
+/// The same, with another manifest.
+pub fn mimic_with(manifest: &Manifest) -> Vec<u8> {
     module(
-        &postcard(&manifest("mimic")),
+        &postcard(manifest),
         "(global $at (mut i32) (i32.const 0)) (global $next (mut i32) (i32.const 0))
          (global $answered (mut i32) (i32.const 0))",
         "(if (i32.eqz (global.get $next)) (then

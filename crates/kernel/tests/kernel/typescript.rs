@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use crank_abi::{FailureKind, branch_id};
 use crank_kernel::{ActorId, Answer, BranchResults, Command, Finished, Outcome, Query};
@@ -16,8 +17,22 @@ use crate::network::Weather;
 
 const KERNELS: usize = 3;
 
+/// The twin. Builds of one project take turns, so the processes of one run of nextest share the first.
+#[allow(clippy::disallowed_methods, reason = "the test keeps the module that it has built")]
 pub fn typescript() -> Vec<u8> {
-    build_project("shops")
+    static MODULE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        let Ok(run) = std::env::var("NEXTEST_RUN_ID") else { return build_project("shops") };
+        let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("shops-twin");
+        let _turn = crank_forge::lock_folder(&folder).unwrap();
+        let kept = std::fs::read(folder.join("module")).unwrap_or_default();
+        // The run's name comes last, so half a file does not count.
+        kept.strip_suffix(run.as_bytes()).map(Vec::from).unwrap_or_else(|| {
+            let module = build_project("shops");
+            std::fs::write(folder.join("module"), [&module, run.as_bytes()].concat()).unwrap();
+            module
+        })
+    });
+    MODULE.clone()
 }
 
 #[allow(clippy::disallowed_methods, reason = "the test reads the module that it has built")]

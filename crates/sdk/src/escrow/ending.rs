@@ -5,7 +5,7 @@
 //!
 //! That news can be late or lost, so nothing depends on it. The home remembers the old actor's last split as
 //! [`Status::ended`], and all of a successor's splits and recoveries have higher numbers. A branch's timers and changes
-//! name a split, and its holds a recovery. What merges have moved is kept apart for each actor.
+//! name a split, and its holds and reverts a recovery. What merges have moved is kept apart for each actor.
 
 use super::message::Message;
 use super::status::Status;

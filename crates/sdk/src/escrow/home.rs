@@ -36,6 +36,8 @@ pub struct Request<'a> {
     pub lacking: Option<(u32, usize)>,
     /// The recovery under which a branch has asked.
     pub recovery: Option<u64>,
+    /// The recovery under which the changes that these take back were made.
+    pub reverts: Option<u64>,
     /// How long their recalled assets must stay at the home for the next try to find them, should they have to wait.
     pub stay_ms: u64,
 }
@@ -64,6 +66,9 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// Applies or holds all of the changes, or none.
     pub fn attempt(mut self, request: Request<'_>) -> Decision {
+        if request.reverts.is_some_and(|made| is_predecessors(made, self.status.ended)) {
+            return Decision::Done;
+        }
         if self.status.stage == Stage::Recovering {
             return Decision::Wait;
         }

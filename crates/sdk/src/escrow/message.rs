@@ -46,7 +46,8 @@ pub enum Message {
     /// `split` is what the branch has last heard of, and the change fails if that actor was destroyed.
     Change { action: Action, changes: Changes, lacking: Option<usize>, recovery: u64, split: u64 },
     /// To the home: make these changes, which take back those of a crank that has failed. A refusal is an error.
-    Revert { changes: Changes },
+    /// Those were made under this recovery, so nothing is left to take back if that actor was destroyed.
+    Revert { changes: Changes, recovery: u64 },
     /// To the home: end a hold that a branch may not.
     EndHold { changes: Changes, commits: bool, recovery: u64 },
     /// To any part, from its kernel: an operator has closed the incident of this hold's task.

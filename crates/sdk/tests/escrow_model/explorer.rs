@@ -127,8 +127,14 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             if let Task::Waiting { action, amounts, .. } = *task {
                 let (mut store, changes) =
                     (self.memory(world.parts[HOME], world), &changes_of(amounts));
-                let request =
-                    Request { action, changes, lacking: None, recovery: None, stay_ms: 0 };
+                let request = Request {
+                    action,
+                    changes,
+                    lacking: None,
+                    recovery: None,
+                    reverts: None,
+                    stay_ms: 0,
+                };
                 let decision = Home::load(&mut store, u64::MAX).attempt(request);
                 if decision == Decision::Wait && store.sent.is_empty() {
                     world.check_wait(amounts)?;
@@ -232,7 +238,8 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         lacking: Option<usize>,
     ) -> Result<(), Broken> {
         let (changes, asker) = (&changes_of(amounts), lacking.map(|place| (part as u32, place)));
-        let request = Request { action, changes, lacking: asker, recovery: None, stay_ms: 0 };
+        let request =
+            Request { action, changes, lacking: asker, recovery: None, reverts: None, stay_ms: 0 };
         let attempt = |store: &mut _| Home::load(store, self.size.split_above).attempt(request);
         let (decision, has_effects) = self.crank(world, HOME, attempt);
         match &decision {

@@ -29,7 +29,7 @@ export interface Held {
 
 export type ToHome =
   | { change: { action: Action; changes: Changes; lacking: number | null; recovery: number; split: number } }
-  | { revert: { changes: Changes } }
+  | { revert: { changes: Changes; recovery: number } }
   | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
   | { probe: { probed_ms: number } }
@@ -89,7 +89,7 @@ const recall = allOf({ generation, awaited: count, until_ms: count, large_change
 const account = someOf({ owned: amount, outgoing: amount, incoming: amount, recall });
 const messages = someOf({
   change: allOf({ action: text, changes, lacking: nullable(count), recovery, split: generation }),
-  revert: allOf({ changes }),
+  revert: allOf({ changes, recovery }),
   end_hold: allOf({ changes, commits: flag, recovery }),
   abandon: allOf({ name: text, commits: flag }),
   probe: allOf({ probed_ms: count }),

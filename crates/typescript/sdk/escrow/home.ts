@@ -37,6 +37,8 @@ export interface Request {
   lacking?: { branch: number; place: number };
   /** The recovery under which a branch has asked. Under any other, the changes are left alone. */
   recovery?: number;
+  /** The recovery under which the changes that these take back were made. */
+  reverts?: number;
 }
 
 /** The home, for the length of one step. */
@@ -44,7 +46,8 @@ export class Home {
   private readonly status = store.status() ?? newStatus();
 
   /** Applies or holds all of the changes, or none. `"wait"` says that rights are on their way back: try again within `stayMs`. */
-  attempt({ action, changes, lacking, recovery }: Request, stayMs: number): Verdict | "wait" {
+  attempt({ action, changes, lacking, recovery, reverts }: Request, stayMs: number): Verdict | "wait" {
+    if (reverts !== undefined && isPredecessors(reverts, this.status.ended)) return { Ok: this.status.recovery };
     if (recovery !== undefined && recovery !== this.status.recovery) return { Ok: this.status.recovery };
     if (this.status.stage === "recovering") return "wait";
     const accounts = changes.map((change) => this.account(change[0]));

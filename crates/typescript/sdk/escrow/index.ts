@@ -121,7 +121,7 @@ async function askHome(action: Action, changes: Changes, lacking: number | null)
   const revert = (recovery: number) =>
     writeHome(action === "hold"
       ? { end_hold: { changes, commits: false, recovery } }
-      : { revert: { changes: changes.map(([asset, change]) => [asset, -change]) } });
+      : { revert: { changes: changes.map(([asset, change]) => [asset, -change]), recovery } });
   let verdict: Verdict = { Ok: store.status()?.recovery ?? 0 };
   for (let recovery = -1; recovery !== verdict.Ok; ) {
     recovery = verdict.Ok;
@@ -169,7 +169,7 @@ function hear(message: Message): Verdict | Promise<Verdict> {
   } else if (typeof toHome === "object" && "end_hold" in toHome) {
     new Home().end(toHome.end_hold.changes, toHome.end_hold.commits, toHome.end_hold.recovery);
   } else if (typeof toHome === "object" && "revert" in toHome) {
-    const decided = decideAtHome({ action: "apply", changes: toHome.revert.changes });
+    const decided = decideAtHome({ action: "apply", changes: toHome.revert.changes, reverts: toHome.revert.recovery });
     return Promise.resolve(decided).then((verdict) => ({ Ok: accept(verdict) }));
   } else if (typeof toHome === "object" && "change" in toHome) {
     const { action, changes, lacking: place, recovery, split } = toHome.change, status = store.status();

@@ -34,12 +34,9 @@ export const enum Ask {
   Bookkeeping,
   Locate,
   Kernels,
-  ReadBranches,
-  BranchResult,
   Interlude,
   Revert,
   Name,
-  UnheardLoss,
   Total,
   Totals,
 }
