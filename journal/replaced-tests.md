@@ -274,7 +274,7 @@ the bomb end at five seconds, and each test demands that the refusal names its l
 
 A second check ran the compiler's child by itself on that last form. The bomb needs 32 s and 1.5 GB, and Tidewater 4 s and 230 MB, on a very busy machine. *The test of time is as strict as the first:*
 the bomb is ended at eight seconds, and compiles if it is given longer. *The test of memory was too loose.* A refusal names both limits, and the bomb also passes the default of 30 s, so that test could pass
-with no limit on memory. It now allows an hour, in which the bomb compiles unless its memory runs out. That one flag has been checked only by its author.
+with no limit on memory. It now allows an hour, in which the bomb compiles unless its memory runs out. A third check read that flag, and agrees: with an hour, only memory can end the bomb, and without that limit it compiles and the test fails.
 
 The same check read two other changes. The cases of two bits make the tests of `flips` stricter. The former expected failure of `old-task-carries-a-value` now passes with the same demands.
 
@@ -282,7 +282,8 @@ The same check read two other changes. The cases of two bits make the tests of `
 
 `checks/promises` pauses a node to copy its disk, and went on to the next fault at once. On a busy machine the copy took over three seconds, and the node was demoted. The next fault then cut off
 a minority beside [a member that did not count yet](bugs/dead-plus-restart.md#a-member-that-has-just-come-back), and `goes-on` failed in two clusters. *The test was wrong:* each fault is meant to begin with a healthy cluster,
-and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older. This has been checked only by its author.
+and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older.
+An independent check read it. *It is as strict for every fault that the check means to inject,* and adds a demand. It no longer meets by chance a cut just after a return, which the README lists as beyond any fix.
 ## The write-off by request
 
 No independent check has read these changes yet.
@@ -294,7 +295,7 @@ No independent check has read these changes yet.
 | The simulator's `check_legs` skipped a whole seed if any incident was for messages too old to be listed | It now excuses only a trade with a message that was cut in two, on that stream, and that had left by the last number which the incident names. With the room for recent messages cut to 24 KiB, 22 of 200 seeds had such an incident. One failed, since the judge's first form [went by the reopening's batch](bugs/first-lost-batch-believed.md); it now asks whether the cause survives, and 160 seeds pass, that one included |
 ## Voters that restart together beside a demoted member
 
-These demanded that such voters go on, which [loses batches](bugs/restored-voters-overlook-the-third.md) if their disks are old copies. The one who made the change wrote this list.
+These demanded that such voters go on, which [loses batches](bugs/restored-voters-overlook-the-third.md) if their disks are old copies. The one who made the change wrote this list, and the verdicts below it are an independent check's.
 
 | Change | Why it is as strict |
 |---|---|
@@ -302,6 +303,14 @@ These demanded that such voters go on, which [loses batches](bugs/restored-voter
 | The simulator's siege starts an empty node in the victim's place, if most of one of its groups have restarted together | The same nodes restart, and the same work is demanded. In every other case the victim stays away |
 | The model demands progress without a demoted member only while most voters have not restarted | It used to excuse blank and damaged disks, and no longer does |
 | The model looks for the harm of a smaller majority in a scenario in which the demoted member is heard | The old scenario now waits for that member, and so loses nothing even then. It is still searched with every rule in place |
+
+By reading, the first three *demand less in one case:* most voters restart together beside a demoted member. The old demand was wrong there, since it cannot hold together with `demoted_and_restored`. They are as strict in every other case.
+
+- `demoted_and_restored` is *stricter*, with a silence of a minute instead of two seconds. `dead_and_restart` now restarts each voter, one of them by a power cut.
+- The siege gives up its victim only if the restarted nodes are a majority of the voters of one of the victim's groups. Two of five must still go on without it.
+- The model's demand for progress is *stricter* for blank disks, and so [found a bug](bugs/own-floor-never-falls.md). `KeepQuorum` must still lose a commit, and its old scenario is still searched.
+- The ledger's judge now counts seats with `Members::seats`. That gives the old count for every step that existed before. The old sum would count a replaced member among the incoming voters. *It is as strict.*
+
 ## Letters that are never dropped
 
 These tests in `kernel/quotas` demanded the loss that [was the bug](bugs/letter-dropped-with-its-senders.md). The changes have been checked by nobody but their author.
@@ -358,3 +367,4 @@ The test demands that, then deploys `is_move`, and demands the same summary as b
 
 Seed 1799168654000636 with `--sagas`, at `f9b989a`, failed inside the simulator. A bit had been flipped in a batch in one replica's memory, which a replica notices only when somebody asks for that batch. Without a vouch, the
 simulator asks, and waits until it has been mended. After a vouch it took the mending for granted. It now demands it there too (`World::agrees`), which is one more condition.
+An independent check read it and every use of `agrees`. *It is stricter.* The one excuse that follows it still needs a stranded replica.

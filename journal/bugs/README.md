@@ -115,6 +115,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [outbound-quota-stalls-undo](outbound-quota-stalls-undo.md): Someone else's slow calls kept a refund from being sent.
 - [overload-answers-nobody](overload-answers-nobody.md): An overloaded kernel ran every call too late, and answered none.
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
+- [own-floor-never-falls](own-floor-never-falls.md): A voter waited for a demoted member, though the other voter had caught up.
 - [pause-while-reopened-splits-replicas](pause-while-reopened-splits-replicas.md): A pause that came just after a vouch left state that no checkpoint held.
 - [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.
 - [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.

@@ -26,3 +26,13 @@ in which nothing was revoked, and there it must answer. It shows only what it ha
 ## Cost
 
 A door that lags a revocation by over five seconds has those reads refused with 503 until it catches up, whatever their tokens. No format or message has changed.
+
+## Independent check
+
+The node in this case is not cut off from all that know, and its own replica went on getting new batches. So three more reads showed it new data, and each is now refused too.
+
+- **A `min_batch` read of its own replica.** The leader's verdicts now carry the revocation that it demands, and a follower leaves to the leader any read that was admitted without it.
+- **The combined read of a split actor**, which the leader's door took before the replica saw it.
+- **The read of a branch**, on a kernel that knows better than the actor's home.
+
+`a_follower_shows_such_a_door_no_actor_either` and `a_leader_reads_no_split_actor_for_such_a_door` were seen to fail without this. The cost is one more number in a `Verdict`, which changes the peer protocol.

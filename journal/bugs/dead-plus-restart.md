@@ -48,6 +48,7 @@ A full run of `checks/promises` met the first of these costs twice. A node was p
 
 No fix can keep both. Say that 3 is demoted, and 1 and 3 commit without 2. Then 2, and 1 on a copy of its disk from before, see just what they would after a restart beside a dead 3.
 They must go on in that case, and would lose the commit in this one. So 3 may count only once 2 has stored its promotion.
+It is the same in a group of five. If 3, 4 and a demoted 5 could commit, then 1 and 2, with 3 and 4 on older copies, would see just two restarts beside a dead 5, and must go on from those.
 
 ## Independent check
 

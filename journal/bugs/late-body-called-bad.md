@@ -22,3 +22,7 @@ The answer is 503 `timeout`, which is refused and may be sent again. A node cann
 ## Cost
 
 A client that never finishes its body gets 503 where it got 400.
+
+## Independent check
+
+By reading, 503 is true. Calls, commands and deploys all read their whole body before they hand anything to a kernel, so nothing of this attempt was saved. Like any refusal, it says nothing of an earlier attempt.

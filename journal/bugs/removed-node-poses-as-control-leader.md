@@ -36,3 +36,11 @@ By reading, it can hand a replica forged batches of a later term, and that repli
 
 Only a rule that stops kernels when the control plane stops could tell these apart. That reason does not hold for a new process and the control kernel itself, which is why that case is fixed.
 [security.md](../../docs/security.md#old-maps) states the limit.
+
+## Independent check
+
+Secure clusters of three and five ran as real processes, with the authority's key on one node only. The control kernel came back within three seconds after a restart of all, after each other node's restart while that node was dead,
+and after an empty node had taken a dead one's place.
+
+By reading, one dead node keeps restarted replicas apart only while that kernel shrinks to a single replica and the dead node is that one. They wait for it, or for an empty node in its place.
+A majority of the old voters must not do instead, since those are the nodes that are being removed. Both cases that no fix can reach were read again, and hold.

@@ -34,11 +34,11 @@ A test in `lost_majority` does the same with real processes. Their refusal had n
 ## Cost
 
 - If both other replicas of three restart together beside a dead one, or three of five, the kernel waits for that one or for an empty node in its place. It did so before there were demotions too.
-- So does one whose second voter restarts on an older log before the first has caught up.
+- So does one whose second voter restarts on an older log before the first has caught up, until one of the two has heard that member.
 - `Members::demoted` is also set in the joint step of a move, in batches and messages. In the joint steps of a move and a promotion, the demoted member's signature counts among the outgoing.
 
-## Not yet explained
+## Independent check
 
-The wide search `wide_one_good_disk_in_an_absence`, which CI does not run, fails after about four million states. It finds no loss up to there. It finds a state in which one voter has caught up and the two
-still do not go on without the demoted member, in a scenario that lets both of their disks be old. That path has not been studied, so either the replicas wait needlessly or the demand is too strong there.
-`wide_absence`, which spoils only a minority, holds in all of its 1,952,677 states.
+- The wide search `wide_one_good_disk_in_an_absence` failed on progress. The replicas [waited needlessly](own-floor-never-falls.md), and the code was fixed, not the demand.
+- By reading, each of the five joint steps seats the demoted member in the right half. Its signature counts only where it has a seat, and a majority of the seats is as many as before.
+- With real processes, in secure clusters of three and five, the others restarted one by one beside a dead member and went on. Restarted together they waited, and an empty node ended that in about two seconds.

@@ -25,6 +25,7 @@ use crate::context::Context;
 use crate::date::{Arrival, Date};
 use crate::message::{Body, Forward, Response, Slip};
 use crate::rejoin::REMEDY;
+use crate::revocations::is_missed_by;
 use crate::sizes::encoded_bytes;
 use crate::step::StepId;
 use crate::way::Way;
@@ -135,7 +136,10 @@ impl Door {
         let Operation::Read(query, Freshness::Combined(patience)) = &*forward.operation else {
             return Some(forward);
         };
-        let Some(read) = ViewRead::new(kernel, query) else { return Some(forward) };
+        // The replica refuses the read of a door that has missed a revocation.
+        let is_ignorant = is_missed_by(&forward, cx.revocations.demanded(cx.now.steady));
+        let read = ViewRead::new(kernel, query).filter(|_| !is_ignorant);
+        let Some(read) = read else { return Some(forward) };
         let deadline = Instant(cx.now.steady.0.saturating_add(*patience));
         let reader = Reader { node, slip: forward.slip, deadline };
         if self.combined.readers() < cx.config.limits.operations {

@@ -3,26 +3,35 @@
 //! The node knows nothing of tokens. It is only told a number that rises with every revocation that its door
 //! heeds. An operation carries the number from when it was admitted, and a leader refuses one whose number is below
 //! what the leader had some seconds ago. The client tries again, and is then judged anew.
+//! A leader tells its followers that number too, and they leave such a door's reads to it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crank_kernel::Query;
 
+use crate::message::Forward;
 use crate::{Instant, Operation};
 
 /// Doors that are in touch hear of a revocation well within this, so their calls are not refused.
 const GRACE: Duration = Duration::from_secs(5);
 
+/// Whether a door has admitted this on a token, without knowing of the revocation that is `demanded`.
+pub fn is_missed_by(forward: &Forward, demanded: u64) -> bool {
+    forward.revocation < demanded && rests_on_a_token(&forward.operation)
+}
+
 /// Whether an operation changes a kernel or shows an actor's data for a client. A node's own must get through, since it
 /// learns of revocations by them.
-pub fn rests_on_a_token(operation: &Operation) -> bool {
+fn rests_on_a_token(operation: &Operation) -> bool {
     match operation {
         Operation::Call(..) | Operation::Directive(_) => true,
         Operation::Command(_) => false,
         Operation::Read(query, _) => matches!(
             query,
             Query::View { .. }
+                | Query::Branch { .. }
+                | Query::Combine { .. }
                 | Query::Request(..)
                 | Query::Actor(..)
                 | Query::Events(_)
@@ -52,10 +61,10 @@ impl Revocations {
         self.heeded
     }
 
-    /// Whether a call that carries this number was admitted without a revocation that is no longer news.
-    pub fn are_missed_by(&mut self, number: u64, now: Instant) -> bool {
+    /// The last revocation that is no longer news.
+    pub fn demanded(&mut self, now: Instant) -> u64 {
         self.advance(now);
-        number < self.demanded
+        self.demanded
     }
 
     fn advance(&mut self, now: Instant) {

@@ -357,6 +357,8 @@ impl Rejoin {
 
         self.latest = verdict::furthest_tip(&heard, Testimony::reach).members;
         self.turn_to_members(log);
+        // It judges as a new start would, or its own floor could never fall. But a vouch's floor must stand.
+        heard.last_mut().expect("it hears itself").1.floor.take_if(|_| self.vouched.is_none());
 
         // A learner that is no longer wanted may still hold the last copy of something.
         let sources = self.vouch.iter().flat_map(|it| it.holders().chain(self.latest.learners()));

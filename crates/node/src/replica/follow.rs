@@ -32,6 +32,7 @@ impl Replica {
             self.archived = verdict.archived;
             self.blocked = verdict.blocked;
             self.is_unheard = verdict.is_unheard;
+            self.demanded_revocation = verdict.revocation;
             self.leader_released = verdict.leading.map(|_| verdict.released);
             if let Some(time) = verdict.time {
                 self.clock.follow(time, cx.now);

@@ -133,6 +133,8 @@ pub struct Replica {
     blocked: Option<Obstacle>,
     /// Whether the leader last said that it does not hear this replica.
     is_unheard: bool,
+    /// The last revocation that the leader has said every door must know of.
+    demanded_revocation: u64,
     /// Whether there is news for the leader, and whether it has called the roll.
     owes_testimony: bool,
     called: bool,
@@ -188,6 +190,7 @@ impl Replica {
             leader_released: None,
             blocked: None,
             is_unheard: false,
+            demanded_revocation: 0,
             owes_testimony: false,
             called: false,
             reported_shut: false,

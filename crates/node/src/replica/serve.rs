@@ -15,7 +15,7 @@ use super::lead::Lead;
 use crate::context::Context;
 use crate::date::Date;
 use crate::message::{Forward, Response};
-use crate::revocations::rests_on_a_token;
+use crate::revocations::is_missed_by;
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
 use crate::{Freshness, Instant, NodeId, Operation, Remark, Reply, Until};
 
@@ -59,10 +59,13 @@ impl Replica {
         let until = Instant(cx.now.steady.0.saturating_add(forward.wait));
         let origin = Origin { node: from, slip: forward.slip, until };
         let sender = Sender::of(&forward.operation);
+        let told = self.lead.is_none().then_some(self.demanded_revocation);
+        let demanded = told.unwrap_or_else(|| cx.revocations.demanded(cx.now.steady));
+        let is_ignorant = is_missed_by(&forward, demanded);
         let operation = Arc::unwrap_or_clone(forward.operation);
         let response = match (forward.term, operation) {
             (None, Operation::Read(query, Freshness::AtLeast(batch)))
-                if self.can_read(batch) && !self.has_too_many_reads(cx, sender) =>
+                if !is_ignorant && self.can_read(batch) && !self.has_too_many_reads(cx, sender) =>
             {
                 return self.executor.ask(batch, query, Asker::Client(origin));
             }
@@ -81,11 +84,7 @@ impl Replica {
             {
                 Response::TooOld(time)
             }
-            (Some(term), operation)
-                if term == self.register.term
-                    && rests_on_a_token(&operation)
-                    && cx.revocations.are_missed_by(forward.revocation, cx.now.steady) =>
-            {
+            (Some(term), _) if term == self.register.term && is_ignorant => {
                 let detail = "this node had not heard of a revocation; retry, or use another";
                 Response::Reply(Reply::Refused(Problem::new(Code::Unavailable, detail)))
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::{ActorId, Code, Query};
+use crank_kernel::{ActorId, BatchIndex, Code, Query};
 use crank_node::{Event, Freshness, Operation, Reply};
 
 use crate::group::{Group, NODES, call};
@@ -33,16 +33,19 @@ fn a_leader_refuses_what_a_door_admitted_before_it_heard_of_an_old_revocation() 
     assert_eq!(code(group.perform(door, call(|_| {}))), Code::UnknownType);
 }
 
-#[test]
-fn a_leader_shows_such_a_door_no_actor_but_lets_it_catch_up() {
-    let (mut group, [leader, _, door]) = (Group::start(), NODES);
-    let read = |query| Operation::Read(query, Freshness::Linearizable);
-    let view = || Query::View {
+fn view() -> Query {
+    Query::View {
         principal: String::new(),
         actor: ActorId::new("firm", "a"),
         view: "balance".into(),
         argument: Default::default(),
-    };
+    }
+}
+
+#[test]
+fn a_leader_shows_such_a_door_no_actor_but_lets_it_catch_up() {
+    let (mut group, [leader, _, door]) = (Group::start(), NODES);
+    let read = |query| Operation::Read(query, Freshness::Linearizable);
     group.post(leader, Event::Revoked(7));
     group.pass(Duration::from_secs(10));
     for query in [view(), Query::DeadLetters { after: 0 }, Query::Stalled { after: 0 }] {
@@ -52,4 +55,30 @@ fn a_leader_shows_such_a_door_no_actor_but_lets_it_catch_up() {
 
     group.post(door, Event::Revoked(7));
     assert!(matches!(group.perform(door, read(view())), Reply::Read(..)));
+}
+
+/// Such a door's own replica goes on getting new batches.
+#[test]
+fn a_follower_shows_such_a_door_no_actor_either() {
+    let (mut group, [leader, _, door]) = (Group::start(), NODES);
+    let read = || Operation::Read(view(), Freshness::AtLeast(BatchIndex(0)));
+    group.post(leader, Event::Revoked(7));
+    group.pass(Duration::from_secs(10));
+    assert_eq!(code(group.perform(door, read())), Code::Unavailable);
+
+    group.post(door, Event::Revoked(7));
+    assert!(matches!(group.perform(door, read()), Reply::Read(..)));
+}
+
+#[test]
+fn a_leader_reads_no_split_actor_for_such_a_door() {
+    let (mut group, [leader, _, door]) = (Group::start(), NODES);
+    group.post(leader, Event::Revoked(7));
+    group.pass(Duration::from_secs(10));
+    let combined = Operation::Read(view(), Freshness::Combined(Duration::from_secs(1)));
+    let (actor, view) = (ActorId::new("firm", "a"), "balance".into());
+    let branch = Query::Branch { actor, view, argument: Default::default() };
+    for read in [combined, Operation::Read(branch, Freshness::Linearizable)] {
+        assert_eq!(code(group.perform(door, read)), Code::Unavailable);
+    }
 }

@@ -31,6 +31,14 @@ pub fn restarts_beside_a_dead_member() -> Scenario {
     Scenario { restarting: &[0, 1], apart: &[(0, 2), (1, 2)], ..scenario }
 }
 
+/// A voter takes a new leader's entry for its floor, and then that leader may come back without the entry.
+pub fn a_floor_that_the_other_voter_loses() -> Scenario {
+    let election = vec![Step::Campaign(1), exchange(Opener::Solicit(1, 0))];
+    let restart = [vec![Step::Restart(0, Fate::Kept)], canvass(0, &[1])].concat();
+    let opening = [demote(&[1]), election, restart].concat();
+    Scenario { opening, restarting: &[1], ..absence(3, "r") }
+}
+
 /// Only the leader has logged the demotion, and the others have committed without it. Then one of them forgets that.
 pub fn a_demotion_overtaken() -> Scenario {
     let election = [vec![Step::Campaign(2)], vec![exchange(Opener::Solicit(2, 1)); 3]].concat();

@@ -256,6 +256,7 @@ holds! {
     holds_for_a_demotion: a_demotion(), MOST_STEPS;
     holds_for_a_promotion: a_promotion(), MOST_STEPS;
     holds_for_restarts_beside_a_dead_member: restarts_beside_a_dead_member(), MOST_STEPS;
+    holds_for_a_floor_that_the_other_voter_loses: a_floor_that_the_other_voter_loses(), MOST_STEPS;
     holds_for_a_demotion_overtaken: a_demotion_overtaken(), MOST_STEPS;
     holds_for_two_old_beside_a_demoted_member: two_old_beside_a_demoted_member(), MOST_STEPS;
     holds_for_one_good_disk_of_three: one_good_disk_of_three(), MOST_STEPS;
