@@ -25,11 +25,14 @@ export function stringify(value: unknown): string {
   return JSON.stringify(value ?? null, mark).replace(MARKED, "$1");
 }
 
-function mark(_: string, value: unknown): unknown {
+function mark(this: Record<string, unknown>, name: string, value: unknown): unknown {
   if (typeof value === "bigint") return MARK + value;
-  if (value instanceof Uint8Array) return [...value];
-  if (value instanceof Map || value instanceof Set) {
-    throw new TypeError("JSON would have a Map or Set empty: give an object or an array");
+  // A `Buffer` has already turned itself into an object.
+  const bytes = [value, this[name]].find((it) => it instanceof Uint8Array);
+  if (bytes) return [...bytes];
+  if ([Map, Set, ArrayBuffer, DataView].some((type) => value instanceof type)) {
+    const type = (value as object).constructor.name;
+    throw new TypeError(`JSON would have this ${type} empty: give an object or an array`);
   }
   if (typeof value !== "number") return value;
   if (!Number.isFinite(value)) throw new TypeError(`JSON cannot hold ${value}`);

@@ -110,6 +110,13 @@ test("a timeout is followed by as long a pause as overload is", async () => {
   assert(got.length <= 1, `${got.length} attempts`);
 });
 
+test("bytes are sent as a list, and are never left out", async () => {
+  const { client, got } = await serve([[200, line(0)]]);
+  await client.call("t", "i", "m", [Buffer.of(1, 2), { more: Uint8Array.of(3) }]);
+  assert.equal(got[0]!.body, '[[1,2],{"more":[3]}]');
+  await assert.rejects(async () => client.call("t", "i", "m", new ArrayBuffer(1)), TypeError);
+});
+
 test("a refused poll says nothing of the call", async () => {
   await assert.rejects((await serve([problem(404)])).client.wait("r"), { outcome: "unknown" });
 });
