@@ -131,6 +131,7 @@ export function release(): void {
   fieldsRead.seal();
   rowsRead.seal();
   scene.type.fields.forEach(letGo);
+  passed = undefined;
 }
 
 function letGo(_: unknown, name: string): void {
@@ -192,7 +193,14 @@ function initial(): object {
   return made;
 }
 
+/** An object that is frozen may have been frozen by its author, and not in depth. These have been looked into. */
+let passed: Set<object> | undefined;
+
 function freeze(value: any): void {
-  if (typeof value !== "object" || value === null || Object.isFrozen(value)) return;
+  if (typeof value !== "object" || value === null) return;
+  if (Object.isFrozen(value)) {
+    if ((passed ??= new Set()).has(value)) return;
+    passed.add(value);
+  }
   Object.values(Object.freeze(value)).forEach(freeze);
 }

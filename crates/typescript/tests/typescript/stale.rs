@@ -35,6 +35,13 @@ fn a_write_fails_if_it_would_undo_a_change_that_its_handler_has_not_seen() {
 }
 
 #[test]
+fn a_write_into_an_old_object_fails_though_its_author_froze_the_top_of_it() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let result = Actor::new(&module, "roll").interrupt("frozenInPart", "idle").result();
+    assert!(format!("{result:?}").contains("await"), "{result:?}");
+}
+
+#[test]
 fn a_row_that_is_no_longer_watched_must_be_read_again() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     for (before, meanwhile) in [("idle", "change"), ("change", "clear")] {

@@ -140,3 +140,17 @@ const withNote: Migration<number, { count: number; note: string }> = {
 export class Noted {
   @migrations(withNote) rows = new Table<string, { count: number; note: string }>();
 }
+
+@actor
+export class Roll {
+  list: { readonly names: string[] } = { names: [] };
+
+  @method idle(): void {}
+
+  @method async frozenInPart(): Promise<void> {
+    const list = { names: ["first"], itself: {} };
+    this.list = Object.freeze(Object.assign(list, { itself: list }));
+    await pause();
+    list.names.push("second");
+  }
+}

@@ -1,0 +1,23 @@
+# In TypeScript, a write was lost inside an object that its author had frozen
+
+Reproduction: none but its test.
+
+## How it showed
+
+A handler put `Object.freeze({ names })` in a field, waited, and pushed on `names`. It was answered 200, and the name was not stored. The guide says that such a write throws.
+
+## Cause
+
+The state's objects are frozen as a task starts to wait. That stopped at any object which was frozen already, so as not to go round a cycle. But `Object.freeze` freezes only the top.
+
+## Fix
+
+It looks into frozen objects too, and remembers those.
+
+## Test
+
+`stale::a_write_into_an_old_object_fails_though_its_author_froze_the_top_of_it`, with a cycle. It was seen to fail without the fix.
+
+## Cost
+
+None for state that has no frozen or shared object.
