@@ -368,3 +368,13 @@ The test demands that, then deploys `is_move`, and demands the same summary as b
 Seed 1799168654000636 with `--sagas`, at `f9b989a`, failed inside the simulator. A bit had been flipped in a batch in one replica's memory, which a replica notices only when somebody asks for that batch. Without a vouch, the
 simulator asks, and waits until it has been mended. After a vouch it took the mending for granted. It now demands it there too (`World::agrees`), which is one more condition.
 An independent check read it and every use of `agrees`. *It is stricter.* The one excuse that follows it still needs a stranded replica.
+
+## Stale copies in TypeScript, and the console's orders
+
+These verdicts are those of an independent check.
+
+| Change | Verdict |
+|---|---|
+| The expected failure of `ts-stale-copy-smuggled` demanded an error at run time. Its handler is now in `mistakes/hidden.ts`, where the build must refuse that very line | *As strict.* The handler is the same but for its names, and can no longer be deployed |
+| `messages.rs` lays the types of a package beside each file of mistakes | *As strict.* It still demands exactly the marked lines, with their words |
+| The console's test of a resume and a rollback also demands a key | *Stricter* |

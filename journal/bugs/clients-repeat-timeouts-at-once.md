@@ -21,3 +21,7 @@ Both pause after it as they do after a 429.
 ## Cost
 
 After a timeout at its usual time, the next attempt is up to 0.4 s later.
+
+## Independent check
+
+The change and its tests were read. A longer pause changes no outcome: when it does not fit in the time, the call ends as it would at its deadline.

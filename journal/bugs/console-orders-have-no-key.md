@@ -22,3 +22,7 @@ They send the dialog's key.
 ## Cost
 
 None.
+
+## Independent check
+
+The change was read. Each opening of a dialog makes a new key, so a second order is not taken for the first. The only other order without a key is the repair of a replica, which is no command of a kernel. Nothing was run.

@@ -24,3 +24,7 @@ A trace that is asked for by a delivery checks that it has reached that delivery
 ## Cost
 
 Format: an incident's first run has a new field. A trace that is cut short by its limit cannot make that check.
+
+## Independent check
+
+The change was read, and its tests were run. The search for the first cause ends, since each round drops a cause. Nothing was found.

@@ -38,6 +38,8 @@ same text as correct code, so that only its author can tell the two apart:
 | Only decided by the copy: `if (old) this.open = false` | it closes whatever happened | it is meant to toggle |
 | Through the state or a reply: `this.n = this.saved`, `this.n = await other.next(old)` | it restores, or takes the other's word | it is meant to add |
 | Under a key that is made from something else: `set(to, oldOfFrom)` | it moves a row | the keys are equal, and nothing checks that |
+| Never read: `set(id, mine)`, an await, `set(id, mine)` | the last writer is to win | others change that row |
+| Through a package whose result is used: `log(format(old)); this.n = next()` | `format` only formats | it keeps its argument for `next` |
 
 The source of a package and of an `eval` is not read. A write that such code itself makes to the actor meets only the check at run time.
 
@@ -49,9 +51,14 @@ The source of a package and of an `eval` is not read. A write that such code its
 ## Cost
 
 Some code that built is now refused, with the place to read again: a copy of a row that is written back after *any* later read of its table, unless constants tell the keys apart; and what a package returns,
-if it was ever given a copy of that place and is given no new read. A matching engine with heaps and recursion inside three loops added about a second to its build. Nothing changes at run time.
+if a call whose result is not used gave it a copy of that place, and it is given no new read. A matching engine with heaps and recursion inside three loops added about a second to its build. Nothing changes at run time.
 
 A handler that takes more than about two seconds' work to walk is walked again, with the app's plain functions taken for a package's. If that is too long as well, it is refused, and told to move a part behind a message.
 When the functions of the TypeScript client and of esbuild's library were walked as if they were handlers, that happened to one of 105.
 
 The walk is no proof. It is a model of the language, and a construct that it gets wrong could still hide a copy.
+
+## Independent check
+
+Some 170 correct handlers and 40 wrong ones were built. About thirty of the correct ones were refused, one crashed the compiler, and one took 95 s and was then refused. The commonest way to save a row hid a copy.
+[Most of that is fixed](ts-walk-refuses-ordinary-code.md). The table above has two more rows for it. The check also showed that [an object which its author had frozen](ts-frozen-in-part.md) could lose a write.

@@ -21,3 +21,7 @@ A replica that says that it is `running the batches that it missed` is at work t
 ## Cost
 
 If a replay hangs, the command waits until it is interrupted.
+
+## Independent check
+
+The change was read. A replica gives that reason only when it has its state, has caught up and knows a leader, so one that is shut, stranded or without a leader does not stop the clock. Nothing was run.

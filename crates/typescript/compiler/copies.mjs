@@ -6,13 +6,15 @@
 
 import ts from "typescript";
 import { FRESH, Moment, UNWATCHED, VOUCHED, WATCHED } from "./flow/moment.mjs";
-import { ADDED, allow, comparison, computedFrom, differ, mayBeSame, overlaps, reach, Thing, tokenOf, TooLong, unite } from "./flow/things.mjs";
+import { ADDED, allow, comparison, computedFrom, differ, isId, mayBeSame, overlaps, reach, Thing, tokenOf, TooLong, unite } from "./flow/things.mjs";
 import { Walk } from "./flow/walk.mjs";
 import { STALE, within } from "./syntax.mjs";
 
 /** About two seconds' worth. */
 const WORK_MAX = 30_000_000;
 const TOO_LONG = "this handler has too many ways through it to be checked for stale copies: move a part into a method that it calls by a message";
+
+const nameOf = ({ root, path }) => [root, ...path.map((step) => step.tokens)].join(" ");
 
 export function findStaleCopies(source, actor, complaints) {
   const handlers = actor.methods.filter(({ use }) => use === "writes" || use === "creates");
@@ -79,6 +81,7 @@ class Copies {
     this.isRepeat = false;
     if (!this.now) return;
     this.now.waits++;
+    this.now.empty = [];
     this.now.ages.forEach((age, read, ages) => ages.set(read, Math.max(age, this.#readBeside.has(read.root) ? UNWATCHED : WATCHED)));
   }
 
@@ -110,6 +113,13 @@ class Copies {
     }
   }
 
+  /** After `if (!this.pending[id])`, a copy may be put back there, since it replaces nothing. */
+  findEmpty(value) {
+    const names = unite(value.filter((thing) => this.isFresh(thing) && !thing.isComputed).map(({ place }) => nameOf(place)));
+    if (names.length === 1) this.now.empty = unite(this.now.empty, names);
+    return names.length === 1;
+  }
+
   isFresh(thing) {
     return this.#age(thing) === FRESH;
   }
@@ -120,7 +130,7 @@ class Copies {
 
   /** `site` has the `node` that gives the value, the `text` that would read the place, and the `values` of the nodes. */
   write(place, value, { node, text, values }) {
-    const copy = this.isRepeat ? undefined : this.#staleIn(value, place, new Set());
+    const copy = this.isRepeat || this.now?.empty.includes(nameOf(place)) ? undefined : this.#staleIn(value, place, new Set());
     if (copy === undefined) return;
     const holds = (it) => ts.isIdentifier(it) && reach(values.get(it) ?? []).some((thing) => thing.place?.read === copy.place.read);
     const [name = node] = within(node, holds);
@@ -141,12 +151,13 @@ class Copies {
   }
 
   #staleInThing(thing, place, open) {
-    const isStale = (it) => this.isUnwatched(it) && overlaps(it.place, place);
+    const isStale = (it) => this.isUnwatched(it) && !isId(it) && overlaps(it.place, place);
     if (thing.isOpaque) return computedFrom([thing]).find(isStale);
     // To keep all of the old value in one member of the new one, as `previous`, overwrites nothing.
     if (thing.place && (thing.isComputed || thing.place.path.length >= place.path.length) && isStale(thing)) return thing;
     // What is added to the list as it is now, or spread before the object as it is now, replaces nothing either.
-    const isCurrent = (it) => (this.isFresh(it) && overlaps(it.place, place)) || it.bases.some((base) => base.some(isCurrent));
+    const isRead = (it) => this.isFresh(it) && overlaps(it.place, place);
+    const isCurrent = (it) => isRead(it) || it.bases.some((base) => base.some(isCurrent)) || it.members.some(([step, held]) => step === ADDED && held.some((item) => isRead(item) && !item.isComputed));
     const current = thing.bases.findLastIndex((base) => base.some(isCurrent));
     const bases = thing.bases.filter((base, index) => index === current || current < 0 || (!thing.isList && index > current));
     const members = thing.members.filter(([step]) => !(step === ADDED || thing.isList) || !isCurrent(thing));

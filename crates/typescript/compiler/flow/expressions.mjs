@@ -19,10 +19,11 @@ export function evaluate(walk, wrapped) {
   if (ts.isLiteralExpression(node)) return constant(node.text);
   if (ts.isIdentifier(node)) return walk.values.set(node, variable(walk, node)).get(node);
   if (node.kind === SyntaxKind.ThisKeyword || node.kind === SyntaxKind.SuperKeyword) return frame.self ?? [];
-  if (isMember(node)) return member(walk, node).value;
-  if (ts.isCallExpression(node) || ts.isNewExpression(node) || ts.isTaggedTemplateExpression(node)) return call(walk, node, {});
+  if (isMember(node)) return walk.values.set(node, member(walk, node).value).get(node);
+  if (ts.isCallExpression(node) || ts.isNewExpression(node) || ts.isTaggedTemplateExpression(node)) return walk.values.set(node, call(walk, node, {})).get(node);
   if (ts.isAwaitExpression(node)) return awaited(walk, node.expression);
-  if (ts.isFunctionLike(node) || ts.isClassExpression(node)) return walk.codeOf(node);
+  if (ts.isFunctionLike(node)) return walk.codeOf(node);
+  if (ts.isClassExpression(node)) return walk.codeOf(node, walk.scope.variables.set(node, {}).get(node));
   if (ts.isObjectLiteralExpression(node)) return object(walk, node);
   if (ts.isArrayLiteralExpression(node)) return array(walk, node);
   if (ts.isYieldExpression(node)) {
@@ -33,8 +34,9 @@ export function evaluate(walk, wrapped) {
     return [];
   }
   if (ts.isConditionalExpression(node)) {
-    const condition = evaluate(walk, node.condition), arm = (it) => () => evaluate(walk, it);
-    return decided(walk, node, condition, branch(walk, condition, arm(node.whenTrue), arm(node.whenFalse)));
+    const condition = evaluate(walk, node.condition);
+    const arm = (it, truth) => () => (assume(walk, node.condition, truth) ? fallback(walk, condition, evaluate(walk, it)) : evaluate(walk, it));
+    return decided(walk, node, condition, branch(walk, condition, arm(node.whenTrue, true), arm(node.whenFalse, false)));
   }
   if (targetOf(node)) return assignment(walk, node);
   if (ts.isBinaryExpression(node)) return binary(walk, node, evaluate(walk, node.left), node.operatorToken.getText());
@@ -48,15 +50,33 @@ function decided(walk, node, condition, value) {
   return walk.source.isPrimitive(node) ? unite(value, walk.copies.mix(condition, value).filter((thing) => !thing.compared)) : value;
 }
 
+/** In `this.sums[id] ?? old`, the copy takes only a place that is empty. That is no comparison of the two. */
+function fallback(walk, tested, value) {
+  const own = new Set([tested, value].flatMap(computedFrom)), mixed = walk.copies.mix(tested, value);
+  const kept = mixed.filter((thing) => !thing.compared || own.has(thing));
+  return kept.length < mixed.length ? kept : value;
+}
+
 function binary(walk, node, left, operator) {
   const { copies } = walk, right = () => evaluate(walk, node.right);
   if (operator === ",") return right();
-  // In `this.sums[id] ?? old`, the copy takes only a place that is empty.
-  const fallback = (value, mixed = copies.mix(left, value)) => (mixed.some((thing) => thing.compared) ? mixed.filter((thing) => !thing.compared) : value);
-  if (["&&", "||", "??"].includes(operator)) return branch(walk, left, operator === "??" ? () => fallback(right()) : right, () => left);
-  const mixed = walk.mix(node, left, right());
-  const isText = /^[=!]==?$/.test(operator) && [node.left, node.right].some(ts.isStringLiteral);
+  if (["&&", "||", "??"].includes(operator)) {
+    return branch(walk, left, operator !== "&&" || walk.source.isPrimitive(node.right) ? () => fallback(walk, left, right()) : right, () => left);
+  }
+  const other = right(), mixed = walk.mix(node, left, other);
+  if (operator === "in") walk.values.set(node, get(other.filter((thing) => thing.place), stepBy(left)));
+  const isText = /^[=!]==?$/.test(operator) && [node.left, node.right].some((side) => walk.source.isLabel(side));
   return isText ? unite(mixed, copies.compareWithText(mixed)) : mixed;
+}
+
+/** Notes the places that are empty if a condition, which has just been evaluated, has this truth. Says whether there are any. */
+export function assume(walk, wrapped, truth) {
+  const node = bare(wrapped), operator = node.operatorToken?.getText();
+  if (node.operator === SyntaxKind.ExclamationToken) return assume(walk, node.operand, !truth);
+  if (operator === (truth ? "&&" : "||")) return [node.left, node.right].filter((side) => assume(walk, side, truth)).length > 0;
+  if (/^[=!]==?$/.test(operator)) return ["undefined", "null"].includes(node.right.getText()) && truth === operator.startsWith("=") && assume(walk, node.left, false);
+  // A flag that is false says nothing of what is around it.
+  return !truth && (operator === "in" || !walk.source.isFlag(node)) && walk.copies.findEmpty(walk.values.get(node) ?? []);
 }
 
 /** To await one of the app's own `async` functions is to run it, with whatever waits it has. */
@@ -73,7 +93,7 @@ function variable(walk, name) {
   if (name.text === "arguments") return listOf(walk.scope.frame.given.flat());
   if (owner === "package" || name.text === "globalThis") return [walk.packages];
   if (owner !== "app" || ts.isSourceFile(declaration)) return [];
-  if (ts.isFunctionExpression(declaration) || ts.isClassExpression(declaration)) return walk.codeOf(declaration);
+  if (ts.isFunctionExpression(declaration)) return walk.codeOf(declaration);
   const value = walk.copies.now.valueOf(walk.variableOf(declaration));
   return walk.isCoarse && walk.source.isShared(declaration) ? unite(value, [walk.packages]) : value;
 }

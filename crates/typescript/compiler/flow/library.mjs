@@ -2,6 +2,7 @@
 //
 // Each takes the walk, and a call: its `node`, the method's `name`, the value of its `self`, and those of its `given` arguments.
 
+import { assume } from "./expressions.mjs";
 import { REACTIONS } from "./source.mjs";
 import { ADDED, ANY, computedFrom, get, input, listOf, named, opaque, reach, stepBy, Thing, tupleOf, unite } from "./things.mjs";
 
@@ -36,7 +37,10 @@ export function rowOf(copies, table) {
 /** The SDK keeps nothing that it is given, and a reply is a new value. */
 export function callSdk(walk, call) {
   if (REACTIONS.includes(call.name)) return react(walk, call);
-  if (call.name === "ensure") walk.copies.branchOn(call.given[0]);
+  if (call.name === "ensure") {
+    walk.copies.branchOn(call.given[0]);
+    assume(walk, call.node.arguments[0], true);
+  }
   const given = call.given.flatMap((value) => walk.contents(value));
   return call.name === "Failure" ? [opaque(given)] : input(`call at ${call.node.pos}`);
 }
@@ -81,6 +85,7 @@ export function callLanguage(walk, asked) {
       walk.put(first, stepBy(given[1] ?? []), name === "set" ? given[2] ?? [] : [opaque(given[2] ?? [])], node, node.arguments[0].getText());
       return first;
     case "Object.assign":
+      if (node.arguments[0]?.properties) return [new Thing({ bases: given.map((it) => walk.contents(it)) })];
       for (const [step, value] of given.slice(1).flatMap((it) => membersOf(walk.contents(it)))) walk.put(first, step, value, node, node.arguments[0].getText());
       return first;
   }
@@ -115,6 +120,7 @@ function callList(walk, asked, isMap) {
   else if (isAdd) walk.put(self, ADDED, isMap ? tupleOf(...given) : given.flat(), node);
   if (isMap && ["get", "keys", "values"].includes(name)) return name === "get" ? items : listOf(name === "keys" ? keys : items);
   if (PICKS.includes(name)) return items;
+  if (name === "toSpliced") return listOf(given.slice(2).flat(), [walk.contents(self)]);
   if (["sort", "reverse", "set", "add", "fill"].includes(name)) return self;
   if (KEEPS.includes(name)) {
     const bases = [self, ...(name === "concat" ? given : [])].map((value) => walk.contents(value));
@@ -124,14 +130,22 @@ function callList(walk, asked, isMap) {
   if (isReduce) return results;
   if (name === "map" || name === "flatMap") return listOf(name === "map" ? results : unite(results, get(results, ANY)));
   const all = [walk.contents(self), ...given, results];
-  return walk.source.isPrimitive(node) ? walk.copies.mix(...all) : [opaque(all.flat())];
+  const mixed = walk.copies.mix(...all, ...partsOf(self));
+  return walk.source.isPrimitive(node) ? mixed : [opaque(name !== "with" && mixed.some((thing) => thing.compared) ? mixed : all.flat())];
+}
+
+/** What lists were put together from. */
+function partsOf(value) {
+  return value.flatMap((thing) => (thing.isList ? [...thing.bases, ...thing.members.map(([, held]) => held)] : []));
 }
 
 /**
  * Code that is not read may keep all that it is given in its `memory`, call any function that is there, and return any part.
- * If it `mayChange` them, it may also put any part in any object that it is given.
+ * If it `mayChange` them, it may also put any part in any object that it is given. But a package's function that is called for
+ * its result keeps what it is given only there, or no date or decimal could be made after another.
  */
-export function callOpaque(walk, { node, self, given }, memory, mayChange = true) {
+export function callOpaque(walk, { node, self, given, isForResult }, known, mayChange = !isForResult) {
+  const memory = isForResult ? opaque([known]) : known;
   const operands = [self, ...given].map((value) => unite(value, walk.contents(value))), kept = computedFrom([memory]);
   walk.put([memory], ANY, operands.flat(), node);
   const things = reach([memory]), isLive = (thing) => thing.isActor || thing.pull;
@@ -142,10 +156,10 @@ export function callOpaque(walk, { node, self, given }, memory, mayChange = true
   });
   const functions = things.filter((thing) => thing.code);
   const callEach = () => walk.guess(functions, { node, self: operands.flat(), given: Array(4).fill([memory]) });
-  const mayWait = functions.length > 0 && memory === walk.packages && walk.source.typeNameOf(node) === "Promise";
+  const mayWait = functions.length > 0 && things.includes(walk.packages) && walk.source.typeNameOf(node) === "Promise";
   const results = unite(callEach(), mayWait ? walk.beside(() => walk.wait() ?? callEach()) : []);
   walk.put([memory], ANY, results, node);
-  const mixed = walk.copies.mix(kept, ...operands, results);
+  const mixed = walk.copies.mix(kept, ...operands, ...partsOf(operands.flat()), results);
   if (walk.source.isPrimitive(node)) return mixed;
   // Its result is computed from a fresh read, if that has made every copy count for nothing.
   return mixed.some((thing) => thing.compared) ? [opaque(unite(mixed, functions))] : [memory];

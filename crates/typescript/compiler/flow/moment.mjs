@@ -13,7 +13,9 @@ const CARRIED_DEPTH_MAX = 3;
 
 export class Moment {
   /** The age of each read that may have been made, the value of each variable that has been assigned, and how often the task may have waited. */
-  constructor(ages = new Map(), assigned = new Map(), waits = 0) {
+  constructor(ages = new Map(), assigned = new Map(), waits = 0, empty = []) {
+    /** The names of the places that have been found empty since the last wait. */
+    this.empty = empty;
     this.waits = waits;
     this.ages = ages;
     this.assigned = assigned;
@@ -21,7 +23,7 @@ export class Moment {
 
   copy() {
     spend(this.ages.size + this.assigned.size);
-    return new Moment(new Map(this.ages), new Map(this.assigned), this.waits);
+    return new Moment(new Map(this.ages), new Map(this.assigned), this.waits, this.empty);
   }
 
   valueOf(variable) {
@@ -34,6 +36,7 @@ export class Moment {
     if (!one || !other) return (one ?? other)?.copy();
     const joined = one.copy();
     joined.waits = Math.max(one.waits, other.waits);
+    joined.empty = one.empty.filter((name) => other.empty.includes(name));
     other.ages.forEach((age, read) => joined.ages.set(read, Math.max(age, one.ages.get(read) ?? FRESH)));
     for (const variable of unite([...one.assigned.keys()], [...other.assigned.keys()])) {
       const [these, those] = [one.valueOf(variable), other.valueOf(variable)];

@@ -46,6 +46,25 @@ export class Source {
     return (type.isUnion() ? type.types : [type]).every(isPlain);
   }
 
+  isFlag(node) {
+    return (this.checker.getTypeAtLocation(node).getNonNullableType().flags & TypeFlags.BooleanLike) !== 0;
+  }
+
+  /** Whether a call has no result, or one that is thrown away, as those of a chain of calls that is a statement are. */
+  isForEffect(call) {
+    let user = call.parent;
+    for (let used = call; user.expression === used && ts.isExpression(user) && !ts.isVoidExpression(user); user = user.parent) used = user;
+    const isVoid = this.checker.getAwaitedType(this.checker.getTypeAtLocation(call))?.flags & TypeFlags.VoidLike;
+    return isVoid || ts.isExpressionStatement(user) || ts.isVoidExpression(user);
+  }
+
+  /** Whether it is a text, a member of an enum, or a constant that holds one. */
+  isLabel(node) {
+    const declared = ts.isIdentifier(node.name ?? node) && this.declarationOf(node.name ?? node);
+    const isConstant = declared && ts.isVariableDeclaration(declared) && declared.parent.flags & ts.NodeFlags.Const && declared.initializer;
+    return ts.isStringLiteralLike(node) || (declared && ts.isEnumMember(declared)) || (isConstant && ts.isStringLiteralLike(isConstant));
+  }
+
   /** Whether a function, or any code that it names, may go on in a later crank. */
   mayWait(node) {
     const isPromise = (it) => ts.isCallExpression(it) && (REACTIONS.includes(it.expression.name?.text) || this.typeNameOf(it) === "Promise");

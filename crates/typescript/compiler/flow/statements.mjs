@@ -1,7 +1,7 @@
 // The walk through each kind of statement.
 
 import ts from "typescript";
-import { assignTo, awaited, evaluate, stepOf } from "./expressions.mjs";
+import { assignTo, assume, awaited, evaluate, stepOf } from "./expressions.mjs";
 import { callOpaque } from "./library.mjs";
 import { Moment } from "./moment.mjs";
 import { ANY, get, input, listOf, named, opaque, Thing, unite } from "./things.mjs";
@@ -14,8 +14,13 @@ export function run(walk, node) {
   if (ts.isExpressionStatement(node)) evaluate(walk, node.expression);
   else if (ts.isVariableStatement(node)) declareAll(walk, node.declarationList);
   else if (ts.isClassDeclaration(node)) walk.scope.variables.set(node, { first: walk.codeOf(node) });
-  else if (ts.isIfStatement(node)) branch(walk, evaluate(walk, node.expression), () => run(walk, node.thenStatement), () => run(walk, node.elseStatement));
-  else if (ts.isIterationStatement(node, false)) walk.inBlock(() => loop(walk, node));
+  else if (ts.isIfStatement(node)) {
+    const arm = (statement, truth) => () => {
+      assume(walk, node.expression, truth);
+      run(walk, statement);
+    };
+    branch(walk, evaluate(walk, node.expression), arm(node.thenStatement, true), arm(node.elseStatement, false));
+  } else if (ts.isIterationStatement(node, false)) walk.inBlock(() => loop(walk, node));
   else if (ts.isSwitchStatement(node)) walk.inBlock(() => choose(walk, node));
   else if (ts.isTryStatement(node)) attempt(walk, node);
   else if (ts.isBreakOrContinueStatement(node)) leave(walk, targetOf(node));
@@ -108,7 +113,7 @@ function loop(walk, node) {
 function choose(walk, node) {
   const { copies } = walk, value = evaluate(walk, node.expression), { clauses } = node.caseBlock;
   for (const { expression } of clauses.filter(ts.isCaseClause)) {
-    copies.branchOn(ts.isStringLiteral(expression) ? copies.compareWithText(value) : copies.mix(value, evaluate(walk, expression)));
+    copies.branchOn(walk.source.isLabel(expression) ? copies.compareWithText(value) : copies.mix(value, evaluate(walk, expression)));
   }
   const before = copies.now;
   copies.now = undefined;

@@ -17,15 +17,17 @@ export const named = (name) => ({ name: String(name), tokens: [`=${name}/`] });
 /** The walk of one handler has taken more than it may. Work is counted, not timed, so that every machine says the same. */
 export class TooLong extends Error {}
 
-let workLeft = 0;
+let workDone = 0, workMax = 0;
+
+export const spent = () => workDone;
 
 export function allow(work) {
-  workLeft = work;
+  [workDone, workMax] = [0, work];
   shared.clear();
 }
 
 export function spend(work) {
-  if ((workLeft -= work) < 0) throw new TooLong();
+  if ((workDone += work) > workMax) throw new TooLong();
 }
 
 export function unite(...values) {
@@ -178,10 +180,15 @@ export function tokenOf({ root, path }) {
   return `${root}/${path.map((step) => `${step.name ?? "*"}/`).join("")}`;
 }
 
+/** Whether it is the member that names its object, which nobody changes. */
+export const isId = ({ place, isComputed }) => !isComputed && place?.path.at(-1)?.name === "id";
+
 /** The step that a computed key takes. */
 export function stepBy(key) {
   const [only] = key;
   if (key.length === 1 && only.constant !== undefined) return named(only.constant);
+  // `set(order.id, order)` writes the row that was read.
+  if (only && key.every((thing) => isId(thing) && thing.place.read?.row && thing.place.path.length === 2)) return only.place.path[0];
   const parts = key.length === 1 && only.isList && !only.isShuffled ? only.members.map(([, part]) => (part.length === 1 ? part[0].constant : undefined)) : [];
   return { parts, tokens: unite(reach(key).flatMap((thing) => (thing.place ? tokenOf(thing.place) : []))) };
 }

@@ -6,6 +6,7 @@ import { evaluate } from "./expressions.mjs";
 import { callLanguage, callOpaque, callSdk, callTable, rowOf } from "./library.mjs";
 import { Moment } from "./moment.mjs";
 import { bind, run } from "./statements.mjs";
+import { Summaries } from "./summaries.mjs";
 import { ADDED, ANY, computedFrom, get, input, listOf, named, opaque, reach, Thing, unite } from "./things.mjs";
 
 const RECURSION_MAX = 2;
@@ -32,8 +33,9 @@ export class Walk {
   #open = [];
   #loops = [];
   #sideWork = [];
+  #summaries = new Summaries();
 
-  /** A coarse walk takes the app's plain functions for a package's, which costs far less and may refuse more. */
+  /** A coarse walk takes the app's plain functions for a package's, and sums up costly calls. That costs far less and may refuse more. */
   constructor(source, { node, fields, description }, copies, isCoarse) {
     this.isCoarse = isCoarse;
     this.source = source;
@@ -229,7 +231,8 @@ export class Walk {
         if (text && step !== ADDED && copies.isFresh(thing)) copies.write({ ...thing.place, path: [...thing.place.path, step] }, value, site);
         const isOneMember = isAssignment && targets.length === 1 && thing.round?.isOpen && step.name !== undefined;
         if (isOneMember) copies.now?.assigned.set(thing.variableFor(step, (variable) => copies.now?.valueOf(variable) ?? []), value);
-        else thing.members.push([step, value]);
+        // What is appended to a list of the state is from then on as current as the rest of it.
+        else if (step !== ADDED || !copies.isFresh(thing)) thing.members.push([step, value]);
       }
     }
   }
@@ -246,7 +249,8 @@ export class Walk {
     if (owner === "sdk" || (ts.isCallExpression(node) && source.typeNameOf(node) === "Call")) return callSdk(this, asked);
     if (owner === "language") return callLanguage(this, asked);
     const memories = callee.filter((thing) => thing.isOpaque);
-    return this.callAll(memories.length > 0 ? memories : [this.packages], asked);
+    const isForResult = owner === "package" && !source.isForEffect(node);
+    return this.callAll(memories.length > 0 ? memories : [this.packages], { ...asked, isForResult });
   }
 
   /** Calls one of these, whichever it is. */
@@ -293,7 +297,7 @@ export class Walk {
     this.#open.push(node);
     const isAsync = ts.getCombinedModifierFlags(node) & ts.ModifierFlags.Async;
     const enter = () => (ts.isClassLike(node) ? this.#construct(code, asked) : this.#enter(code, asked, isAsync));
-    const result = node.asteriskToken || (isAsync && !asked.isAwaited) ? this.beside(enter) : enter();
+    const result = node.asteriskToken || (isAsync && !asked.isAwaited) ? this.beside(enter) : this.isCoarse ? this.#summaries.call(this, node, asked, enter) : enter();
     if (isAsync && asked.isAwaited && !node.asteriskToken) asked.hasWaited = true;
     this.#open.pop();
     return result;

@@ -10,6 +10,7 @@ const PACKAGE_TYPES: &str = "
     export function keep(n: number): void;
     export function kept(): number;
     export function add(a: number, b: number): number;
+    export function sortBy<T>(items: T[], rank: (item: T) => unknown): T[];
     export function equal(a: unknown, b: unknown): boolean;
     export function retry<T>(work: () => Promise<T>): Promise<T>;
     export class Big { constructor(n: string); plus(n: Big | string): Big; toString(): string }
