@@ -55,7 +55,7 @@ So `dead-machines`, `detours`, `outages`, `key-rules`, `tidewater` and `http` we
 With those fixes, the storm held with two vouches and with keys that expire, with no wait over 10.1 s, and `forget_by_old_disk` passed on `three`.
 
 Scripts that were written for one use then tried 34 promises that no rule judges, or judges only in part. [PROMISES.md](../checks/promises/PROMISES.md) has each result, after "Tried once".
-They found [a read with a revoked token](bugs/cut-off-door-reads-with-revoked-token.md), now fixed, and [the loss of a halted replica's evidence](bugs/evidence-lost-at-a-kill.md).
+They found [a read with a revoked token](bugs/cut-off-door-reads-with-revoked-token.md) and [the loss of a halted replica's evidence](bugs/evidence-lost-at-a-kill.md), both now fixed.
 None was added to the check. No run has had a link of little bandwidth.
 
 ## The wait of 42 seconds

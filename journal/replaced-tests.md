@@ -350,13 +350,15 @@ That check made two changes of its own, which nobody else has checked.
 | The kernel's tests build the TypeScript shop once in a run | Each built it for every cluster, and all builds took turns. The module and all demands are the same |
 ## Storage's last known issues
 
-These were changed along with their fixes, and nobody else has checked them yet.
+These were changed along with their fixes. An independent check read the old and the new tests, and gave the verdicts.
 
 | Test | What changed |
 |---|---|
-| `a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room` | It demanded that a full disk is not pruned, which was [the bug](bugs/full-disk-never-pruned.md). Its successor demands the pruning, and the note once there is room |
-| The two tests of a gap that holds up archiving | `held-up/` is [gone](bugs/unsent-gap-stops-archiving.md). `unsent_gaps.rs` demands the same report, and the same segments in the store's history |
-| The archive tests' stand-in for a replica | Its disk gives the new error for a folder that cannot be listed |
+| `a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room` | It demanded that a full disk is not pruned, which was [the bug](bugs/full-disk-never-pruned.md). Its successor demands the pruning, and the note once there is room. It had dropped the only demand on `Courier::has_compared`. *As strict,* now that this is back |
+| The two tests of a gap that holds up archiving | `held-up/` is [gone](bugs/unsent-gap-stops-archiving.md). `unsent_gaps.rs` demands the same report, and the same segments in the store's history. *Stricter:* every batch's hash is read back, and an audit's test demands that an export ends before the gap |
+| The archive tests' stand-in for a replica | Its disk gives the new error for a folder that cannot be listed. *As strict,* since a test with real processes shows that a real disk gives it |
+| The planted bug `dismissed-before-history` | Only a line of its context changed. *The same bug* |
+| `a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole` | The check itself added a case, and a tick before the damage, so that the faster scrub cannot find it in the check's place. Its demand is the same |
 
 ## An old task's swap
 

@@ -33,9 +33,11 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
+- [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
+- [evidence-lost-at-a-kill](evidence-lost-at-a-kill.md): A replica that was killed just after it halted lost its evidence.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
 - [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
 - [false-books-are-added-up-free](false-books-are-added-up-free.md): A guest could have the kernel read long rows for next to no fuel.
@@ -66,6 +68,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
 - [hidden-i128-builds](hidden-i128-builds.md): In Rust, a 128-bit integer that serde cannot read was deployed.
 - [hidden-variant-misread](hidden-variant-misread.md): In Rust, an untagged variant that an alias hid arrived as another.
+- [history-outruns-scrub](history-outruns-scrub.md): A history that grew fast outran the scrub.
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
 - [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md): A flood of costly messages made the neighbours wait for seconds.
@@ -174,7 +177,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [scrub-starved-by-checkpoints](scrub-starved-by-checkpoints.md): Large checkpoints kept the scrub from the history.
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
+- [set-aside-files-stay-away](set-aside-files-stay-away.md): Intact files did not come back from a folder that had been set aside.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
+- [shrink-check-cut-short](shrink-check-cut-short.md): A replica that was left alone let the others go before it had read its history.
 - [shrink-erases-last-copy](shrink-erases-last-copy.md): A group that shrank to one replica erased the last intact copy of a segment.
 - [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
 - [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md): Cache misses and the optimiser made one crank's fuel last for minutes.
@@ -257,5 +262,4 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [evidence-lost-at-a-kill](evidence-lost-at-a-kill.md): A replica that is killed just after it halts loses its evidence.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -21,3 +21,7 @@ It reads back every segment up to the last that the store lists.
 ## Cost
 
 An erasure lists the store once. If the store is out of reach, it goes by its own count as before.
+
+## Independent check
+
+It was read. An erasure that cannot list its history, or has no room to set a segment aside, deletes none. No fault was found.

@@ -1,4 +1,4 @@
-# A replica that is killed just after it halts loses its evidence
+# A replica that was killed just after it halted lost its evidence
 
 Reproduction: `evidence-lost-at-a-kill`
 
@@ -9,13 +9,19 @@ The halt held, with the right batch, and nothing wrong was served. Only the mean
 
 ## Cause
 
-A replica says `halted` once its log has the halt. Its archive writes the evidence on another thread, after its own copy of the halt, and nothing waits for that.
+A replica said `halted` once its log had the halt. Its archive writes the evidence on another thread, after its own copy of the halt, and nothing waited for that.
 
-## Still open
+## Fix
 
-No fix has been tried. The replica could say `halted` only when the archive reports that write, but an archive that hangs or has panicked must not hide a halt.
-A crash before the write loses the evidence in any design, since it is only in memory until then.
+The archive reports when the evidence is on the disk, and tries again at each tick if there was no room. Until then the replica says that it is saving its halt. An archive that hangs must
+not hide a halt, so after ten election timeouts the replica says `halted`, and adds that its evidence is not saved yet. It stops answering at once in any case.
+A crash before either is said loses the evidence in any design, since it is only in memory until it is written.
 
 ## Test
 
-[A script](../../checks/known-bugs/scripts/evidence-lost-at-a-kill.py) that is expected to fail. It depends on a race.
+`busy_archives::a_replica_says_halted_only_once_its_evidence_is_saved_or_says_that_it_is_not` and `read_errors::evidence_is_called_saved_only_once_there_was_room_for_it`.
+Both failed without the fix. The script that first showed the bug no longer did, and has been removed.
+
+## Cost
+
+An outvoted replica says `halted`, and can be repaired, one write later. No format or message between nodes changed.

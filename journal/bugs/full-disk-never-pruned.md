@@ -37,3 +37,5 @@ Nothing is deleted before the map names the store, on any disk. So a store that 
 ## Independent check
 
 The change was read, and nothing was run. It lifts only the control kernel's refusal of input, and no write is confirmed any sooner. No fault was found.
+
+The pruning of a disk without a free block was read later. It deletes only what was just read back from the store, so a note that is never written loses nothing. To wait until the map names the store costs only room.

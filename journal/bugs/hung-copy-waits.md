@@ -24,3 +24,7 @@ No copy was made to hang in a real process.
 ## Cost
 
 A node's answer to a survey has one more field. A copy that needs more than sixteen graces, which is 80 minutes by default, starts over until it is given enough, and so takes up to three times as long.
+
+## Independent check
+
+It was read, and nothing was run beyond its tests. A copy is given up only while its kernel must leave a node, and each try has twice the time. No fault was found.

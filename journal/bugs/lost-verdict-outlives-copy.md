@@ -23,3 +23,7 @@ The three in `archive/verdicts.rs`. Each failed without the fix.
 ## Cost
 
 None.
+
+## Independent check
+
+It was read. A fetched segment, one that is read again, one that is cut and a stretch in the store all end a verdict. No fault was found.

@@ -30,3 +30,7 @@ The scenarios in `former_members.rs`, of which the first two failed without the 
 
 A group in the map has one more field, which changes the format and the protocol, and `/v1/cluster` shows it. While a kernel has a gap that nobody can fill, each node that leaves it
 can only be removed with `--force`, which waits for no history.
+
+## Independent check
+
+A drain did not wait, and a removal could fail on a healthy cluster: see [drain-ends-before-handover](drain-ends-before-handover.md). By reading, the steward holds up no node while most replicas have their history, and an expulsion is never held up.

@@ -26,5 +26,5 @@ A share that its kind does not use is not lent to another. So a large checkpoint
 
 ## Independent check
 
-By reading, no kind of file can use up another's share, and one that is missing or unreadable ends no pass. The pace is fixed, so a history that grows by more than 128 KiB a second outruns it, and its old
-segments are not read again until the load falls. One deletion relied on the scrub's having come by: see [shrink-erases-last-copy](shrink-erases-last-copy.md).
+By reading, no kind of file can use up another's share, and one that is missing or unreadable ends no pass. A history that grew fast
+[outran it](history-outruns-scrub.md). One deletion relied on the scrub's having come by: see [shrink-erases-last-copy](shrink-erases-last-copy.md).

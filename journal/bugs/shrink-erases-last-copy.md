@@ -23,3 +23,7 @@ To report a shorter history meanwhile was tried first. The simulator then found 
 ## Cost
 
 The former members keep their data for as long as that takes, and `history` in the status falls meanwhile. The kernel's folder has a file `unchecked` until then.
+
+## Independent check
+
+The check could be cut short in two ways: see [shrink-check-cut-short](shrink-check-cut-short.md). A restart before or during it, and the order of its reports, were read and found sound.

@@ -28,3 +28,8 @@ While the node runs, an archive that cannot list its history waits and erases no
 ## Cost
 
 A start looks at each file's inode. A write to such a folder still stops the node, once. A replica without peers lacks what was moved aside until its next start after the error has passed.
+
+## Independent check
+
+Intact files could stay away for good: see [set-aside-files-stay-away](set-aside-files-stay-away.md). The rest was only read. Votes rest on the log, which is not in that folder. A replica that has lost its checkpoint
+so does not answer until it has one that its log goes on from, in a group of one too, and a halt is still in the log. A write that fails stops a node in any folder, as it is meant to, and the next start gets past it.

@@ -28,3 +28,8 @@ is filled, other pasts and a store that loses a file. `an_export_ends_before_a_g
 
 The file `stored` and the archives' message `Stored` have changed, and with them the format and the protocol. An export from a store that has lost a segment used to write no index, and now writes a short export.
 No export can reach past a gap, since nothing could replay it.
+
+## Independent check
+
+It was read, and nothing was run beyond its tests. A segment is deleted only in the round in which the store's copy was read back, beyond a gap too. Eras are numbered by the clock, so a second vouch does not
+give one era two pasts. Only an export reads the store as an origin, and it fails at a gap. An audit of that short export passes, as it does for any other: it is a true beginning of the history. No fault was found.

@@ -93,9 +93,11 @@ pub enum Report {
     /// The history, here or in the shared store, has no gap from the first batch to this one. Reported when it
     /// changes; it falls if damage is found.
     History(BatchIndex),
-    /// Whether it is reading its whole history, because it has been left alone. Until then the former members must
-    /// keep theirs. Reported when it changes, and ahead of `History` when it begins.
-    Checking(bool),
+    /// The answer to `Preserve`, once the evidence of this batch would outlast a restart.
+    Preserved(BatchIndex),
+    /// How far it has read its history since it was left alone, until it has read all. The former members must keep
+    /// the rest. Reported when it changes, and ahead of `History` when it begins.
+    Checking(Option<BatchIndex>),
     /// The first batch before the kept checkpoint that is not in the history here, and that a peer may
     /// hold. Reported when it changes, and ahead of the `Loaded` that leaves such a gap.
     Lacking(Option<BatchIndex>),
@@ -185,7 +187,8 @@ impl std::fmt::Debug for Report {
             Self::Halted(halt) => write!(formatter, "Halted({})", halt.reason),
             Self::Stranded => write!(formatter, "Stranded"),
             Self::Fetching => write!(formatter, "Fetching"),
-            Self::Checking(is_on) => write!(formatter, "Checking({is_on})"),
+            Self::Preserved(batch) => write!(formatter, "Preserved({batch})"),
+            Self::Checking(batch) => write!(formatter, "Checking({batch:?})"),
             Self::Erased => write!(formatter, "Erased"),
             Self::History(batch) => write!(formatter, "History({batch})"),
             Self::Stored(batch) => write!(formatter, "Stored({batch})"),

@@ -21,16 +21,22 @@ const ASIDE: &str = ".unlistable-";
 const LIST_TRIES: usize = 3;
 const LIST_PAUSE: Duration = Duration::from_millis(200);
 
-/// Gives the names in a folder, each with whether it is a folder too.
-type Lister<'a> = &'a dyn Fn(&Path) -> io::Result<Vec<(String, bool)>>;
+/// The names in a folder, each with whether it is a folder too, unless its inode is on a bad sector.
+type Entries = Vec<(String, Option<bool>)>;
+
+type Lister<'a> = &'a dyn Fn(&Path) -> io::Result<Entries>;
 
 pub(crate) fn sweep(kernel: &Path) -> io::Result<()> {
     sweep_with(kernel, &list)
 }
 
-fn list(folder: &Path) -> io::Result<Vec<(String, bool)>> {
+fn list(folder: &Path) -> io::Result<Entries> {
     let entry = |entry: fs::DirEntry| {
-        Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.is_dir()))
+        let is_folder = match entry.metadata() {
+            Err(error) if is_bad_sector(&error) => None,
+            metadata => Some(metadata?.is_dir()),
+        };
+        Ok((entry.file_name().to_string_lossy().into_owned(), is_folder))
     };
     fs::read_dir(folder)?.map(|it| entry(it?)).collect()
 }
@@ -52,9 +58,9 @@ fn sweep_with(kernel: &Path, list: Lister) -> io::Result<()> {
     Ok(())
 }
 
-/// Says whether the folder could be listed.
+/// Says whether the folder could be listed. One bad inode is enough to fail a store's list.
 fn tidy(folder: &Path, list: Lister) -> io::Result<bool> {
-    let Some(entries) = list_patiently(folder, list)? else { return Ok(false) };
+    let (entries, true) = list_patiently(folder, list)? else { return Ok(false) };
     for (name, is_folder) in entries {
         let path = folder.join(&name);
         if is_folder && !name.contains(ASIDE) && !tidy(&path, list)? {
@@ -66,14 +72,24 @@ fn tidy(folder: &Path, list: Lister) -> io::Result<bool> {
     sync(folder).map(|()| true)
 }
 
-fn list_patiently(folder: &Path, list: Lister) -> io::Result<Option<Vec<(String, bool)>>> {
+/// What can be read of a folder, and whether that is all of it.
+fn list_patiently(folder: &Path, list: Lister) -> io::Result<(Vec<(String, bool)>, bool)> {
+    let mut readable = Vec::new();
     for _ in 0..LIST_TRIES {
         match list(folder) {
-            Err(error) if is_bad_sector(&error) => std::thread::sleep(LIST_PAUSE),
-            other => return other.map(Some),
+            Err(error) if is_bad_sector(&error) => {}
+            entries => {
+                let entries = entries?;
+                readable =
+                    entries.iter().filter_map(|(it, is)| Some((it.clone(), (*is)?))).collect();
+                if readable.len() == entries.len() {
+                    return Ok((readable, true));
+                }
+            }
         }
+        std::thread::sleep(LIST_PAUSE);
     }
-    Ok(None)
+    Ok((readable, false))
 }
 
 /// It stays in its parent, since to move a folder elsewhere is to write to it.
@@ -97,7 +113,7 @@ fn name_of(path: &Path) -> String {
 /// the kernel's folder itself, or one that it has replaced.
 fn salvage(old: &Path, kernel: &Path, list: Lister) -> io::Result<()> {
     let has_gone_on = kernel.join(MANIFEST).exists();
-    for (name, is_folder) in list(old)? {
+    for (name, is_folder) in list_patiently(old, list)?.0 {
         let was = name.split_once(ASIDE).map(|(was, _)| was).or((old != kernel).then_some(&*name));
         match was {
             // A landmark only saves time, and may be of a past that has been given up since.
@@ -106,7 +122,7 @@ fn salvage(old: &Path, kernel: &Path, list: Lister) -> io::Result<()> {
             Some(_) if !is_folder && has_gone_on => {}
             Some(_) if !is_folder => restore(&old.join(&name), &kernel.join(&name))?,
             Some(was) => {
-                let files = list_patiently(&old.join(&name), list)?.unwrap_or_default();
+                let (files, _) = list_patiently(&old.join(&name), list)?;
                 for (file, _) in files.iter().filter(|(file, _)| !file.contains('#')) {
                     let place = format!("{was}/{file}");
                     // The archive takes a segment back only if it joins the history.
@@ -165,6 +181,30 @@ mod tests {
             let read = |name: &str| fs::read_to_string(kernel.join(name)).unwrap();
             assert_eq!(read(if bad == "pieces" { &segment } else { &retried }), segment);
             assert_eq!([read("pieces/a"), read("checkpoint")], ["pieces/a", "checkpoint"]);
+        }
+    }
+
+    #[test]
+    fn one_bad_inode_costs_no_other_file() {
+        for bad in ["evidence", "history/0000000000000005-0000000000000008", "pieces/b"] {
+            let root = tempfile::tempdir().unwrap();
+            let (kernel, segment) = (root.path().join("7"), format!("history/{SEGMENT}"));
+            for name in ["checkpoint", "pieces/a", &segment, bad] {
+                create_durably(kernel.join(name).parent().unwrap()).unwrap();
+                fs::write(kernel.join(name), name).unwrap();
+            }
+            let failing = |folder: &Path| {
+                let entry = |(name, it): (String, Option<bool>)| {
+                    let it = it.filter(|_| name != name_of(Path::new(bad)));
+                    (name, it)
+                };
+                Ok(list(folder)?.into_iter().map(entry).collect())
+            };
+            sweep_with(&kernel, &failing).unwrap();
+            let retried = format!("given-up/{SEGMENT}-unreadable");
+            let has = |name: &str| kernel.join(name).exists();
+            assert!(has("checkpoint") && has("pieces/a") && (has(&segment) || has(&retried)));
+            assert!(!has(bad));
         }
     }
 }

@@ -13,7 +13,7 @@ use super::table::table;
 use crate::remote::Remote;
 use crate::report::Report;
 
-/// Replicas that have their votes fetch the last of their history in moments, if anybody can give it.
+/// For how long a history that is being handed on may stand still.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
@@ -90,32 +90,54 @@ impl Nodes {
             named.map(|node| node.standing.clone()).collect()
         };
         let stands = |cluster: &Cluster| standings(cluster).iter().all(|it| it == standing);
+        let waits_for_history = matches!(order, "drain" | "remove");
         // The control kernel has the last step of a removal.
         let remaining = |cluster: &Cluster, kernel: &Kernel| {
             let removes = order == "remove" && kernel.id as usize == cluster.kernels.len();
-            remaining(kernel) + if removes { standings(cluster).len() } else { 0 }
+            let hands_on = waits_for_history && self.former(kernel).is_some();
+            remaining(kernel) + if removes { standings(cluster).len() } else { hands_on.into() }
         };
-        let mut since = None;
-        let is_handed_over = |cluster: &Cluster| {
-            let needed = self.needed(cluster).filter(|_| order == "remove");
-            since = needed.map(|_| since.unwrap_or_else(Instant::now));
-            match needed.filter(|_| since.is_some_and(|it| it.elapsed() > HANDOVER_PATIENCE)) {
-                None => Ok(()),
-                Some((node, kernel)) => bail!(
-                    "the history of kernel {kernel} has a gap, and node {node} may have the only copy, so \
-                     keep its disk. The removal ends by itself once the gap is filled, or at once with \
-                     `crank nodes remove --force {node}`"
-                ),
-            }
+        let mut handover = Handover::default();
+        let is_handed_on = |cluster: &Cluster| {
+            let owed = cluster.all_kernels().filter(|_| waits_for_history).find_map(|kernel| {
+                let members = kernel.replicas.iter().filter(|it| kernel.wanted.contains(&it.node));
+                let history = members.filter_map(|it| it.history).min();
+                Some(Owed { node: self.former(kernel)?, kernel: kernel.id, history })
+            });
+            handover.check(owed, Instant::now())
         };
-        self.orders.wait_while(version, stands, remaining, is_handed_over).await
+        self.orders.wait_while(version, stands, remaining, is_handed_on).await
     }
 
     /// One of them that has left a kernel, and may have history that its replicas lack.
-    fn needed(&self, cluster: &Cluster) -> Option<(u64, u32)> {
-        cluster.all_kernels().find_map(|kernel| {
-            Some((*kernel.former.iter().find(|it| self.nodes.contains(it))?, kernel.id))
-        })
+    fn former(&self, kernel: &Kernel) -> Option<u64> {
+        kernel.former.iter().copied().find(|it| self.nodes.contains(it))
+    }
+}
+
+/// A node that may have history which a kernel's replicas lack, and how far all of those have it.
+#[derive(Clone, Copy, PartialEq)]
+struct Owed {
+    node: u64,
+    kernel: u32,
+    history: Option<u64>,
+}
+
+/// Tells a gap from a history that is long: what was last owed, and since when.
+#[derive(Default)]
+struct Handover(Option<(Owed, Instant)>);
+
+impl Handover {
+    fn check(&mut self, owed: Option<Owed>, now: Instant) -> Result<()> {
+        self.0 = owed.map(|owed| self.0.filter(|(last, _)| *last == owed).unwrap_or((owed, now)));
+        match self.0.filter(|&(_, since)| now - since > HANDOVER_PATIENCE) {
+            None => Ok(()),
+            Some((Owed { node, kernel, .. }, _)) => bail!(
+                "the history of kernel {kernel} has a gap, and node {node} may have the only copy, so \
+                 keep its disk. The order ends by itself once the gap is filled. To give that history \
+                 up, run `crank nodes remove --force {node}`"
+            ),
+        }
     }
 }
 
@@ -132,4 +154,20 @@ async fn list(remote: &Remote, report: Report) -> Result<()> {
     let rows: Vec<_> = items(&listed["nodes"]).map(row).collect();
     report.result(&listed, table("nodes", &columns, &rows));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handover_is_given_up_only_if_it_stands_still() {
+        let (mut handover, start) = (Handover::default(), Instant::now());
+        let steps = [(0, 10), (0, 20), (0, 30), (1, 30), (2, 30), (2, 30), (2, 30)];
+        for (step, (kernel, history)) in (0..).zip(steps) {
+            let owed = Owed { node: 3, kernel, history: Some(history) };
+            let result = handover.check(Some(owed), start + HANDOVER_PATIENCE * step);
+            assert_eq!(result.is_err(), step == 6, "at step {step}");
+        }
+    }
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use crank_client::api::Outcome;
+use crank_client::api::{Kernel, Outcome};
 use crank_harness::Cluster;
 use tidewater::actors;
 
@@ -145,8 +146,8 @@ fn a_history_that_cannot_be_listed_is_set_aside_at_a_start_and_fetched_again() {
     assert!(path.exists() && history.with_extension("unlistable-1").exists());
 }
 
-#[test]
-fn a_node_is_not_removed_until_it_has_handed_on_a_segment_that_only_it_has() {
+/// Only node 3 has some segment of kernel 0, and cannot read it for now.
+fn with_a_last_copy() -> (Cluster, Mishaps) {
     let mut cluster = start(4, 1);
     let mishaps = Mishaps::of(&mut cluster, 3);
     let path = first_segment(&mut cluster);
@@ -159,7 +160,33 @@ fn a_node_is_not_removed_until_it_has_handed_on_a_segment_that_only_it_has() {
     mishaps.set(Mishap::BadInode, fs::metadata(&path).unwrap().ino().cast_signed());
     cluster.restart(&[1, 2]).unwrap();
     cluster.wait_until_serving().unwrap();
+    (cluster, mishaps)
+}
 
+#[test]
+fn a_drain_does_not_end_until_its_node_has_handed_on_a_segment_that_only_it_has() {
+    let (mut cluster, mishaps) = with_a_last_copy();
+    let mut drain = cluster.crank().args(["nodes", "drain", "3"]).spawn().unwrap();
+    let has_left = |it: &Cluster| {
+        let cluster = it.describe().ok().filter(|it| it.kernels[0].former == [3])?;
+        let holds = |it: &Kernel| it.wanted.contains(&3) || it.leaving.contains(&3);
+        (!cluster.all_kernels().any(holds)).then_some(())
+    };
+    cluster.wait_for("node 3 to be voted out", has_left).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    let ended = drain.try_wait().unwrap();
+    assert!(!ended.is_some_and(|it| it.success()), "its operator may empty that disk now");
+    mishaps.set(Mishap::BadInode, 0);
+    let is_filled = |it: &Cluster| it.describe().ok().filter(|it| it.kernels[0].former.is_empty());
+    cluster.wait_for("the gap to be filled", is_filled).unwrap();
+    // On a busy machine the first may have lost its patience.
+    drain.wait().unwrap();
+    crank(&cluster, &["nodes", "drain", "3"]);
+}
+
+#[test]
+fn a_node_is_not_removed_until_it_has_handed_on_a_segment_that_only_it_has() {
+    let (mut cluster, mishaps) = with_a_last_copy();
     crank(&cluster, &["nodes", "remove", "--no-wait", "3"]);
     let has_left = |it: &Cluster| it.describe().ok().filter(|it| it.kernels[0].former == [3]);
     cluster.wait_for("node 3 to be voted out", has_left).unwrap();

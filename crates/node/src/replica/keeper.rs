@@ -55,8 +55,8 @@ pub struct Keeper {
     late_loads: u32,
     /// Our history is whole up to here.
     pub history: BatchIndex,
-    /// The archive is reading all of it, and until then no other copy may go.
-    pub is_checking: bool,
+    /// While the archive is reading all of it: how far it has come. No other copy of the rest may go.
+    pub checked: Option<BatchIndex>,
     /// Where it has a gap that is still to be filled in from a peer.
     pub lacking: Option<BatchIndex>,
     /// The shared store has it up to here.
@@ -78,14 +78,14 @@ impl Keeper {
     /// Starts again from a checkpoint that was loaded, or from none.
     pub fn reset(&mut self, kept: Option<Checkpoint>) {
         let batch = kept.map_or_else(BatchIndex::default, |kept| kept.batch);
-        let Self { late_loads, history, is_checking, lacking, stored, .. } = *self;
+        let Self { late_loads, history, checked, lacking, stored, .. } = *self;
         *self = Self {
             kept,
             keeping: batch,
             handed: batch,
             late_loads,
             history,
-            is_checking,
+            checked,
             lacking,
             stored,
             ..Self::default()
@@ -108,7 +108,7 @@ impl Keeper {
 
     /// How far others may rely on our history.
     pub fn checked_history(&self) -> BatchIndex {
-        if self.is_checking { self.stored } else { self.history }
+        self.checked.map_or(self.history, |checked| checked.max(self.stored).min(self.history))
     }
 
     pub fn sealed(&self) -> &[Checkpoint] {

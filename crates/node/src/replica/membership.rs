@@ -97,6 +97,10 @@ impl Replica {
         };
         if !self.donors.as_ref().is_some_and(is_told) && self.members.is_known() {
             let (members, former) = (self.peers.clone(), former.copied().collect::<Vec<_>>());
+            // Its archive will now read the whole history, but may be too busy to say so before a node is removed.
+            if members.is_empty() && self.donors.as_ref().is_some_and(|(it, _)| !it.is_empty()) {
+                self.keeper.checked = Some(BatchIndex(0));
+            }
             self.donors = Some((members.clone(), former.clone()));
             self.order(cx, Order::Peers { members, former });
         }

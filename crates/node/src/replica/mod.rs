@@ -95,6 +95,8 @@ pub struct Replica {
     label_changed: bool,
     /// A halt takes effect at once, but is called one only when it would outlast a restart.
     halt_mark: Mark,
+    /// The batch whose evidence the archive has yet to save, and since when.
+    unpreserved: Option<(BatchIndex, Instant)>,
 
     rejoin: Rejoin,
     /// The mark that `rejoin` last asked for.
@@ -173,6 +175,7 @@ impl Replica {
             label,
             label_changed: damaged,
             halt_mark: Mark::Settled,
+            unpreserved: None,
             clock: Clock::default(),
             latecomers: Latecomers::default(),
             steps: Steps::default(),
@@ -338,11 +341,7 @@ impl Replica {
 
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let (state, reason) = match &self.label.halt {
-            Some(halt) if self.halt_mark != Mark::Settled => {
-                let reason = format!("has stopped, and is saving its halt: {}", halt.reason);
-                (ReplicaState::CatchingUp, Some(reason))
-            }
-            Some(halt) => (ReplicaState::Halted, Some(halt.reason.clone())),
+            Some(halt) => self.describe_halt(cx, halt),
             None if self.is_serving() && self.out_of_touch(cx).is_some() => {
                 (ReplicaState::CatchingUp, self.out_of_touch(cx))
             }
@@ -351,6 +350,9 @@ impl Replica {
             }
             // Operators take `serving` as leave to replace the next disk, which may hold the last copy.
             None if self.is_serving() => match (self.blocked, self.keeper.lacking) {
+                (None, None) if self.keeper.checked.is_some() => {
+                    (ReplicaState::CatchingUp, Some("answers, but is checking its history".into()))
+                }
                 (None, None) => (ReplicaState::Serving, None),
                 (Some(why), _) => {
                     (ReplicaState::CatchingUp, Some(format!("its kernel is unavailable: {why}")))

@@ -79,7 +79,7 @@ impl Replica {
         // As after a restart, so that nobody goes on counting the entries that it has dropped.
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Whole);
         self.gate = Gate::new(BatchIndex(0), Default::default());
-        (self.archived, self.leader_released) = (BatchIndex(0), None);
+        (self.archived, self.leader_released, self.unpreserved) = (BatchIndex(0), None, None);
         self.placed(cx);
         self.follow_members(cx);
         self.erase(cx);

@@ -9,7 +9,10 @@ use super::keeper::Agreement;
 use crate::archive::{Checkpoint, Evidence, Halt, Order, Recorded, Report};
 use crate::context::Context;
 use crate::message::Body;
-use crate::{Effect, Entry, Position, Remark};
+use crate::{Effect, Entry, Position, Remark, ReplicaState};
+
+/// In election timeouts: for how long a replica that was outvoted waits for its evidence to be saved.
+const EVIDENCE_AWAITED_FOR: u32 = 10;
 
 impl Replica {
     pub fn order(&self, cx: &mut Context, order: Order) {
@@ -24,7 +27,8 @@ impl Replica {
             Report::Send(..) if self.is_left_out() => {}
             Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
             Report::History(through) => self.keeper.history = through,
-            Report::Checking(is_on) => self.keeper.is_checking = is_on,
+            Report::Checking(through) => self.keeper.checked = through,
+            Report::Preserved(batch) => _ = self.unpreserved.take_if(|(it, _)| *it == batch),
             Report::Stored(through) => self.keeper.stored = through,
             Report::Lacking(batch) => self.keeper.lacking = batch,
             Report::Panicked(message) => {
@@ -185,11 +189,29 @@ impl Replica {
         let halt = Halt { reason, diverged_at, released: self.released(), left_out: false };
         self.order(cx, Order::Halt(halt.clone()));
         cx.remark(self.id, Remark::Halted(halt.reason.clone()));
+        self.unpreserved = diverged_at.map(|batch| (batch, cx.now.steady));
         if let Some(batch) = diverged_at {
             let transcripts = self.gate.transcripts(batch);
             self.order(cx, Order::Preserve(Evidence { batch, transcripts }));
         }
         self.stop(cx, halt);
+    }
+
+    /// A halt is called one once it would outlast a restart, and its evidence too. But an archive that hangs
+    /// must not hide it for long.
+    pub(super) fn describe_halt(
+        &self,
+        cx: &Context,
+        halt: &Halt,
+    ) -> (ReplicaState, Option<String>) {
+        let (reason, patience) = (&halt.reason, cx.config.timing.election * EVIDENCE_AWAITED_FOR);
+        let waited = self.unpreserved.map(|(_, since)| cx.since(since));
+        if self.halt_mark != Mark::Settled || waited.is_some_and(|it| it < patience) {
+            let reason = format!("has stopped, and is saving its halt: {reason}");
+            return (ReplicaState::CatchingUp, Some(reason));
+        }
+        let unsaved = if waited.is_some() { "; its evidence is not saved yet" } else { "" };
+        (ReplicaState::Halted, Some(format!("{reason}{unsaved}")))
     }
 
     /// Saves a halt in the log, and drops the kernel.
@@ -217,7 +239,7 @@ impl Replica {
     /// Lets a halted replica start again, from a checkpoint that a majority vouched for.
     pub(super) fn repair(&mut self, cx: &mut Context) {
         if self.label.halt.take_if(|halt| !halt.left_out).is_some() {
-            self.label_changed = true;
+            (self.label_changed, self.unpreserved) = (true, None);
             self.order(cx, Order::Repair);
             cx.remark(self.id, Remark::Repairing);
         }

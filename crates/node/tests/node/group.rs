@@ -24,7 +24,9 @@ pub struct Group {
     pub frozen: Option<NodeId>,
     /// This node's runs wait in `waiting` for as long as it is named here.
     pub slow: Option<NodeId>,
-    /// These nodes' loads wait there likewise.
+    /// This node's evidence of a divergence waits there likewise.
+    pub preserving: Option<NodeId>,
+    /// So do these nodes' loads.
     pub loading: Vec<NodeId>,
     waiting: Vec<(NodeId, Effect)>,
     /// If there is this list, each run's result waits in it for the next step of time.
@@ -72,6 +74,7 @@ impl Group {
             largest_message_bytes: 0,
             frozen: None,
             slow: None,
+            preserving: None,
             loading: Vec::new(),
             waiting: Vec::new(),
             late_runs: None,
@@ -246,6 +249,12 @@ impl Group {
                 let checkpoint =
                     Checkpoint { batch: delta.batch(), root: Hash::default(), history };
                 self.post(node, Event::Archive(KERNEL, Report::Sealed(checkpoint)));
+            }
+            Effect::Archive(_, Order::Preserve(_)) if self.preserving == Some(node) => {
+                self.waiting.push((node, effect));
+            }
+            Effect::Archive(_, Order::Preserve(evidence)) => {
+                self.post(node, Event::Archive(KERNEL, Report::Preserved(evidence.batch)));
             }
             Effect::Archive(_, Order::Keep(batch)) => self.kept.push((node, batch)),
             Effect::Reply(_, reply) => self.replies.push(reply),

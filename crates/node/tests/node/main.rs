@@ -1,5 +1,6 @@
 //! A few nodes and one kernel, for what needs a frame limit, a kernel or an archive that a test controls.
 
+mod busy_archives;
 mod flips;
 mod group;
 mod messages;

@@ -4,6 +4,8 @@
 //! for days. So they are not dismissed until it has read every segment.
 
 use bytes::Bytes;
+use crank_kernel::BatchIndex;
+use crank_node::archive::Report;
 
 use super::{Archive, Phase, Result};
 
@@ -11,6 +13,26 @@ use super::{Archive, Phase, Result};
 pub(super) const UNCHECKED: &str = "unchecked";
 
 impl Archive {
+    /// It goes on even if the replica gets peers again, since those have none of its history yet.
+    pub(super) fn begin_check(&mut self) -> Result {
+        self.checked = Some(BatchIndex(0));
+        self.check()?;
+        // The replica waits for the end, however soon that comes.
+        self.reported_checked = self.checked.is_none().then_some(BatchIndex(0));
+        Ok(())
+    }
+
+    /// Its beginning comes before the order's other reports, and its progress after them, since that may have found damage.
+    pub(super) fn report_check(&mut self) {
+        if self.reported_checked.is_none() && self.checked.is_some() {
+            self.reported_checked = Some(BatchIndex(0));
+            self.handled.reports.insert(0, Report::Checking(self.reported_checked));
+        }
+        if std::mem::replace(&mut self.reported_checked, self.checked) != self.checked {
+            self.report(Report::Checking(self.checked));
+        }
+    }
+
     /// Reads on, as fast as it would supply a peer.
     pub(super) fn check(&mut self) -> Result {
         let Some(mut checked) = self.checked else { return Ok(()) };

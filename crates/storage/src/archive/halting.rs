@@ -1,9 +1,10 @@
-//! The second copy of a halt. The first is in the log, which may be slow to sync, and may be lost.
+//! The evidence of a divergence, and the second copy of a halt. The first is in the log, which may be slow to sync, and may be lost.
 
-use crank_node::archive::Halt;
+use crank_node::archive::{Halt, Report};
 
 use super::{Archive, Result};
 use crate::envelope::{self, Kind};
+use crate::evidence;
 
 /// The name of that copy in the kernel's folder.
 pub const HALT: &str = "halt";
@@ -31,6 +32,17 @@ impl Archive {
             if self.store.get(HALT)?.as_ref() != Some(&file) {
                 self.put(HALT, file)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Writes the evidence that waits, if any does. Each tick tries again.
+    pub(super) fn save_evidence(&mut self) -> Result {
+        let Some(it) = &self.evidence else { return Ok(()) };
+        let (batch, file) = (it.batch, evidence::encode(it));
+        if self.put(evidence::FILE, file)? {
+            self.evidence = None;
+            self.report(Report::Preserved(batch));
         }
         Ok(())
     }

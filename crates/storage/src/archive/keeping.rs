@@ -151,12 +151,11 @@ impl Archive {
                     let root = sealed.checkpoint.root;
                     segment = segment.attested(root, self.signatures(&sealed.summary, root));
                 }
-                if !self.make_way_for_own(&segment)?
-                    || !self.put(&segment.span().name(), segment.encode())?
-                {
+                let (span, file) = (segment.span(), segment.encode());
+                if !self.make_way_for_own(&segment)? || !self.put(&span.name(), file.clone())? {
                     return Ok(false);
                 }
-                self.note_written(segment.span());
+                self.note_written(span, file.len());
                 sealed.segment = None;
             }
         }

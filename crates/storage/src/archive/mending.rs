@@ -40,6 +40,8 @@ pub(super) struct Mending {
 struct Scrub {
     /// For each of them, the bytes that were read and are not yet paid for in ticks.
     debts: [usize; 3],
+    /// The bytes of history that were written since the last tick. As many more are read, or a pass might never end.
+    written: usize,
     next_piece: usize,
     next_batch: BatchIndex,
 }
@@ -117,8 +119,9 @@ impl Archive {
     }
 
     pub(super) fn tick_mending(&mut self) -> Result {
+        // A former member has no kernel, and a replica that loads one may have only its history to make it from.
+        self.reread()?;
         if matches!(self.phase, Phase::Keeping(_)) {
-            self.reread()?;
             self.scrub()?;
         }
         match &mut self.mending.download {
@@ -141,11 +144,8 @@ impl Archive {
         } else {
             !former.is_empty()
         };
-        if !members.is_empty() {
-            self.end_check()?;
-        } else if had_peers {
-            self.checked = Some(BatchIndex(0));
-            self.check()?;
+        if members.is_empty() && had_peers {
+            self.begin_check()?;
         }
         self.peers = [members, former.clone()].concat();
         (self.former, self.knows_peers) = (former, true);
@@ -299,7 +299,8 @@ impl Archive {
     }
 
     /// This replica has cut a segment itself.
-    pub(super) fn note_written(&mut self, span: Span) {
+    pub(super) fn note_written(&mut self, span: Span, bytes: usize) {
+        self.mending.scrub.written += bytes;
         self.mending.found(span);
         self.history.insert(span);
     }
@@ -328,16 +329,17 @@ impl Archive {
         type ReadNext = fn(&mut Archive) -> Result<usize>;
         let kinds: [(ReadNext, usize); 3] =
             [(Self::scrub_segment, 2), (Self::scrub_piece, 4), (Self::scrub_landmark, 4)];
+        let free = [std::mem::take(&mut self.mending.scrub.written), 0, 0];
         for (kind, (read_next, divisor)) in kinds.into_iter().enumerate() {
             let share = self.config.tuning.scrub_bytes_per_tick.div_ceil(divisor);
             let mut debt = self.mending.scrub.debts[kind].saturating_sub(share);
-            while debt < share {
+            while debt < share + free[kind] {
                 match read_next(self)? {
                     0 => break,
                     bytes => debt += bytes,
                 }
             }
-            self.mending.scrub.debts[kind] = debt;
+            self.mending.scrub.debts[kind] = debt.saturating_sub(free[kind]);
         }
         Ok(())
     }

@@ -45,7 +45,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Fault, KernelId, Sandbox, Settings};
 use crank_node::NodeId;
-use crank_node::archive::{Halt, Order, Report};
+use crank_node::archive::{Evidence, Halt, Order, Report};
 
 pub use halting::HALT;
 pub use remark::Remark;
@@ -119,6 +119,8 @@ pub struct Archive {
     erased: bool,
     /// The halt that it was told of since it started.
     halt: Option<Halt>,
+    /// The evidence of a divergence, until there is room to write it.
+    evidence: Option<Evidence>,
     /// The newest kept checkpoint.
     kept: Manifest,
     /// Those of its pieces that are known to be missing or damaged.
@@ -134,7 +136,8 @@ pub struct Archive {
     unread: BTreeSet<Span>,
     /// The last `Report::History`, `Lacking` and `Stored`.
     reported: Option<(BatchIndex, Option<BatchIndex>, BatchIndex)>,
-    reported_checking: bool,
+    /// The last `Report::Checking`, or what the replica takes it to be.
+    reported_checked: Option<BatchIndex>,
     phase: Phase,
     mending: Mending,
     attesting: Attesting,
@@ -192,6 +195,7 @@ impl Archive {
             unlisted: BTreeSet::new(),
             erased: false,
             halt: None,
+            evidence: None,
             damaged: BTreeSet::new(),
             is_manifest_unread: false,
             history: History::default(),
@@ -199,7 +203,7 @@ impl Archive {
             is_stored_unsaved: false,
             unread: BTreeSet::new(),
             reported: None,
-            reported_checking: false,
+            reported_checked: None,
             phase: Phase::Idle,
             mending: Mending::default(),
             attesting: Attesting::default(),
@@ -250,8 +254,10 @@ impl Archive {
                 self.save_halt()?
             }
             Order::Repair => self.end_halt()?,
-            // Nothing depends on it, so on a full disk it is done without.
-            Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
+            Order::Preserve(evidence) => {
+                self.evidence = Some(evidence);
+                self.save_evidence()?
+            }
             Order::Stored { through, compared } => self.prune(through, &compared)?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
             Order::Peers { members, former } => self.meet(members, former)?,
@@ -266,7 +272,7 @@ impl Archive {
         let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
         let blank = Self {
             knows_peers: self.knows_peers,
-            reported_checking: self.reported_checking,
+            reported_checked: self.reported_checked,
             ..blank
         };
         let Self { peers, former, shared, attesting, .. } = std::mem::replace(self, blank);
@@ -290,12 +296,7 @@ impl Archive {
             }
             self.handled.reports.splice(..0, reports);
         }
-        match (std::mem::replace(&mut self.reported_checking, self.checked.is_some()), self.checked)
-        {
-            (false, Some(_)) => self.handled.reports.insert(0, Report::Checking(true)),
-            (true, None) => self.report(Report::Checking(false)),
-            _ => {}
-        }
+        self.report_check();
     }
 
     fn hear(&mut self, peer: NodeId, bytes: &[u8]) -> Result {
@@ -326,6 +327,7 @@ impl Archive {
     fn tick(&mut self) -> Result {
         self.ticks += 1;
         self.save_halt()?;
+        self.save_evidence()?;
         self.save_stored()?;
         self.renew_ration()?;
         self.tick_loading()?;

@@ -111,6 +111,7 @@ pub struct Member {
     pub kept: u64,
     pub history: u64,
     pub is_checking: bool,
+    pub preserved: Option<u64>,
     pub lacking: Option<u64>,
     pub remarks: BTreeSet<&'static str>,
 }
@@ -141,6 +142,7 @@ impl Group {
                 kept: 0,
                 history: 0,
                 is_checking: false,
+                preserved: None,
                 lacking: None,
                 remarks: BTreeSet::new(),
             }
@@ -223,7 +225,8 @@ impl Group {
                 }
                 Report::Sealed(checkpoint) => member.sealed = Some(checkpoint),
                 Report::Beyond(_) | Report::Stored(_) | Report::Stranded | Report::Fetching => {}
-                Report::Checking(is_on) => member.is_checking = is_on,
+                Report::Checking(through) => member.is_checking = through.is_some(),
+                Report::Preserved(batch) => member.preserved = Some(batch.0),
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
                 Report::Lacking(batch) => member.lacking = batch.map(|batch| batch.0),

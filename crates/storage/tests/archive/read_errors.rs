@@ -1,6 +1,7 @@
 //! A read error may pass, so it costs nothing that cannot be had again.
 
-use crank_node::archive::Order;
+use crank_kernel::BatchIndex;
+use crank_node::archive::{Evidence, Order};
 use crank_storage::Store;
 
 use crate::group::{Group, KERNEL};
@@ -163,4 +164,37 @@ fn segments_that_can_be_read_again_come_back_together() {
     group.until(|group| group.files(0, "given-up").len() == 25);
     group.members[0].disk.heal();
     assert!(group.until(|group| group.members[0].history == 100) <= 8);
+}
+
+/// A start has moved them back from a folder that could not be listed.
+#[test]
+fn segments_come_back_for_a_former_member_and_for_a_replica_that_has_lost_its_checkpoint() {
+    for is_member in [false, true] {
+        let mut group = Group::new(1);
+        group.keep_until(0, 20);
+        let (segments, disk) = (group.files(0, "history"), group.members[0].disk.clone());
+        for name in &segments {
+            disk.copy(name, &format!("{}-unreadable", name.replace("history", "given-up")))
+                .unwrap();
+            disk.delete(name).unwrap();
+        }
+        group.boot(0);
+        if is_member {
+            group.files(0, "pieces").iter().for_each(|name| disk.delete(name).unwrap());
+            group.restart(0, 20);
+            group.until(is_loaded(0));
+        }
+        group.until(|group| group.files(0, "history") == segments);
+    }
+}
+
+#[test]
+fn evidence_is_called_saved_only_once_there_was_room_for_it() {
+    let mut group = Group::new(1);
+    group.members[0].disk.faults.lock().unwrap().fills_after = Some(0);
+    group.order(0, Order::Preserve(Evidence { batch: BatchIndex(7), transcripts: Vec::new() }));
+    assert_eq!(group.members[0].preserved, None);
+    group.members[0].disk.heal();
+    group.until(|group| group.members[0].preserved == Some(7));
+    assert!(group.members[0].disk.get("evidence").unwrap().is_some());
 }

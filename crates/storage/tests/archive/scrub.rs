@@ -26,12 +26,14 @@ fn large_checkpoints_do_not_keep_the_scrub_from_the_history() {
 /// The others erase their copies as soon as it says that its history is whole.
 #[test]
 fn a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole() {
-    for restarts in [false, true] {
+    for (restarts, grows) in [(false, false), (true, false), (false, true)] {
         let mut group = Group::new(2);
         let tuning = &mut group.members[0].config.tuning;
         (tuning.scrub_bytes_per_tick, tuning.supply_bytes_per_tick) = (0, 1);
         group.restart(0, 0);
         (0..2).for_each(|who| group.keep_until(who, 40));
+        // The scrub reads what was written, and then nothing.
+        group.order(0, Order::Tick);
         let name = group.files(0, "history").remove(7);
         group.members[0].disk.flip(&name);
         let alone = |former| Order::Peers { members: Vec::new(), former };
@@ -42,8 +44,32 @@ fn a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole() {
             group.order(0, Order::Load { at_least: BatchIndex(40) });
             group.order(0, alone(vec![NodeId(1)]));
         }
+        if grows {
+            group.order(0, Order::Peers { members: vec![NodeId(2)], former: vec![NodeId(1)] });
+            assert!(group.members[0].is_checking, "the newcomer has no copy yet");
+            group.order(0, alone(vec![NodeId(1)]));
+        }
         group.until(|group| group.members[0].history == 40 && !group.members[0].is_checking);
         let copies = [0, 1].map(|who| group.members[who].disk.get(&name).unwrap());
         assert!(copies[0] == copies[1], "the last intact copy would be erased");
     }
+}
+
+#[test]
+fn a_history_that_grows_faster_than_the_scrubs_pace_does_not_outrun_it() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 20);
+    let (segments, disk) = (group.files(0, "history"), group.members[0].disk.clone());
+    // The first holds the app, and would take the scrub as long as all the others.
+    disk.delete(&segments[0]).unwrap();
+    let bytes = disk.get(&segments[1]).unwrap().unwrap().len();
+    group.members[0].config.tuning.scrub_bytes_per_tick = 2 * bytes;
+    group.restart(0, 20);
+    group.order(0, Order::Tick);
+    disk.flip(&segments[1]);
+    for batch in (32..400).step_by(12) {
+        group.keep_until(0, batch);
+        group.order(0, Order::Tick);
+    }
+    assert!(group.remarked(0, "file_damaged"));
 }

@@ -208,6 +208,7 @@ fn a_disk_that_stays_full_is_pruned_and_notes_that_once_it_has_room() {
     let disk = depot.group.members[0].disk.clone();
     disk.faults.lock().unwrap().fills_after = Some(0);
     depot.round(0, true).unwrap();
+    assert!(depot.couriers[0].has_compared(), "or its archive would not be told again");
     assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (15, 2));
     depot.group.order(0, Order::Tick);
     assert_eq!(depot.group.members[0].history, 60);
