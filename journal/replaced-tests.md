@@ -342,6 +342,7 @@ These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). An in
 | The planted bugs `read-misses-closing-branch` and `closed-branch-keeps-accounts` were fitted to the new code | *The same bugs* |
 
 What `twins` has lost of reads in a merge and of recounts, `shops::an_actor_that_is_paused_at_any_moment_of_a_merge_can_be_read` and `lost_destroys` demand of both languages on real kernels.
+With the first planted bug, the former test fails. With the second, `wide_shops::odd_names_are_read_and_merged_whether_they_are_owned_or_not` spends an amount twice.
 That check made two changes of its own, which nobody else has checked.
 
 | Change | Why |

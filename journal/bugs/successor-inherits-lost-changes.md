@@ -38,7 +38,7 @@ The key of `escrow_moved` begins with that number, so a branch leaves changes to
 
 Both kernels were taken back around a `destroy`: each to after any of six steps, in either order, with four pauses between the losses, in both languages. All 576 runs ended with the right amount.
 Five of those cases are kept as `two_losses_around_a_destroy_leave_one_actor_with_its_own_changes`. That the home ignores the end of a predecessor's hold had no test, and now has
-`a_commit_that_is_repeated_after_a_loss_takes_nothing_from_a_successor`.
+`a_commit_that_is_repeated_after_a_loss_takes_nothing_from_a_successor`. It was seen to fail without that rule, in Rust.
 
 [A revert](revert-crosses-a-destroy.md) still reached a successor, which is fixed. By reading, if the home loses a `destroy`, a hold that a surviving task of the successor has open
 stays, and is the old actor's. That is right, since the task may have made the other half of a trade and must be able to commit.
