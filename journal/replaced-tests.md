@@ -284,15 +284,28 @@ The same check read two other changes. The cases of two bits make the tests of `
 a minority beside [a member that did not count yet](bugs/dead-plus-restart.md#a-member-that-has-just-come-back), and `goes-on` failed in two clusters. *The test was wrong:* each fault is meant to begin with a healthy cluster,
 and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older.
 An independent check read it. *It is as strict for every fault that the check means to inject,* and adds a demand. It no longer meets by chance a cut just after a return, which the README lists as beyond any fix.
+and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older. This has been checked only by its author.
+
 ## The write-off by request
 
-No independent check has read these changes yet.
+An independent check has read these. The first is *not as strict in the letter*, since it allows an incident, but its proof holds, and it now demands the answer too. The second is *as strict*: its tests' assertions are unchanged, and
+they still get a task that is written off with its hold. The third is *stricter*, also since an incident that says `this goes on` excuses nothing. It still excuses a message from before the first number that an incident names, if a loss has cut that in two.
 
 | Change | Why |
 |---|---|
 | `lost_tasks::a_task_that_waits_for_the_outside_outlives_a_loss` was expected to fail, and demanded no incident. `lost_nothing::a_task_that_waits_for_the_outside_goes_on_and_is_listed_whatever_lost_batches_did` replaces it | [No kernel can meet that demand](bugs/waiting-task-written-off.md#what-no-fix-can-reach) and also list a task that lost batches ran on. The new test demands the usual answer, and exactly one incident, in both pasts |
 | `lost_books::write_off_a_hold` has the peer lose a batch too | It relied on the bug to have an untouched task written off. Its tests demand the same as before |
 | The simulator's `check_legs` skipped a whole seed if any incident was for messages too old to be listed | It now excuses only a trade with a message that was cut in two, on that stream, and that had left by the last number which the incident names. With the room for recent messages cut to 24 KiB, 22 of 200 seeds had such an incident. One failed, since the judge's first form [went by the reopening's batch](bugs/first-lost-batch-believed.md); it now asks whether the cause survives, and 160 seeds pass, that one included |
+
+## Requests that lost batches may have answered
+
+These demanded no incident for a request that lost batches [may have run unseen](bugs/answered-request-runs-again.md). The survivors are the same whether or not they did, so no kernel can meet that demand and list those that ran.
+Each now demands the exact number of incidents, and that each says `this goes on` and why. Their demands on answers and counts stand. Only the author of the change has checked this.
+
+- `lost_nothing`: the two tests of `outlive_a_loss` that pass.
+- `lost_tasks::a_task_whose_timeout_falls_due_during_the_outage_outlives_a_loss`, which now also demands the timeout.
+- `lost_work::a_task_whose_reply_only_lost_batches_had_goes_on_once`, and `a_call_is_not_run_again_by_a_kernel_that_has_lost_the_news_of_a_loss`.
+
 ## Voters that restart together beside a demoted member
 
 These demanded that such voters go on, which [loses batches](bugs/restored-voters-overlook-the-third.md) if their disks are old copies. The one who made the change wrote this list, and the verdicts below it are an independent check's.

@@ -5,6 +5,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Fixed, or shown to be no bug
 
+- [answered-request-runs-again](answered-request-runs-again.md): After a vouch, a request that its client had seen end took effect otherwise, with no incident.
 - [archive-open-to-all](archive-open-to-all.md): A secure node's archive folder was readable by all.
 - [archive-waits-for-control-plane](archive-waits-for-control-plane.md): Nothing was archived until the control plane had named the store.
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file made a node exit at every start.

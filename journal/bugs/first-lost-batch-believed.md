@@ -20,10 +20,12 @@ A waiting message is also an orphan if it is among the frames that lost batches 
 
 `kernel/lost_work::a_reply_from_a_lost_batch_is_not_believed_though_an_election_has_taken_its_number`. It was seen to fail without the fix.
 
-## Still open
+## Independent check
 
-By reading: such a reply is still believed if its kernel has forgotten the frame. The incident for messages that are too old to be listed then names its number.
+The reply was still believed if its kernel had forgotten the frame. That was reproduced, and is fixed. Where frames are forgotten, the news of a loss now names the batch after those that made the last messages which the
+peer surely has. Those were committed, so every lost batch is that one or later. The reopening's number is no longer used.
+`kernel/lost_traces::a_reply_from_a_lost_batch_is_not_believed_though_its_frame_is_forgotten` was seen to fail without this. It also demands that a reply from a surviving batch is believed.
 
 ## Cost
 
-A reply that a surviving batch had made and only a lost one had sent now stalls its caller too, if it still waits. No format changed.
+A reply that a surviving batch had made and only a lost one had sent now stalls its caller too, if it still waits. The frame `Loss` has an optional batch in place of the reopening's.

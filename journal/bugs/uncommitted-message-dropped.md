@@ -21,9 +21,13 @@ are orphans, and its own are written off, so that an operator can retry them. It
 
 `kernel/lost_nothing::a_message_is_listed_if_a_peer_has_another_under_its_number`. It was seen to fail without the fix.
 
-## Still open
+## Independent check
 
-By reading: if the peer has forgotten or lost all the frames in question, the fork is not seen. Forgotten ones have the incident for messages that are too old to be listed.
+The fork was not seen if the peer had forgotten the frames in question, and the incident for messages that are too old did not cover their numbers. That was reproduced, and is fixed: a message that the peer can neither confirm
+nor deny is listed with the words `this may never have left`. It is not written off, since it has mostly been delivered. A caller that still waits learns the truth from the roll call.
+`kernel/lost_traces::a_message_is_listed_if_a_peer_has_forgotten_what_it_had_under_its_number` was seen to fail without this.
+
+By reading: if the peer has lost those frames, its own news of that loss has them listed by their numbers, as messages whose effects are gone. That is true of a fork too.
 
 ## Cost
 

@@ -40,8 +40,8 @@ The overdue timeout's test in `lost_tasks` was expected to fail, and now passes 
 the task asked the outside for a refund. They sent no peer anything for it, so every surviving byte is the same in both, and the kernel must act alike in both. The first past demands that the task ends as usual, and the
 second that it is listed. So it does both. The same holds for a task that calls the outside after an overdue sleep.
 
-**Calls to the outside that only lost batches made.** If the request then goes on by the only event that they can have had, and calls nobody, or if it began in them, nothing is listed. Nor is a message listed that a peer
-delivers again, since it looks like one that was sent during the outage. What it asks of the outside again has the same key.
+**Calls to the outside that only lost batches made.** If the work then goes on by the only event that they can have had, and calls nobody, or if it began in them, nothing need be listed. Nothing is done twice, and the
+record of the call is lost with its batch.
 
 ## Still open
 
@@ -58,4 +58,13 @@ A vouch that lost nothing can now list requests that were calling the outside. A
 
 ## Independent check
 
-The first two fixes were read, and the siblings above were reproduced: queued messages, overdue timers, and the unlisted task where no peer had seen a lost batch. Nobody else has attacked the write-off by request.
+The first two fixes were read, and the siblings above were reproduced: queued messages, overdue timers, and the unlisted task where no peer had seen a lost batch.
+
+A further check of the write-off by request reproduced [requests that ran again unlisted](answered-request-runs-again.md). That removed a claim from the section above: a message that a peer delivers again can be listed, and now is.
+It read the following, and found no fault: work that another request's lost effects bear on, a second reopening before or after the tallies, the time by which forgotten frames had left, and a restore, which makes no reopening and cuts
+all kernels consistently. It ran none of those but the tests that were there.
+
+What is still open stays so. A kernel's state is bounded and the lost batches' requests are not, so no exact answer can come from the state alone. But the history can give one, so this is hard and not impossible.
+
+A UUIDv7 key that was made during the outage is refused as `key_expired` if a peer holds messages of lost batches. That is what `docs/recovery.md` says, and nothing that survives says when the lost batches ended. The refusal's words
+said "before its kernel lost batches", and now say "before its kernel was reopened".

@@ -120,9 +120,9 @@ impl State {
             ),
             (None, Some(made)) if made < self.eras.keys_lost_until => (
                 Code::KeyExpired,
-                "this UUIDv7 key was made before its kernel lost batches, so it may have been used \
-                 and forgotten; read the state of all that the request touches before sending it \
-                 again under a new key",
+                "this UUIDv7 key was made before its kernel was reopened, so it may have been used \
+                 in batches that are lost; read the state of all that the request touches before \
+                 sending it again under a new key",
             ),
             // It would have to be kept until its own time, however far off that is.
             (None, Some(made)) if self.keys.is_past_window(now, made) => (

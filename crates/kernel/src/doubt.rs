@@ -1,11 +1,12 @@
 //! What lost batches may have gone on with, and what becomes of it.
 //!
 //! They can have moved work that was queued, or that waited for an alarm which is now due, for the outside, or for a reply
-//! that a peer has sent. They can then have answered its callers, and so on. Nothing else is in doubt.
+//! that a peer has sent, and run what a peer sends again. They can then have answered its callers, and so on. Nothing else is in doubt.
 //!
 //! If a peer has a [trace](crate::evidence) of such a request from them, it is [written off](crate::write_off). Otherwise all
-//! that they did with it is gone, so it goes on. But their calls to the outside leave no trace on any kernel. So the request
-//! is also listed, once, if it calls the outside, or if it goes on by an event that they may have seen otherwise.
+//! that they did with it is gone, so it goes on. But their calls to the outside and their answers to clients leave no trace on
+//! any kernel. So the request is also listed, once, if it calls the outside, if it ends with effects though they may have answered
+//! it, or if it goes on by an event that they may have seen otherwise.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,11 +17,12 @@ use serde::{Deserialize, Serialize};
 use crate::crank::Crank;
 use crate::evidence::Evidence;
 use crate::id::TaskId;
-use crate::message::{Body, Handle, Manner, Verdict, Waiter};
+use crate::message::{Body, Handle, Manner, Message, Verdict, Waiter};
 use crate::state::State;
 use crate::task::{OpenCall, Phase, Task, Wait};
 use crate::usage::Account;
-use crate::{Fault, Incident, Time};
+use crate::work::Work;
+use crate::{Fault, Incident, KernelId, Time};
 
 /// How often the requests that have no more work here are forgotten.
 const BATCHES_PER_SWEEP: u64 = 1024;
@@ -38,6 +40,8 @@ pub(crate) struct Past {
 pub(crate) struct Doubt {
     /// Another kernel may have had a message of it from them.
     is_passed_on: bool,
+    /// Its client may have had an answer from them.
+    may_be_answered: bool,
     is_listed: bool,
 }
 
@@ -62,9 +66,11 @@ impl State {
             if evidence.has_trace_of(account, &handles) {
                 passed_on.insert(account);
             }
+            let has_client = handles.iter().any(|it| self.may_answer_unseen(*it));
             let doubt = self.eras.doubts.entry(account).or_default();
-            let is_passed_on = doubt.is_passed_on || passed_on.contains(&account);
-            *doubt = Doubt { is_passed_on, is_listed: false };
+            doubt.is_passed_on |= passed_on.contains(&account);
+            doubt.may_be_answered |= has_client;
+            doubt.is_listed = false;
         }
         for (id, pasts) in calls {
             let mut task = self.tasks.remove(&id).expect("it was reached");
@@ -74,40 +80,84 @@ impl State {
         Ok(passed_on)
     }
 
+    /// Doubts the requests in those of a peer's messages that it had sent before its tally.
+    #[cold]
+    pub fn doubt_repeats(
+        &mut self,
+        peer: KernelId,
+        messages: &[(u64, Message)],
+    ) -> Result<(), Fault> {
+        let last = self.eras.unacknowledged[&peer];
+        for (_, message) in messages.iter().filter(|(number, _)| *number <= last) {
+            let Body::Start(start) = message.open()?.body else { continue };
+            let has_client = matches!(start.manner, Manner::Call(it) if self.may_answer_unseen(it));
+            self.eras.doubts.entry(start.origin.account).or_default().may_be_answered |= has_client;
+        }
+        if self.mail.streams.received(peer) >= Some(last) {
+            self.eras.unacknowledged.remove(&peer);
+        }
+        Ok(())
+    }
+
+    /// Does for the messages in the outboxes what is done for those that are sent from now on.
+    pub fn list_outboxes_in_doubt(&mut self, work: &mut Work) -> Result<(), Fault> {
+        let is_for_peer = |it: &&Message| self.mail.slots.owner(it.lane.to) != self.id;
+        for message in Vec::from_iter(self.mail.waiting().filter(is_for_peer).cloned()) {
+            self.crank_without_guest(self.own_end_of(&message), work)
+                .list_message_in_doubt(&message)?;
+        }
+        Ok(())
+    }
+
+    /// Whether lost batches could have answered a client by this handle unseen. Without a gap that is taken not to be so.
+    fn may_answer_unseen(&self, handle: Handle) -> bool {
+        self.eras.has_gaps() && self.is_own_clients(handle)
+    }
+
+    fn is_own_clients(&self, handle: Handle) -> bool {
+        matches!(handle.waiter, Waiter::Client(_)) && self.mail.slots.owner(handle.vat) == self.id
+    }
+
     fn reach(&self, evidence: &Evidence, until: Time) -> Result<Reach, Fault> {
         let mut reach = Reach::default();
-        let ended = |it: Handle| (it.waiter, Past { may_have_ended: true, ..Past::default() });
+        let ended = |it: Handle| (it, Past { may_have_ended: true, ..Past::default() });
         let timed_out = Past { may_have_timed_out: true, ..Past::default() };
         let mut events = Vec::new();
         let overdue = self.alarms.range(..).take_while(|(due, _)| due.0 <= until).map(|it| it.1);
         for message in self.mail.waiting().chain(overdue).chain(&evidence.displaced) {
+            let vat = message.lane.to;
             match message.open()?.body {
                 Body::Start(start) => {
                     let handles = reach.requests.entry(start.origin.account).or_default();
-                    if let Manner::Call(handle) = start.manner {
-                        handles.push(handle);
-                        events.push(ended(handle));
-                    }
+                    let handle = match start.manner {
+                        Manner::Call(handle) => handle,
+                        Manner::Request(_, claim, _) => {
+                            Handle { vat, waiter: Waiter::Client(claim.digest) }
+                        }
+                        _ => continue,
+                    };
+                    handles.push(handle);
+                    events.push(ended(handle));
                 }
-                Body::Reply(waiter, _) => {
-                    events.push(ended(Handle { vat: message.lane.to, waiter }))
+                Body::Reply(waiter, _) => events.push(ended(Handle { vat, waiter })),
+                Body::Wake(task, call) => {
+                    events.push((Handle { vat, waiter: Waiter::Task(task, call) }, timed_out))
                 }
-                Body::Wake(task, call) => events.push((Waiter::Task(task, call), timed_out)),
             }
         }
         for handle in self.fetches.handles()? {
-            events.extend([ended(handle), (handle.waiter, timed_out)]);
+            events.extend([ended(handle), (handle, timed_out)]);
         }
         for (_, task) in self.tasks.sorted() {
             let handles = task.waiters().map(|waiter| Handle { vat: task.start.lane.to, waiter });
             events.extend(handles.filter(|it| evidence.may_have_answered(*it)).map(ended));
         }
 
-        while let Some((waiter, more)) = events.pop() {
+        while let Some((Handle { vat, waiter }, more)) = events.pop() {
             let (Waiter::Task(id, call) | Waiter::Receipt(id, call)) = waiter else { continue };
-            let Some(task) = self.tasks.get(&id).filter(|it| it.find_call(call).is_some()) else {
-                continue;
-            };
+            // A task on another kernel may have the same number.
+            let task = self.tasks.get(&id).filter(|task| task.start.lane.to == vat);
+            let Some(task) = task.filter(|task| task.find_call(call).is_some()) else { continue };
             if !reach.calls.contains_key(&id) {
                 reach.requests.entry(task.origin.account).or_default().extend(task.handle);
                 events.extend(task.handle.map(ended));
@@ -192,6 +242,33 @@ impl Crank<'_> {
 
     pub fn list_call_in_doubt(&mut self, task: &Task) -> Result<(), Fault> {
         self.list_doubt(task, "it has called the outside since")
+    }
+
+    /// Lists a request that has had effects, or may yet, as this task answers it or leaves that to another.
+    pub fn list_answer_in_doubt(&mut self, task: &Task) -> Result<(), Fault> {
+        if self.state.eras.doubts.get(&task.origin.account).is_some_and(|it| it.may_be_answered)
+            && task.handle.is_some_and(|handle| self.state.is_own_clients(handle))
+        {
+            self.list_doubt(task, "its client may have had another answer from them")?;
+        }
+        Ok(())
+    }
+
+    /// Lists a request as it is passed on, if a peer has lost batches too. Neither end would know of a first time.
+    #[cold]
+    pub fn list_message_in_doubt(&mut self, message: &Message) -> Result<(), Fault> {
+        if self.state.eras.has_lost_with_a_peer()
+            && self.state.mail.slots.owner(message.lane.to) != self.state.id
+            && let Body::Start(start) = message.open()?.body
+            && !self.state.is_between_parts(start)
+        {
+            let task = Task::new(TaskId(0), message.clone(), &start, None);
+            self.list_doubt(
+                &task,
+                "another kernel may have called the outside for it in batches that it has lost",
+            )?;
+        }
+        Ok(())
     }
 
     /// Makes an incident that only asks an operator to look, and has no part in how the task ends.

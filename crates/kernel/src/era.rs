@@ -87,6 +87,8 @@ pub(crate) struct Eras {
     pub missed: Vec<(KernelId, Loss)>,
     /// By peer, the number of the last frame that must not be acted on again, until that has come.
     pub spent: BTreeMap<KernelId, u64>,
+    /// By peer, the number of the last frame that lost batches may have had, until that has come.
+    pub unacknowledged: BTreeMap<KernelId, u64>,
     /// The highest number of a roll call that a tally has named.
     pub peers_roll_number: u32,
     /// The number of the last roll call that this kernel has begun, and its part in that until it is over.
@@ -105,6 +107,16 @@ impl Tally {
 impl Eras {
     pub fn is_reconciling(&self) -> bool {
         self.ask_at.is_some()
+    }
+
+    /// Whether the last reopening has found that batches are lost. Without a gap there may be none.
+    pub fn has_gaps(&self) -> bool {
+        self.recoveries.last().is_some_and(|own| !own.gaps.is_empty())
+    }
+
+    /// Whether it has heard of a peer's reopening since one of its own that found a gap.
+    pub fn has_lost_with_a_peer(&self) -> bool {
+        self.recoveries.iter().any(|own| !own.gaps.is_empty() && self.peer_reopened_in >= own.batch)
     }
 
     /// Why no request can be taken, if none can.

@@ -33,8 +33,8 @@ const CHANGE: &[u8] = b"\xa1\x66change";
 /// What a reopened kernel tells a peer.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Loss {
-    /// The batch that reopened it. Lost ones may also have the numbers of the elections or uncommitted batches before that.
-    pub batch: BatchIndex,
+    /// If the peer has forgotten frames that lost batches may have sent: the first batch after all that surely survive of those that made its messages.
+    pub suspect_from: Option<BatchIndex>,
     /// The numbers of the frames that lost batches sent to the peer.
     pub orphaned: Range<u64>,
     /// The numbers of the peer's frames that only lost batches took in.
@@ -59,6 +59,7 @@ pub(crate) struct FirstRun {
 impl Loss {
     /// Adds what a further reopening has found.
     pub fn widen(&mut self, other: Self) {
+        self.suspect_from = self.suspect_from.into_iter().chain(other.suspect_from).min();
         for (own, other) in [(&mut self.orphaned, other.orphaned), (&mut self.lost, other.lost)] {
             *own = match (Range::is_empty(own), other.is_empty()) {
                 (true, _) => other,
@@ -88,10 +89,11 @@ impl State {
         let recent = &mut self.mail.streams.recent;
         let lost = recent.list_once(peer, Way::Out, loss.lost)?;
         let orphaned = recent.list_once(peer, Way::In, loss.orphaned)?;
-        // A batch's number tells only of those that are forgotten, and not of all: an election may have taken it since.
         let sums = BTreeSet::from_iter(orphaned.messages.iter().map(|it| it.letter.checksum()));
-        let is_orphan =
-            |it: &&Message| sums.contains(&it.letter.checksum()) || it.is_from(peer, loss.batch);
+        let is_orphan = |it: &&Message| {
+            sums.contains(&it.letter.checksum())
+                || loss.suspect_from.is_some_and(|first| it.batch_on(peer) >= Some(first))
+        };
         self.mark_orphans(waiting.iter().filter(is_orphan))?;
 
         let mut replies = replies_in(&orphaned.messages)?;
@@ -100,15 +102,40 @@ impl State {
         self.list_orphaned((peer, kept), &orphaned.messages, &replies_in(&sent)?, waiting, work)?;
         for (numbers, way) in [(lost.forgotten, "to"), (orphaned.forgotten, "from")] {
             if !numbers.is_empty() {
-                let (batch, first, last) = (loss.batch, numbers.start, numbers.end - 1);
+                let (first, last) = (numbers.start, numbers.end - 1);
                 let words = format!(
-                    "kernel {peer} lost its batches from {batch} on, and with them its side of the messages \
+                    "kernel {peer} lost its last batches, and with them its side of the messages \
                      {first} to {last} {way} it; they are too old to be listed one by one, and only this \
                      kernel's history has them"
                 );
                 let mut crank = self.crank_without_guest(self.mail.slots.vat_on(self.id), work);
                 crank.list_as_stalled(None, Failure::new(FailureKind::Stalled, words))?;
             }
+        }
+        Ok(())
+    }
+
+    /// Lists messages of this kernel's last batches that a peer may or may not have had. Whoever still waits will hear which.
+    pub fn list_unconfirmed(
+        &mut self,
+        peer: KernelId,
+        messages: &[Message],
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        for message in messages {
+            let letter = message.open()?;
+            let Body::Start(start) = letter.body else { continue };
+            if handle_of(&start).is_some_and(|it| self.waits_for(it))
+                || self.is_between_parts(start)
+            {
+                continue;
+            }
+            let words = format!(
+                "this may never have left, if its batch was not committed; kernel {peer} has forgotten \
+                 what it took in under its number, and only its history has that"
+            );
+            let incident = self.incident_of(message, &start, letter.source, words, work)?;
+            self.incidents.add_stalled(incident);
         }
         Ok(())
     }

@@ -57,10 +57,10 @@ impl Message {
         decode_own(self.letter.read()?)
     }
 
-    /// Whether a crank of that kernel sent it, in the given batch or a later one.
-    pub fn is_from(&self, kernel: KernelId, first: BatchIndex) -> bool {
-        let source = self.open().map(|letter| letter.source);
-        matches!(source, Ok(Source::Delivery(id)) if id.kernel == kernel && id.batch >= first)
+    /// The batch of the crank that sent it, if that ran on the given kernel.
+    pub fn batch_on(&self, kernel: KernelId) -> Option<BatchIndex> {
+        let Source::Delivery(id) = self.open().ok()?.source else { return None };
+        (id.kernel == kernel).then_some(id.batch)
     }
 
     /// How much backlog it makes: one, and one more for each KiB, so that quotas bound memory.

@@ -84,10 +84,14 @@ impl State {
                 return Ok(());
             }
             let listens = self.eras.roll_call.as_ref().is_some_and(|call| call.listens_to(peer));
-            let repeats = self.eras.spent.contains_key(&peer);
-            let news = self.mail.receive(packet, &mut work.needs, listens || repeats);
-            if repeats {
+            let is_spent = self.eras.spent.contains_key(&peer);
+            let repeats = self.eras.unacknowledged.contains_key(&peer);
+            let news = self.mail.receive(packet, &mut work.needs, listens || is_spent || repeats);
+            if is_spent {
                 self.mark_spent(peer, &news.messages)?;
+            }
+            if repeats {
+                self.doubt_repeats(peer, &news.messages)?;
             }
             news.releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             for (loss, waiting) in news.losses {
@@ -119,8 +123,11 @@ impl State {
                 work.packets.push(self.question(peer, last));
                 return Ok(());
             }
-            let (forgotten, taken) = (tally.forgotten, tally.taken.clone());
-            let (gap, loss) = self.mail.streams.reconcile(peer, tally, &mut self.eras.evidence)?;
+            let (sent, forgotten, taken) = (tally.sent, tally.forgotten, tally.taken.clone());
+            let (gap, loss, unconfirmed) =
+                self.mail.streams.reconcile(peer, tally, &mut self.eras.evidence)?;
+            self.list_unconfirmed(peer, &unconfirmed, work)?;
+            self.eras.unacknowledged.extend((gap.in_doubt > 0).then_some((peer, sent)));
             if loss.orphaned.contains(&forgotten) {
                 self.note_spent(peer, &taken);
             }
@@ -182,7 +189,7 @@ impl State {
         }
         for peer in self.peers() {
             self.mail.forget_loads_of(peer);
-            let loss = Loss { batch, ..losses.remove(&peer).unwrap_or_default() };
+            let loss = losses.remove(&peer).unwrap_or_default();
             self.mail.streams.send(peer, Frame::Loss(Box::new(loss.clone())));
             if !loss.orphaned.is_empty() || !loss.lost.is_empty() {
                 let number = self.mail.streams.position_with(peer).sent;
@@ -195,6 +202,7 @@ impl State {
             self.eras.recovery().written_off =
                 self.write_off(&passed_on, evidence.displaced, work)?;
         }
+        self.list_outboxes_in_doubt(work)?;
         self.remind_homes(at, work);
         self.tell_parts_of_loss(at, work)?;
         let number = self.eras.roll_number.max(self.eras.peers_roll_number).saturating_add(1);

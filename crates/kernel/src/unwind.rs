@@ -112,6 +112,8 @@ impl Crank<'_> {
         if task.handle.is_none_or(Handle::is_for_receipt) {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_dead_letter(incident);
+        } else if task.effects {
+            self.list_answer_in_doubt(task)?;
         }
         self.reply(task.handle, Verdict::Failed(failure))
     }

@@ -9,7 +9,7 @@ use crate::lost_work::Loss;
 use crate::message::Message;
 use crate::parcel::Frame;
 use crate::recent::{Progress, Way, frames_after};
-use crate::{Fault, Gap, KernelId, Time};
+use crate::{BatchIndex, Fault, Gap, KernelId, Time};
 
 impl Streams {
     /// The messages to a peer after the given number that are still at hand, acknowledged or not.
@@ -25,19 +25,29 @@ impl Streams {
     }
 
     /// Moves both streams past all that a peer has seen of lost batches, and notes what that shows. Nothing may be owed to it.
+    ///
+    /// Also gives the messages of which it is unknown whether the peer has had them or others under their numbers.
     pub fn reconcile(
         &mut self,
         peer: KernelId,
         theirs: Tally,
         evidence: &mut Evidence,
-    ) -> Result<(Gap, Loss), Fault> {
+    ) -> Result<(Gap, Loss, Vec<Message>), Fault> {
         let Position { sent, acked, received, .. } = *self.position(peer);
         let mut ours = frames_after(self.streams[peer.0 as usize].parcels.iter(), acked)?;
         ours.retain(|(number, _)| *number <= theirs.received);
-        let displaced = &ours[agreed(&ours, &theirs.testimony.checksums)..];
+        let checksums = &theirs.testimony.checksums;
+        let (kept, displaced) = ours.split_at(agreed(&ours, checksums));
         evidence.displaced.extend(displaced.iter().filter_map(|it| it.1.message().cloned()));
         let orphaned = theirs.received.saturating_sub(sent) + displaced.len() as u64;
-        evidence.add(theirs.testimony, theirs.received + 1 - orphaned);
+        let first_orphan = theirs.received + 1 - orphaned;
+        // A message that both have vouches for all before it.
+        let messages = kept.iter().rev().filter_map(|(at, frame)| Some((*at, frame.message()?)));
+        let unconfirmed = messages.take_while(|(number, _)| !checksums.contains_key(number));
+        let mut unconfirmed = Vec::from_iter(unconfirmed.filter(|it| it.0 <= theirs.forgotten));
+        unconfirmed.reverse();
+        let first_suspect = unconfirmed.first().map_or(first_orphan, |it| it.0);
+        evidence.add(theirs.testimony, first_orphan);
         let lost = theirs.acked.saturating_sub(received);
         if lost > 0 {
             self.recent.skip(peer, theirs.acked);
@@ -48,12 +58,24 @@ impl Streams {
         (position.sent, position.acked) = (sent.max(theirs.received), acked.max(theirs.received));
         position.received += lost;
         let in_doubt = theirs.sent.saturating_sub(position.received);
+        let is_forgotten = first_suspect <= theirs.forgotten;
         let loss = Loss {
-            orphaned: theirs.received + 1 - orphaned..theirs.received + 1,
+            suspect_from: is_forgotten
+                .then(|| self.batch_after(peer, first_suspect))
+                .transpose()?,
+            orphaned: first_orphan..theirs.received + 1,
             lost: received + 1..received + 1 + lost,
-            ..Loss::default()
         };
-        Ok((Gap { peer, lost, orphaned, in_doubt }, loss))
+        let unconfirmed = unconfirmed.into_iter().map(|it| it.1.clone()).collect();
+        Ok((Gap { peer, lost, orphaned, in_doubt }, loss, unconfirmed))
+    }
+
+    /// The batch after those that made the acknowledged messages before this number. They were committed, so no lost batch is earlier.
+    fn batch_after(&self, peer: KernelId, number: u64) -> Result<BatchIndex, Fault> {
+        let frames = self.recent.frames(peer, Way::Out, 0)?;
+        let earlier = frames.iter().filter(|it| it.0 < number);
+        let batches = earlier.filter_map(|(_, frame)| frame.message()?.batch_on(self.id));
+        Ok(batches.max().unwrap_or_default().next())
     }
 
     /// Puts a [`Frame::Taken`] before the batch's frames for each peer that is due one. They must be sorted, and stay so.

@@ -65,7 +65,7 @@ fn outlive_a_loss(has_sent_much: bool, is_queued: bool) {
     tickets.into_iter().for_each(|ticket| _ = cluster.wait(ticket).bytes());
     cluster.drain();
     assert_eq!(cluster.count(c), if is_queued { 111 } else { 11 });
-    assert_eq!(cluster.incidents(0), []);
+    cluster.assert_go_on(0, 1 + usize::from(is_queued), "another answer");
     cluster.assert_replays(5);
 }
 

@@ -27,7 +27,8 @@ fn outlive_a_loss(outage_ms: u64, script: impl Fn([String; 3]) -> Vec<Step>) -> 
     cluster.drain();
     (0..4).for_each(|_| cluster.pass_time(MINUTE_MS));
     let fate = cluster.wait(ticket);
-    assert_eq!(cluster.incidents(0).len(), 0, "it was written off: {fate:?}");
+    // Only a timeout that fell due in the outage could have ended it in lost batches.
+    cluster.assert_go_on(0, usize::from(outage_ms > 0), "another answer");
     cluster.assert_replays(5);
     (fate, ids.map(|id| cluster.count(&id)))
 }
@@ -74,7 +75,8 @@ fn a_failed_task_that_waits_for_a_receipt_or_an_undo_outlives_a_loss() {
 
 #[test]
 fn a_task_whose_timeout_falls_due_during_the_outage_outlives_a_loss() {
-    outlive_a_loss(MINUTE_MS, |[_, b, _]| vec![Within(30_000, b, slow(2))]);
+    let (fate, _) = outlive_a_loss(MINUTE_MS, |[_, b, _]| vec![Within(30_000, b, slow(2))]);
+    assert!(fate.result::<Vec<String>>()[0].starts_with("Timeout"));
 }
 
 /// Has `b` call `a` with a timeout, and then `c`. Lost batches had the reply in time, and acknowledged it.

@@ -118,7 +118,8 @@ fn a_task_whose_reply_only_lost_batches_had_goes_on_once() {
             cluster.wait(ticket).stall();
         } else {
             cluster.wait(ticket).bytes();
-            cluster.assert_no_incidents();
+            cluster.assert_go_on(1, 1, "another answer");
+            assert_eq!(cluster.all_incidents().len(), 1);
         }
     }
 }
@@ -336,7 +337,8 @@ fn a_call_is_not_run_again_by_a_kernel_that_has_lost_the_news_of_a_loss() {
     cluster.pass_time(1_000);
     cluster.pull(&name, Command::Resume);
     cluster.wait(ticket).bytes();
-    assert_eq!((cluster.count(&c), cluster.all_incidents().len()), (5, 0));
+    assert_eq!((cluster.count(&c), cluster.all_incidents().len()), (5, 1));
+    cluster.assert_go_on(1, 1, "another kernel may have called the outside");
 }
 
 /// Each leg adds to a puppet of its own, and is passed on by way of two kernels after a sleep or a timeout.

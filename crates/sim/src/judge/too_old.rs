@@ -32,7 +32,7 @@ impl Departures {
     pub fn stretch_of(&self, witness: KernelId, incident: &Incident) -> Option<Stretch> {
         let (words, _) = incident.failure.message.split_once(" it; they are too old")?;
         let words = Vec::from_iter(words.split(' '));
-        let ["kernel", loser, "lost", "its", "batches", .., last, way] = words[..] else {
+        let ["kernel", loser, "lost", .., last, way] = words[..] else {
             panic!("{words:?} name no stretch");
         };
         let number = |word: &str| word.parse::<u64>().expect("it is a number");

@@ -1,0 +1,41 @@
+# After a vouch, a request that its client had seen end took effect otherwise, with no incident
+
+Reproduction: none with real nodes. The tests below show it. An independent check of [waiting-task-written-off](waiting-task-written-off.md) found it.
+
+## How it showed
+
+Lost batches ended a request on its own kernel, and its client got the answer 101. After the vouch the request went on from where the surviving batches had left it, and ended with 1. Nothing was listed. In the same
+way a client could be told "rejected" of a trade that then settles. Until the write-off went by request, it would have stalled.
+
+Two siblings are older. A message that a peer delivered again called the outside a second time, unlisted. So did a message whose two ends had both lost it.
+
+## Cause
+
+The write-off asks the peers what lost batches did. But an answer to a client leaves no trace on a peer, just as a call to the outside leaves none. And only the reopened kernel's own waiting work was in doubt.
+
+## Fix
+
+Each of these goes on, and is listed once with the words `this goes on` (`kernel/src/doubt.rs`):
+
+- After a gap, a request that lost batches may have answered, as it ends with effects, is undone, or is forwarded.
+- A message that its peer had sent before the tally, if it calls the outside.
+- After a gap, a request in doubt that is passed on to another kernel, if a peer has been reopened too.
+
+The search for what is in doubt also took a task on another kernel for one here with the same number. It now compares their vats. That was found by reading, and has no test.
+
+## Test
+
+`kernel/lost_traces` has a test for each of the three, and one for what must not be listed. All four were seen to fail without the fix. Three of them were then given a gap, which the fix did not need at first.
+[Five tests were changed](../replaced-tests.md#requests-that-lost-batches-may-have-answered).
+
+## What no fix can reach
+
+**A reopening that finds no gap.** In one past nothing was lost, and the requests in flight must end as usual, with nothing stalled: the promise `incidents` checks that under load. In another, lost batches answered one of them, and
+no surviving kernel heard from those batches. Every surviving byte is the same, so no kernel can list the second and spare the first. It takes the first to be true. The key of such a request gives its new answer.
+
+With a gap, batches are known to be lost, and the kernel errs the other way. A request that they never touched can then be listed, though it ends as usual.
+
+## Cost
+
+A vouch with a gap lists most requests that were ready to run, or whose replies were on their way. An operator compares and discards them. The record of eras has one more map, and a doubt has one more flag.
+A message and an answer each cost a look at a map that is usually empty.
