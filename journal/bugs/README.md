@@ -96,6 +96,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
 - [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
 - [long-node-number-stops-peers](long-node-number-stops-peers.md): A node that joined after a vouch for the control kernel made its peers crash.
+- [lossless-vouch-lists-requests](lossless-vouch-lists-requests.md): A vouch that lost nothing listed requests that never call the outside.
 - [lost-destroy-revives-a-timer](lost-destroy-revives-a-timer.md): After lost batches, a destroyed actor's timer changed its successor.
 - [lost-trade-has-no-incident](lost-trade-has-no-incident.md): After a vouch, one leg of a trade stood, and no incident named it.
 - [lost-verdict-outlives-copy](lost-verdict-outlives-copy.md): A segment still counted as lost after a copy had turned up.

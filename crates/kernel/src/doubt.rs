@@ -57,7 +57,15 @@ impl State {
     /// Marks what lost batches may have moved, and gives the requests of it that they may have passed on to a peer.
     pub fn doubt(&mut self, evidence: &Evidence) -> Result<BTreeSet<Account>, Fault> {
         let now = self.head.time;
-        let Reach { requests, calls } = self.reach(evidence, now)?;
+        let Reach { requests, mut calls } = self.reach(evidence, now)?;
+        if !self.eras.has_gaps() {
+            // Nothing may have been lost, so the order of events is doubted only where the outside has a part in it.
+            let waiters =
+                BTreeSet::from_iter(self.fetches.handles()?.into_iter().map(|it| it.waiter));
+            calls.retain(|id, pasts| {
+                pasts.keys().any(|it| waiters.contains(&Waiter::Task(*id, *it)))
+            });
+        }
         let mut passed_on = BTreeSet::new();
         if let Some(until) = evidence.unnamed_until {
             passed_on.extend(self.reach(evidence, until.min(now))?.requests.into_keys());

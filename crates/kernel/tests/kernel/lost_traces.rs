@@ -48,7 +48,8 @@ fn a_request_that_lost_batches_had_answered_is_listed_as_it_takes_effect_again()
 #[test]
 fn a_reopening_of_every_kernel_that_loses_nothing_lists_nothing() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let ticket = cluster.begin(&a, &[Sleep(1_000), Call(b, vec![Add(1)])]);
+    let race = Step::Within(900, b.clone(), vec![Sleep(500)]);
+    let ticket = cluster.begin(&a, &[race, Call(b, vec![Add(1)])]);
     cluster.drain();
     cluster.time.0 += 1_000;
     (0..3).for_each(|kernel| cluster.lose(kernel, cluster.batch(kernel)));
