@@ -64,7 +64,7 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 | In format 4 | Changes |
 |---|---|
 | Batches | The joint step of a move names the demoted members |
-| A kernel's state | Two new sections, for cranks that are put off and lanes that rest. Tasks, eras, calls out, streams' positions, rests and the first runs of lost calls have new fields |
+| A kernel's state | Two new sections, for lanes that rest and for requests whose first cranks were costly. Tasks, eras, calls out, streams' positions, rests and the first runs of lost calls have new fields |
 | Streams | The frames `Limits` and `Taken`; the tally and its question |
 | Results | The order of cranks after a costly one, what a vouch writes off, which letters are kept, the fuel of writes and of old tasks, and which deploys are refused |
 | Guests | The asks `Total` and `Totals`, the direction `Dropped`, and new maps and messages of the escrow. Build every app again |

@@ -25,26 +25,28 @@ impl Options {
     pub fn run(self) -> Result<()> {
         install("fmt", "rustfmt")?;
         install("clippy", "clippy")?;
-        run(&mut cargo(&["fmt", "--all", "--check"]))?;
-        crate::console::lint()?;
-        crate::console::build()?;
-        let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
-        run(clippy.args(EVERYTHING).args(["--", "-D", "warnings"]))?;
         if self.lints_only {
-            return Ok(());
+            return lint();
         }
-        // Advisories come and go with no change here, and CI may have no way to their database.
-        crate::dependencies::Options { offline: true }.run()?;
         // The apps are built one by one, each on one core, so the rest is made ready meanwhile.
         thread::scope(|scope| {
             let apps = scope.spawn(build_apps);
-            prepare_tests().and(apps.join().expect("building an app does not panic"))
+            let rest = lint().and_then(|()| prepare_tests());
+            rest.and(apps.join().expect("building an app does not panic"))
         })?;
         run_tests()?;
         check_promises()?;
         show_known_bugs()?;
         crate::console::test()
     }
+}
+
+fn lint() -> Result<()> {
+    run(&mut cargo(&["fmt", "--all", "--check"]))?;
+    crate::console::lint()?;
+    crate::console::build()?;
+    let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
+    run(clippy.args(EVERYTHING).args(["--", "-D", "warnings"]))
 }
 
 fn has(subcommand: &str) -> bool {
@@ -71,6 +73,8 @@ fn build_apps() -> Result<()> {
 }
 
 fn prepare_tests() -> Result<()> {
+    // Advisories come and go with no change here, and CI may have no way to their database.
+    crate::dependencies::Options { offline: true }.run()?;
     crank_forge::pypi_programs(crank_forge::MOTO)?;
     crank_forge::pypi_programs(crank_forge::DUCKDB)?;
     crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
