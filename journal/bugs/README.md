@@ -139,6 +139,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
 - [removal-forgets-last-copy](removal-forgets-last-copy.md): A node was removed while it had the only copy of some history.
+- [removal-loses-the-other-nodes](removal-loses-the-other-nodes.md): A removal that had succeeded was reported as failed.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
 - [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
 - [removed-node-heard-through-relay](removed-node-heard-through-relay.md): A removed node was heard through a relay.

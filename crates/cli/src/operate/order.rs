@@ -1,6 +1,6 @@
 //! Giving the cluster an order about its map, and waiting until it has been carried out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -85,11 +85,12 @@ impl Orders {
         remaining: impl Fn(&Cluster, &Kernel) -> usize,
         mut check: impl FnMut(&Cluster) -> Result<()>,
     ) -> Result<()> {
-        let (mut said, mut leaderless, mut urls) = (Instant::now(), BTreeMap::new(), Vec::new());
+        let (mut said, mut leaderless, mut urls) =
+            (Instant::now(), BTreeMap::new(), BTreeSet::new());
         loop {
             let cluster = self.describe(&urls).await?;
-            urls =
-                cluster.nodes.iter().filter(|it| it.up).filter_map(|it| it.url.clone()).collect();
+            // None is forgotten: to a node that has just been removed, all others seem down.
+            urls.extend(cluster.nodes.iter().filter(|it| it.up).filter_map(|it| it.url.clone()));
             if cluster.version >= version {
                 check(&cluster)?;
             }
@@ -122,7 +123,7 @@ impl Orders {
     }
 
     /// Turns to the others if the node that was asked has stopped, as it does once it is removed.
-    async fn describe(&self, others: &[String]) -> Result<Cluster> {
+    async fn describe(&self, others: &BTreeSet<String>) -> Result<Cluster> {
         let answer = self.remote.insist(Method::GET, "/v1/cluster", "").await;
         for url in others.iter().filter(|_| answer.is_err()) {
             let node = self.remote.endpoint(url)?;

@@ -1,6 +1,9 @@
 //! A cluster that runs itself: forming, growing, shrinking and healing, while it trades.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::process::Command;
 
 use crank_client::Method;
 use crank_client::api::{self, Outcome, ReplicaState};
@@ -94,6 +97,43 @@ fn an_order_that_is_given_up_says_so_and_a_removal_ends_with_nobody_waiting() {
     let mut through_itself = cluster.crank();
     through_itself.args(["nodes", "remove", "1"]).env("CRANK_URL", &cluster.node(1).url);
     assert!(through_itself.status().unwrap().success());
+}
+
+/// Gives these answers, one to each connection, and then stops listening.
+fn answer_in_turn(listener: TcpListener, answers: Vec<Value>) {
+    std::thread::spawn(move || {
+        for (answer, stream) in answers.iter().map(Value::to_string).zip(listener.incoming()) {
+            let mut stream = BufReader::new(stream.unwrap());
+            let head = stream.by_ref().lines().map(Result::unwrap).take_while(|it| !it.is_empty());
+            let lengths =
+                head.filter_map(|it| it.strip_prefix("content-length: ")?.parse::<usize>().ok());
+            let mut body = vec![0; lengths.sum()];
+            stream.read_exact(&mut body).unwrap();
+            let head = format!("connection: close\r\ncontent-length: {}", answer.len());
+            write!(stream.get_mut(), "HTTP/1.1 200 OK\r\n{head}\r\n\r\n{answer}").unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_removal_through_the_node_itself_ends_though_its_last_answer_says_that_all_others_are_down() {
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let urls = listeners.each_ref().map(|it| format!("http://{}", it.local_addr().unwrap()));
+    let leaver = json!({"id": 1, "url": urls[0], "up": true, "standing": "removing"});
+    let other = |is_up: bool| json!({"id": 2, "url": urls[1], "up": is_up, "standing": "active"});
+    let control = json!({
+        "id": 0, "leader": 2, "replicas": [], "size": 1, "pinned": false,
+        "wanted": [2], "joining": [], "leaving": [],
+    });
+    let map = |nodes| json!({"nodes": nodes, "kernels": [], "control": control, "version": 1});
+    let (joined, cut_off) = (map(json!([leaver, other(true)])), map(json!([leaver, other(false)])));
+    let [first, second] = listeners;
+    answer_in_turn(first, vec![joined.clone(), json!({"version": 1}), joined, cut_off]);
+    answer_in_turn(second, vec![map(json!([other(true)]))]);
+
+    let mut remove = Command::new(env!("CARGO_BIN_EXE_crank"));
+    let ran = remove.args(["nodes", "remove", "1", "--url", &urls[0]]).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
 }
 
 #[test]
