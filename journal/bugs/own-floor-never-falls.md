@@ -20,6 +20,7 @@ A floor that a vouch has set still counts until the kernel has a leader, since i
 ## Test
 
 `holds_for_a_floor_that_the_other_voter_loses`. It was seen to fail without the fix.
+The wide search, unchanged, now holds in all of its 9,017,139 states, and `wide_absence` in its 1,944,925. The other wide searches were not run again.
 
 ## Cost
 
