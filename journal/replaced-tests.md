@@ -377,7 +377,10 @@ These were changed along with their fixes. An independent check read the old and
 ## An old task's swap
 
 The expected failure of `old-task-carries-a-value` demanded that a swap keep its rows' new fields with no `is_move`. That swap makes the same asks as a transfer, so the task is now [held back](bugs/old-task-carries-a-value.md).
-The test demands that, then deploys `is_move`, and demands the same summary as before. The third version of `purses` has a `may_drop`, since the test of moves has it say that a taken row is gone for good. This has had no independent check.
+The test demands that, then deploys `is_move`, and demands the same summary as before. The third version of `purses` has a `may_drop`, since the test of moves has it say that a taken row is gone for good.
+
+An independent check found both as strict. The swap test keeps its summary, and also demands that the task is open exactly when no `is_move` is deployed. It no longer demands that the task ends unaided, which no kernel can give both to a swap and to a
+transfer. `may_drop` changes nothing that the third version's tests assert: a row that should have been followed and is dropped still shows in the count of deposits.
 
 ## The simulator waits for a damaged batch to be mended after a vouch too
 

@@ -12,20 +12,25 @@
 //! explain is [looked for](crate::overwritten).
 //!
 //! A row that the task has read and taken out could go anywhere: to another map, the root value, a message or a result. The
-//! kernel does not try to follow it there. While such a row is *out*, the task may only read, remove and sleep. A crank that does
-//! more, or ends the task, is held back, unless the migration lets the row's new fields go.
+//! kernel does not try to follow it there. While such a row is *out*, the task may not answer, end or fail, nor write or send its value
+//! [elsewhere](crate::outlets). A crank that would is held back, unless the migration lets the row's new fields go.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use crank_abi::Ask;
 use serde::{Deserialize, Serialize};
 
+use self::origin::origin;
 use crate::actors::{Place, RowName};
+use crate::outlets::Outlets;
 use crate::overwritten::{Change, Overwritten};
 use crate::reader::Halt;
 use crate::rules::{ADDED_ROWS_MAX, ASK_FUEL, ROW_KEY_BYTES_MAX, TAKEN_BYTES_MAX};
 use crate::shape::{Doubt, Lens};
 use crate::stored::Stored;
 use crate::{Fault, NAME_BYTES_MAX};
+
+mod origin;
 
 /// The rows of a later shape that a task has removed in its earlier cranks, and has not put anywhere.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -95,8 +100,7 @@ pub(crate) struct Moves {
     /// The rows that it has taken out of a map which the task had read.
     out: BTreeSet<RowName>,
     overwritten: Overwritten,
-    /// Whether it has done more than read, remove and sleep.
-    pub has_outlet: bool,
+    outlets: Outlets,
     /// Whether the rows that were out before it need no further watching.
     has_settled: bool,
 }
@@ -119,6 +123,13 @@ impl Moves {
     #[cold]
     pub fn read(&mut self, map: &str) {
         self.read.insert(map.into());
+    }
+
+    #[inline]
+    pub fn note(&mut self, earlier: &Taken, ask: &Ask<'_>) {
+        if !(self.read.is_empty() && earlier.read.is_empty()) {
+            self.outlets.note(ask);
+        }
     }
 
     pub fn has_read(&self, earlier: &Taken, map: &str) -> bool {
@@ -204,17 +215,31 @@ impl Moves {
         let bytes = earlier.bytes + self.taken.values().flatten().map(weight).sum::<usize>();
         // Other code may have made a row anew, which would now be kept in the place of one that is out.
         let takes_again = self.taken.iter().any(|it| it.1.is_some() && earlier.out.contains(it.0));
-        if goes_on && !self.has_outlet && !takes_again && bytes < TAKEN_BYTES_MAX {
+        let may_wait =
+            goes_on && !self.outlets.has_answer() && !takes_again && bytes < TAKEN_BYTES_MAX;
+        if may_wait && self.outlets.is_empty() {
             return Ok(());
         }
         let before = earlier.out.iter().filter(|row| !matches!(self.taken.get(row), Some(None)));
         let before = before.filter_map(|row| Some((row, earlier.rows.get(row)?)));
         let now = self.out.iter().filter_map(|row| Some((row, self.taken.get(row)?.as_ref()?)));
+        let mut has_settled = true;
         for (row, whole) in before.chain(now) {
-            lens.check_drop(Some(row.map()), whole.read()?, Doubt::Removal, fuel)?;
+            let (map, whole) = (Some(row.map()), whole.read()?);
+            match lens.check_drop(map, whole, Doubt::Removal, fuel) {
+                // It may yet be put back.
+                Err(Halt::Failure(_))
+                    if may_wait && !self.outlets.contain(&lens.show(map, whole, fuel)?, fuel) =>
+                {
+                    has_settled = false;
+                }
+                verdict => verdict?,
+            }
         }
-        self.out.clear();
-        self.has_settled = true;
+        if has_settled {
+            self.out.clear();
+        }
+        self.has_settled = has_settled;
         Ok(())
     }
 
@@ -379,58 +404,4 @@ fn sort_out(
         }
     }
     Ok((strangers, unexplained))
-}
-
-/// Takes out the candidate that has become a value. One that looks the same is the likeliest, so it is tried first.
-fn origin(
-    candidates: &mut Candidates,
-    lens: Lens<'_>,
-    map: &str,
-    value: &[u8],
-    fuel: &mut u64,
-) -> Result<Option<(RowName, Stored)>, Halt> {
-    let (mut found, mut is_in_doubt) = (Vec::new(), false);
-    let others = candidates.keys().filter(|seen| *seen != value);
-    for seen in candidates.get_key_value(value).map(|(seen, _)| seen).into_iter().chain(others) {
-        match lens.is_move(map, seen, value, fuel)? {
-            Some(true) | None if seen == value => {
-                found.push(seen.clone());
-                break;
-            }
-            Some(true) => found.push(seen.clone()),
-            Some(false) => {}
-            None => is_in_doubt = true,
-        }
-    }
-    let [seen] = &found[..] else {
-        if !is_in_doubt && found.is_empty() {
-            return Ok(None);
-        }
-        return give_up(candidates.values().flatten(), lens, map, fuel);
-    };
-    let mut rows = candidates.remove(seen).expect("it was just found");
-    let last = rows.pop().expect("no list is empty");
-    for (_, other) in &rows {
-        *fuel += 1 + other.len() as u64 / 8;
-        if other.read()? != last.1.read()? {
-            return give_up(rows.iter().chain([&last]), lens, map, fuel);
-        }
-    }
-    if !rows.is_empty() {
-        candidates.insert(seen.clone(), rows);
-    }
-    Ok(Some(last))
-}
-
-/// Takes a value for a new row, though it may be any of these. Fails unless their new fields may go.
-fn give_up<'a>(
-    rows: impl Iterator<Item = &'a (RowName, Stored)>,
-    lens: Lens<'_>,
-    map: &str,
-    fuel: &mut u64,
-) -> Result<Option<(RowName, Stored)>, Halt> {
-    for (_, row) in rows {
-        lens.check_drop(Some(map), row.read()?, Doubt::Move, fuel)?;
-    }
-    Ok(None)
 }

@@ -123,6 +123,31 @@ fn nor_if_it_changes_rows_where_they_are_or_removes_what_it_has_not_read() {
 }
 
 #[test]
+fn nor_if_it_does_other_work_while_a_row_is_out_and_then_puts_that_back() {
+    let (mut cluster, task) = stage("ask and put back", 2);
+    cluster.call(PURSE, "freeze", &(1, true)).bytes();
+    wake(&mut cluster);
+    assert!(!cluster.fate(task).is_open(), "it is held back");
+    cluster.wait(task).bytes();
+    assert_eq!(frozen(&cluster), ["holder 0"]);
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn an_old_task_can_neither_end_nor_fail_while_a_row_is_out() {
+    for way in ["call for a fee", "call for a fee and fail"] {
+        let (mut cluster, task) = stage(way, 2);
+        cluster.call(PURSE, "freeze", &(1, true)).bytes();
+        wake(&mut cluster);
+        assert_held_back(&cluster, task, way);
+        cluster.deploy(&build(LENIENT, 0)).unwrap();
+        cluster.drain();
+        assert!(!cluster.fate(task).is_open(), "{way}");
+        cluster.assert_replays(1);
+    }
+}
+
+#[test]
 fn an_old_task_does_not_destroy_a_root_value_that_it_sees_in_part() {
     let (mut cluster, task) = stage("destroy", 0);
     cluster.call(PURSE, "freeze_purse", &()).bytes();
@@ -137,6 +162,8 @@ fn an_old_task_does_not_take_out_more_rows_than_the_kernel_can_keep() {
     wake(&mut cluster);
     assert_held_back(&cluster, task, "take all");
     assert_eq!(frozen(&cluster).len(), 4_000);
+    cluster.deploy(&build(LENIENT, 0)).unwrap();
+    cluster.wait(task).bytes();
 }
 
 #[test]

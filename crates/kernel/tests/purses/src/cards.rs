@@ -63,6 +63,18 @@ pub mod old {
                     ctx.yield_now().await;
                     other.receive(card).await?;
                 }
+                "ask and put back" => {
+                    let card = take()?;
+                    ctx.with(|it| it.in_hand = Some(Card::default()))?;
+                    other.issue(1).await?;
+                    put(0, card.plus(-1))?;
+                }
+                "call for a fee" | "call for a fee and fail" => {
+                    other.receive(take()?.plus(-1)).await?;
+                    if way.ends_with("fail") {
+                        return Err(crankworks::Error::new("no"));
+                    }
+                }
                 "call and remove" => {
                     other.receive(get(0)?).await?;
                     ctx.with(|it| it.cards.remove(&0))?;
