@@ -102,14 +102,17 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [lost-verdict-outlives-copy](lost-verdict-outlives-copy.md): A segment still counted as lost after a copy had turned up.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
+- [nested-keys-narrowed](nested-keys-narrowed.md): An upgrade could narrow keys and strings inside a tagged or flattened struct, or drop a variant that is a key.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
 - [news-of-a-loss-is-lost](news-of-a-loss-is-lost.md): After vouches for two kernels, a call took effect twice and nothing was listed.
 - [news-of-a-loss-pushes-out-first-run](news-of-a-loss-pushes-out-first-run.md): The packet that told of a loss pushed out the message that it had to find.
 - [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
+- [number-keys-read-as-fields](number-keys-read-as-fields.md): In Rust, a client's map with number keys arrived as an earlier variant that holds a struct.
 - [number-keys-unsendable](number-keys-unsendable.md): In Rust, no client could send a map with number keys inside a tagged enum.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-split-app-runs-wrongly](old-split-app-runs-wrongly.md): A split app that was built earlier was deployed, and ran a destroyed actor's timer.
 - [old-task-carries-a-value](old-task-carries-a-value.md): A row that an old task carried out of its map, or swapped, lost its new fields.
+- [old-task-held-for-other-work](old-task-held-for-other-work.md): An old task that took a row out, did other work and put it back paused its vat.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
 - [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
@@ -177,6 +180,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [rust-state-never-readable](rust-state-never-readable.md): A Rust actor could store a state that it could never read.
 - [same-length-misread](same-length-misread.md): In Rust, a value was stored although it would be read as another of the same length.
 - [schema-hangs-kernel](schema-hangs-kernel.md): One deploy hung a kernel for good.
+- [schema-takes-gigabytes](schema-takes-gigabytes.md): The check of one deploy could take gigabytes.
 - [scrub-starved-by-checkpoints](scrub-starved-by-checkpoints.md): Large checkpoints kept the scrub from the history.
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
@@ -265,4 +269,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
+- [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

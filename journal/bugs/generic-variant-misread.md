@@ -24,3 +24,8 @@ An enum that gets serde's traits without `#[data]` cannot tell the SDK which var
 ## Cost
 
 The build refuses to write an `Order<&str>`, or a generic `#[data]` type that passes such a parameter to another generic type than the usual collections. A type that derives `Serialize` by itself and holds an `Order<T>` needs a bound on `T`.
+
+## Independent check
+
+Some 25 unusual generic types were built. A generic untagged enum that holds itself no longer did. That is mended, and `Nested` in `quirks` is one. Three others are refused with the message above and need a `#[serde(bound)]`: those with a field
+that names both such a type and an associated type or `PhantomData`, or that has a bound for reading alone.

@@ -21,3 +21,7 @@ It knows that they may not (`sdk/src/schema/shadowed.rs`). The deploy refuses th
 ## Cost
 
 A schema does not keep the order of fields, so a tuple that has the right types in another order is refused too.
+
+## Independent check
+
+The fix was read. A map with number keys [had the same fault](number-keys-read-as-fields.md).

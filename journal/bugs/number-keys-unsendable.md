@@ -20,4 +20,8 @@ A value that cannot be read otherwise is read again, with each such key that spe
 
 ## Cost
 
-An argument that does not fit is decoded twice. One that has both number keys and string keys made of digits in such places is still refused as a bad argument, and so is a map with number keys that is itself flattened.
+An argument that does not fit is decoded twice. One that has both number keys and string keys made of digits in such places is [still refused](mixed-keys-unsendable.md).
+
+## Independent check
+
+The second reading [could misread a map](number-keys-read-as-fields.md). A map with number keys that is itself flattened could be neither sent nor stored, and now can: `such_a_map_can_be_sent_and_stored_if_it_is_flattened` was seen to fail first.

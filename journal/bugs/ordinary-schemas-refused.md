@@ -23,3 +23,7 @@ It compares what lies under patterns and in `propertyNames`. Before it begins, k
 ## Cost
 
 Some deploys that were refused are taken, which is a change of results.
+
+## Independent check
+
+A hostile schema [took gigabytes](schema-takes-gigabytes.md). Ten unsafe changes were tried in twelve kinds of place, and [some passed](nested-keys-narrowed.md), for want of words in the SDK's schemas.

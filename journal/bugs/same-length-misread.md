@@ -21,3 +21,7 @@ The two must have the same bytes, in any order (`sdk/src/encoding.rs`).
 ## Cost
 
 Each write compares its bytes once more, which changes its fuel. A type that alters a value as it is read, such as to lower case, now fails the crank that would store an unaltered one.
+
+## Independent check
+
+The fix was read, and no attack was run.

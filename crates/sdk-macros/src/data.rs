@@ -13,6 +13,7 @@ pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     let shadowed = shape::refuse_shadowed(&item);
     let traits = shape::note_variants(&mut item);
     shape::demand_decoders(&mut item);
+    shape::describe_flattened(&mut item);
     let mark =
         item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
     quote!(#derives #mark #item #traits #refusals #shadowed)

@@ -139,6 +139,12 @@ pub fn note_variants(item: &mut DeriveInput) -> TokenStream {
     // Serde then derives the two functions that are called above, instead of the traits.
     let remote = name.to_string();
     item.attrs.push(parse_quote!(#[serde(remote = #remote)]));
+    if !says(&item.attrs, "bound") {
+        // It may hold itself, so the one that writes needs the same bounds as the trait.
+        let parameters = item.generics.type_params().map(|it| &it.ident);
+        let bounds = quote!(#(#parameters: #readable),*).to_string();
+        item.attrs.push(parse_quote!(#[serde(bound(serialize = #bounds))]));
+    }
     traits
 }
 
@@ -170,6 +176,22 @@ pub fn demand_decoders(item: &mut DeriveInput) {
         if may_hold && !is_indirect && !bounds.is_empty() {
             let bounds = bounds.join(", ");
             field.attrs.push(parse_quote!(#[serde(bound(serialize = #bounds))]));
+        }
+    }
+}
+
+/// Keeps `schemars` from saying that each field of a flattened `Option` may be left out alone.
+pub fn describe_flattened(item: &mut DeriveInput) {
+    let fields: Vec<_> = match &mut item.data {
+        Data::Struct(data) => data.fields.iter_mut().collect(),
+        Data::Enum(data) => data.variants.iter_mut().flat_map(|it| &mut it.fields).collect(),
+        Data::Union(_) => return,
+    };
+    for Field { attrs, ty, .. } in fields {
+        let is_described = attrs.iter().any(|it| it.path().is_ident("schemars"));
+        if says(attrs, "flatten") && !says(attrs, "with") && !is_described {
+            let with = quote!(::crankworks::__private::Flattened<#ty>).to_string();
+            attrs.push(parse_quote!(#[schemars(with = #with)]));
         }
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! A type that would not come back as it went is refused here, so its module can be neither deployed nor tested.
 
+mod flattened;
 #[cfg(test)]
 mod refusals;
 mod shadowed;
@@ -19,6 +20,7 @@ use schemars::JsonSchema;
 use serde::de::Expected;
 use serde_json::{Value, json};
 
+pub use self::flattened::Flattened;
 use crate::encoding::{Data, decode, encode};
 
 /// The first bytes of CBOR's arrays and maps whose length is in the next four.
@@ -26,6 +28,10 @@ const ARRAY: u8 = 0x9a;
 const MAP: u8 = 0xba;
 /// Samples of types that hold themselves are cut off here.
 const DEPTH_MAX: u32 = 16;
+/// What serde expects where it reads the name of a field.
+const FIELD: &str = "field identifier";
+/// A key that no enum has.
+const NO_VARIANT: &str = "(no variant)";
 
 /// What an untagged enum's variants may expect in some place, other than a string or a key.
 const NO_STRINGS: [&str; 7] =
@@ -43,10 +49,12 @@ pub fn overhear(expected: &dyn Expected) {
     OVERHEARD.set(overheard);
 }
 
-/// Likewise notes the complaint that an integer is too wide.
+/// Likewise notes the complaint that an integer is too wide, or that [`NO_VARIANT`] is none.
 pub fn overhear_complaint(complaint: &str) {
     if complaint.ends_with(unreadable::UNSUPPORTED) {
         overhear(&unreadable::UNSUPPORTED);
+    } else if complaint.starts_with("unknown variant") && complaint.contains(NO_VARIANT) {
+        overhear(&complaint);
     }
 }
 
@@ -63,7 +71,7 @@ pub fn plain_schema<T: JsonSchema>() -> String {
 
 fn refine(mut root: Value, complain: fn(&[u8]) -> Option<String>) -> String {
     let mut probe = Probe { root: &root, complain, seen: BTreeSet::new(), notes: Vec::new() };
-    probe.visit(String::new(), &[]);
+    probe.visit(String::new(), &Default::default(), &Default::default());
     for (pointer, keyword, note) in probe.notes {
         root.pointer_mut(&pointer).expect("it was just visited")[keyword] = note;
     }
@@ -85,78 +93,127 @@ struct Probe<'a> {
     notes: Vec<(String, &'static str, Value)>,
 }
 
+/// Two starts of a value, which both end with one of some part. The first has no other members than tags. The second
+/// has all that are required, since serde looks at nothing flattened without them, but its samples may be refused.
+type Paths = [Vec<u8>; 2];
+
 impl Probe<'_> {
-    /// `path` is the start of a value, which ends with one of this part.
-    fn visit(&mut self, pointer: String, path: &[u8]) {
+    /// `beside` has the members that are in the same object as those of this part: its tags, and all of them.
+    fn visit(&mut self, pointer: String, paths: &Paths, beside: &[Value; 2]) {
         let Some(schema) = self.root.pointer(&pointer) else { return };
         if !self.seen.insert(pointer.clone()) {
             return;
         }
+        let properties = schema["properties"].as_object().into_iter().flatten();
+        let tags = properties.filter_map(|(name, it)| Some((name, it.get("const")?.clone())));
+        let tags = merge(beside[0].clone(), tags.collect());
+        let own = [tags.clone(), merge(beside[1].clone(), self.own_sample(schema, 0))];
         if let Some(target) = reference(schema) {
-            self.visit(target.into(), path);
+            self.visit(target.into(), paths, &own);
         }
         for union in ["anyOf", "oneOf", "allOf"] {
             for place in 0..list(&schema[union]).len() {
-                self.visit(format!("{pointer}/{union}/{place}"), path);
+                let others = list(&schema["allOf"]).iter().enumerate();
+                let others = others.filter(|it| (union, it.0) != ("allOf", place));
+                let all = others.map(|it| self.sample(it.1, 0)).fold(own[1].clone(), merge);
+                self.visit(format!("{pointer}/{union}/{place}"), paths, &[tags.clone(), all]);
             }
         }
         let is_described =
             ["format", "const", "enum", "maxLength"].iter().any(|it| schema.get(it).is_some());
         if kinds(schema).iter().any(|kind| kind == "string")
             && !is_described
-            && let Some(expected) = self.expected(&[path, &encode(&0.5)], false)
+            && let Some(expected) = self.expected(paths, &encode(&0.5), false)
         {
             self.notes.push((pointer.clone(), "format", expected.into()));
         }
-        self.visit_members(&pointer, schema, path);
+        if kinds(schema).iter().any(|kind| kind == "object") {
+            let all = merge(beside[1].clone(), self.sample(schema, 0));
+            self.visit_members(&pointer, schema, paths, &[tags, all]);
+        }
 
+        let then = |more: &[&[u8]]| paths.clone().map(|path| [path, more.concat()].concat());
         let mut earlier = Vec::new();
         for (place, item) in list(&schema["prefixItems"]).iter().enumerate() {
-            let path = [path, &head(ARRAY, place + 1), &earlier].concat();
-            self.visit(format!("{pointer}/prefixItems/{place}"), &path);
+            let paths = then(&[&head(ARRAY, place + 1), &earlier]);
+            self.visit(format!("{pointer}/prefixItems/{place}"), &paths, &Default::default());
             earlier.extend(encode(&self.sample(item, 0)));
         }
-        self.visit(format!("{pointer}/items"), &[path, &head(ARRAY, 1)].concat());
+        self.visit(format!("{pointer}/items"), &then(&[&head(ARRAY, 1)]), &Default::default());
     }
 
-    fn visit_members(&mut self, pointer: &str, schema: &Value, path: &[u8]) {
-        let members = |keyword| schema[keyword].as_object().into_iter().flatten();
-        // An enum's tag must come with whichever member is tried.
-        let tags = members("properties").filter_map(|(name, it)| Some((name, it.get("const")?)));
-        let tags: Vec<_> = tags.map(|(name, tag)| [encode(name), encode(tag)].concat()).collect();
-        let path = [path, &head(MAP, tags.len() + 1), &tags.concat()].concat();
-
-        let has_rest = schema.get("additionalProperties").is_some_and(|rest| *rest != false);
-        if (has_rest || schema.get("patternProperties").is_some())
-            && let Some(expected) = self.expected(&[&path, &encode(&0.5), &encode(&())], true)
-        {
-            self.notes.push((pointer.into(), "x-keys", key_schema(&expected)));
-        }
-        let mut visit = |part: String, key: &str| {
-            self.visit(format!("{pointer}/{part}"), &[&path[..], &encode(key)].concat());
+    fn visit_members(&mut self, pointer: &str, schema: &Value, paths: &Paths, beside: &[Value; 2]) {
+        let encoded = beside.each_ref().map(|members| {
+            let members = members.as_object().into_iter().flatten();
+            members
+                .map(|(name, it)| (name, [encode(name), encode(it)].concat()))
+                .collect::<Vec<_>>()
+        });
+        // The member that is tried comes last.
+        let up_to = |key: &Value| {
+            [0, 1].map(|which| {
+                let others = encoded[which].iter().filter(|(name, _)| key != *name);
+                let others: Vec<_> = others.map(|(_, bytes)| &bytes[..]).collect();
+                [&paths[which][..], &head(MAP, others.len() + 1), &others.concat(), &encode(key)]
+                    .concat()
+            })
         };
+        let has_rest = schema.get("additionalProperties").is_some_and(|rest| *rest != false);
+        let mut key = json!("1");
+        let expected = || self.expected(&up_to(&json!(0.5)), &encode(&()), true);
+        let variants = || up_to(&json!(NO_VARIANT)).iter().find_map(|path| self.variants(path));
+        if (has_rest || schema.get("patternProperties").is_some())
+            && let Some(keys) =
+                has_rest.then(variants).flatten().or_else(|| expected().map(|it| key_schema(&it)))
+        {
+            key = unreadable::text(&keys);
+            self.notes.push((pointer.into(), "x-keys", keys));
+        }
+        let mut visit = |part: String, key: &Value| {
+            self.visit(format!("{pointer}/{part}"), &up_to(key), &Default::default());
+        };
+        let members = |keyword| schema[keyword].as_object().into_iter().flatten();
         let escape = |name: &str| name.replace('~', "~0").replace('/', "~1");
         members("properties")
-            .for_each(|(name, _)| visit(format!("properties/{}", escape(name)), name));
+            .for_each(|(name, _)| visit(format!("properties/{}", escape(name)), &json!(name)));
         members("patternProperties")
-            .for_each(|(it, _)| visit(format!("patternProperties/{}", escape(it)), "1"));
-        visit("additionalProperties".into(), "1");
+            .for_each(|(it, _)| visit(format!("patternProperties/{}", escape(it)), &key));
+        visit("additionalProperties".into(), &key);
+    }
+
+    /// The schema of the key with which a path ends, if that is to be a variant. `schemars` leaves out those with descriptions.
+    fn variants(&self, path: &[u8]) -> Option<Value> {
+        OVERHEARD.set(Some(BTreeSet::new()));
+        (self.complain)(&[path, &encode(&())].concat());
+        let overheard = OVERHEARD.take()?;
+        let lists = overheard.iter().filter_map(|it| it.split_once(NO_VARIANT));
+        let names: Vec<_> = lists.flat_map(|it| it.1.split('`').skip(2).step_by(2)).collect();
+        (!names.is_empty()).then(|| json!({"type": "string", "enum": names}))
     }
 
     /// What the decoder wants in place of the fraction in a value, if it says so and any string will not do.
-    fn expected(&self, parts: &[&[u8]], is_key: bool) -> Option<String> {
-        OVERHEARD.set(Some(BTreeSet::new()));
-        let (complaint, overheard) = ((self.complain)(&parts.concat()), OVERHEARD.take());
+    fn expected(&self, paths: &Paths, end: &[u8], is_key: bool) -> Option<String> {
+        let mut trials = paths.iter().map(|path| {
+            OVERHEARD.set(Some(BTreeSet::new()));
+            let complaint = (self.complain)(&[path, end].concat());
+            let mut overheard = OVERHEARD.take().unwrap_or_default();
+            // The keys of a flattened map are first read as names of fields.
+            overheard.retain(|it| !(is_key && it == FIELD));
+            let is_telling =
+                |it: &String| it.contains("floating") && !(is_key && it.contains(FIELD));
+            (complaint.filter(is_telling), overheard)
+        });
+        let (complaint, overheard) = trials.find(|it| it.0.is_some() || !it.1.is_empty())?;
         // The names of an author's own types must make no difference.
         let is_plain =
             |it: &str| it == "a string" || it.starts_with("enum ") || it.ends_with(" identifier");
-        if let Some(complaint) = complaint.filter(|it| it.contains("floating")) {
+        if let Some(complaint) = complaint {
             let (_, rest) = complaint.rsplit_once("expected ")?;
             let expected = rest.split_once(", found").map_or(rest, |(expected, _)| expected);
             return (!is_plain(expected)).then(|| expected.to_owned());
         }
         // Nothing says which variant has expected what, so all that may be meant is named.
-        let overheard = overheard.filter(|all| is_key || !all.contains("a string"))?;
+        (is_key || !overheard.contains("a string")).then_some(())?;
         let is_number = |it: &str| key_schema(it)["type"] == "integer" || it.ends_with("size");
         let meant = overheard.into_iter().filter(|it| {
             !is_plain(it)
@@ -171,25 +228,42 @@ impl Probe<'_> {
         if depth == DEPTH_MAX {
             return Value::Null;
         }
-        let sample = |schema| self.sample(schema, depth + 1);
         let target = reference(schema).and_then(|target| self.root.pointer(target));
-        if let Some(other) = target.or(list(&schema["anyOf"]).last()).or(schema["oneOf"].get(0)) {
-            return sample(other);
-        }
+        let variant = list(&schema["anyOf"]).last().or(schema["oneOf"].get(0));
+        let parts = target.into_iter().chain(variant).chain(list(&schema["allOf"]));
+        parts.map(|it| self.sample(it, depth + 1)).fold(self.own_sample(schema, depth), merge)
+    }
+
+    /// The same for what it says by itself.
+    fn own_sample(&self, schema: &Value, depth: u32) -> Value {
+        let sample = |schema| self.sample(schema, depth + 1);
         if let Some(constant) = schema.get("const").or(schema["enum"].get(0)) {
             return constant.clone();
         }
         match kinds(schema).last().and_then(Value::as_str) {
             Some("boolean") => json!(false),
             Some("integer" | "number") => json!(1),
-            Some("string") => json!("1"),
-            Some("array") => list(&schema["prefixItems"]).iter().map(sample).collect(),
+            Some("string") => unreadable::text(schema),
+            Some("array") => {
+                let least = schema["minItems"].as_u64().unwrap_or(0).min(32) as usize;
+                let rest = schema.get("items").into_iter().cycle().take(least);
+                list(&schema["prefixItems"]).iter().chain(rest).map(sample).collect()
+            }
             Some("object") => {
                 let names = list(&schema["required"]).iter().filter_map(Value::as_str);
                 names.map(|name| (name, sample(&schema["properties"][name]))).collect()
             }
             _ => Value::Null,
         }
+    }
+}
+
+/// The members of both, or else the later value.
+fn merge(one: Value, other: Value) -> Value {
+    match (one, other) {
+        (Value::Object(one), Value::Object(other)) => one.into_iter().chain(other).collect(),
+        (one, Value::Null) => one,
+        (_, other) => other,
     }
 }
 

@@ -196,3 +196,41 @@ fn a_client_can_send_a_map_with_number_keys_wherever_it_is() {
         BTreeMap::from([(u128::MAX, true)])
     );
 }
+
+/// An upgrade may change an argument so.
+#[test]
+fn number_keys_can_be_read_as_strings_inside_a_tagged_enum() {
+    let bytes = encode(&Internal::Struct { inner: BTreeMap::from([(-7, true)]) });
+    let inner = BTreeMap::from([("-7".to_owned(), true)]);
+    assert_eq!(decode::<Internal<_>>(&bytes).unwrap(), Internal::Struct { inner });
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+struct Lots {
+    firm: Fee,
+    #[serde(flatten)]
+    by_price: BTreeMap<u64, bool>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+struct Fee {
+    cents: u64,
+}
+
+#[test]
+fn such_a_map_can_be_sent_and_stored_if_it_is_flattened() {
+    let lots = Lots { firm: Fee { cents: 1 }, by_price: BTreeMap::from([(0, true), (70, false)]) };
+    assert_eq!(decode::<Lots>(&encode(&serde_json::json!(lots))).unwrap(), lots);
+    assert_eq!(decode::<Lots>(&Encoded::of(&lots).checked("row")).unwrap(), lots);
+    // Serde would take a number for the place of a field.
+    assert!(decode::<Fee>(&encode(&serde_json::json!({"0": 1}))).is_err());
+}
+
+/// This is the known issue `mixed-keys-unsendable`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the argument is refused")]
+fn a_client_can_send_number_keys_beside_string_keys_that_spell_numbers() {
+    type Both = Internal<(BTreeMap<u64, bool>, BTreeMap<String, bool>)>;
+    let json = serde_json::json!({"kind": "Struct", "inner": [{"7": true}, {"7": true}]});
+    decode::<Both>(&encode(&json)).expect("the argument is refused");
+}

@@ -27,6 +27,7 @@ data! {
     enum Legacy<T> { Buy(Qty<u64>), Sell(Qty<u64>), #[serde(untagged)] Plain(T) }
     #[serde(tag = "kind")]
     enum Cancel { Cancel(Qty<u64>) }
+    enum External<T> { Limit(T), Market }
     enum Side { Buy, Sell }
     struct Flat<T> { address: IpAddr, #[serde(flatten)] rest: T }
     struct Qty<T> { qty: T }
@@ -113,5 +114,29 @@ fn a_list_that_would_be_read_as_the_fields_of_an_earlier_struct_is_refused() {
         Either<Limit<String>, Vec<u64>>,
         Either<Limit<u64>, [u64; 1]>,
         Either<Tagged<u8>, Vec<Tagged<u8>>>,
+    );
+}
+
+#[test]
+fn so_is_a_map_whose_number_keys_would_be_read_as_the_places_of_an_earlier_structs_fields() {
+    type Lots = BTreeMap<u64, u64>;
+    let bytes = crate::encoding::encode(&serde_json::json!({"0": 5, "1": 7}));
+    let read = crate::encoding::decode::<Either<Limit<u64>, Lots>>(&bytes);
+    assert!(matches!(read, Ok(Either::First(Limit { qty: 5, price: 7 }))));
+    check!(
+        true,
+        "give the enum a `tag`",
+        Either<Limit<u64>, Lots>,
+        Either<Qty<Qty<u8>>, Qty<BTreeMap<i16, u8>>>,
+        Either<External<u64>, Lots>,
+    );
+    check!(
+        false,
+        "",
+        Either<Lots, Limit<u64>>,
+        Either<Limit<String>, Lots>,
+        Either<Qty<u64>, BTreeMap<String, u64>>,
+        Either<Tagged<u8>, Lots>,
+        Either<Flat<Qty<u64>>, Lots>,
     );
 }

@@ -90,6 +90,7 @@ impl<'a> Search<'a> {
             return true;
         }
         match kinds(later).first().and_then(Value::as_str) {
+            Some("object") if has("object") && self.takes_by_place(earlier, later, depth) => true,
             Some("object") => {
                 // A flattened enum adds the members of one of its variants.
                 let mut added = variants(later)
@@ -150,6 +151,16 @@ impl<'a> Search<'a> {
             && needed
                 .into_iter()
                 .all(|field| items().any(|it| self.takes(field, it, true, depth + 1)))
+    }
+
+    /// There it also takes a number for the place of a field, or of a variant, and so reads a struct from a map with number keys.
+    fn takes_by_place(&mut self, earlier: &'a Value, later: &'a Value, depth: u32) -> bool {
+        let mut values = later["patternProperties"].as_object().into_iter().flatten();
+        let names = list(&earlier["required"]).iter().filter_map(Value::as_str);
+        let needed = names.map(|name| &earlier["properties"][name]);
+        earlier.get("properties").is_some()
+            && later.get("properties").is_none()
+            && values.any(|(_, it)| needed.clone().all(|own| self.takes(own, it, true, depth + 1)))
     }
 
     fn takes_items(

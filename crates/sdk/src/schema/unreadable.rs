@@ -171,7 +171,10 @@ impl<'a> Search<'a> {
 }
 
 /// A string that a schema probably takes.
-fn text(schema: &Value) -> Value {
+pub fn text(schema: &Value) -> Value {
+    if let Some(variant) = schema["enum"].get(0) {
+        return variant.clone();
+    }
     json!(match schema["format"].as_str().unwrap_or_default() {
         "ip" | "ipv4" | "IP address" | "IPv4 address" => "0.0.0.0",
         "ipv6" | "IPv6 address" => "::",

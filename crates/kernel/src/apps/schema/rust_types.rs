@@ -3,9 +3,10 @@
 #![allow(dead_code, reason = "only the schemas matter")]
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use crankworks::__private::schema;
-use crankworks::data;
+use crankworks::{Data, data};
 
 use super::Demand::*;
 use super::differences;
@@ -125,10 +126,93 @@ fn a_type_fits_its_copy_and_a_wider_argument_wherever_it_is() {
         Flat<Tagged<T>>,
         Flat<Option<Tagged<T>>>,
         Flat<Untagged<T>>,
+        Flat<Option<Untagged<T>>>,
+        Flat<Option<External<T>>>,
+        TwiceFlat<Option<Holder<T>>>,
         TwiceFlat<External<T>>,
         Untagged<T>,
         Tree<T>,
     );
     let misjudged: Vec<_> = misjudged.into_iter().flatten().collect();
     assert!(misjudged.is_empty(), "{}", misjudged.join("\n"));
+}
+
+#[data]
+struct Holder<T> {
+    held: T,
+}
+
+#[data]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum OneSide {
+    /// As above.
+    Buy,
+}
+
+fn takes<Old: Data, New: Data>() -> bool {
+    differences(&schema::<Old>(), &schema::<New>(), NoNarrower).next().is_none()
+}
+
+/// Each type is given with `T` in it.
+macro_rules! blind {
+    ($($of:ty),* $(,)?) => {
+        [$({
+            type Outer<T> = $of;
+            type Of<T> = Outer<Holder<T>>;
+            type Keyed<K> = Of<BTreeMap<K, u8>>;
+            let verdicts = [
+                takes::<Keyed<u16>, Keyed<u64>>() && !takes::<Keyed<u64>, Keyed<u16>>(),
+                takes::<Keyed<OneSide>, Keyed<Side>>() && !takes::<Keyed<Side>, Keyed<OneSide>>(),
+                takes::<Keyed<Side>, Keyed<String>>() && !takes::<Keyed<String>, Keyed<Side>>(),
+                takes::<Of<SocketAddr>, Of<String>>() && !takes::<Of<String>, Of<SocketAddr>>(),
+            ];
+            verdicts.contains(&false).then(|| format!("{}: {verdicts:?}", stringify!($of)))
+        }),*]
+    };
+}
+
+#[test]
+fn narrower_keys_and_strings_are_seen_wherever_they_are() {
+    let blind = blind!(
+        T,
+        BTreeMap<Side, T>,
+        BTreeMap<std::net::IpAddr, T>,
+        Tagged<T>,
+        Tagged<External<T>>,
+        Untagged<T>,
+        Flat<T>,
+        Flat<Option<T>>,
+        Flat<Tagged<T>>,
+        Flat<Option<External<T>>>,
+        Flat<BTreeMap<u8, T>>,
+        TwiceFlat<T>,
+        TwiceFlat<External<T>>,
+    );
+    let blind: Vec<_> = blind.into_iter().flatten().collect();
+    assert!(blind.is_empty(), "{}", blind.join("\n"));
+    assert!(!takes::<Flat<BTreeMap<u64, u8>>, Flat<BTreeMap<u16, u8>>>());
+}
+
+#[data]
+struct Priced {
+    qty: u32,
+    price: u32,
+}
+
+#[data]
+struct Empty {}
+
+#[data]
+struct MaybePriced {
+    qty: u32,
+    price: Option<u32>,
+}
+
+#[test]
+fn a_flattened_option_may_not_gain_a_field_that_it_needs() {
+    let is_taken = takes::<Flat<Option<Old>>, Flat<Option<Priced>>>();
+    assert!(!is_taken, "what old clients send is read as `None`");
+    assert!(takes::<Flat<Option<Old>>, Flat<Option<MaybePriced>>>());
+    assert!(takes::<Flat<Old>, Flat<Option<Old>>>() && !takes::<Flat<Option<Old>>, Flat<Old>>());
+    assert!(takes::<Flat<Empty>, Flat<Option<Old>>>());
 }

@@ -11,6 +11,8 @@ use super::{ANNOTATIONS, DEPTH_MAX, list};
 
 /// How much may be copied for each byte of a schema, in units of [`whole_weight`].
 const WEIGHT_PER_BYTE: usize = 4;
+/// A unit can take 600 bytes of memory. No ordinary schema needs so many.
+const WEIGHT_MAX: usize = 1 << 17;
 const COMBINERS: [&str; 4] = ["$ref", "allOf", "anyOf", "oneOf"];
 
 /// A schema with none of [`COMBINERS`] at its top.
@@ -19,7 +21,7 @@ type Plain = Map<String, Value>;
 /// `bytes` is the length of the schema's text.
 pub(super) fn spread(root: &Value, bytes: usize) -> Value {
     let mut copy = root.clone();
-    Spreader { root, weight_left: WEIGHT_PER_BYTE * bytes }.visit(&mut copy, 0);
+    Spreader { root, weight_left: WEIGHT_MAX.min(WEIGHT_PER_BYTE * bytes) }.visit(&mut copy, 0);
     copy
 }
 

@@ -196,3 +196,12 @@ fn the_work_on_keywords_beside_unions_is_bounded() {
         assert_eq!(found, [": the schemas are too intricate to compare"]);
     }
 }
+
+#[test]
+fn so_is_the_memory_that_it_takes() {
+    let deep = (0..100).fold(json!(1), |inner, _| json!({"": inner}));
+    let uses = vec![json!({"$ref": "#/$defs/deep", "x": 1}); 10_000];
+    let schema = json!({"$defs": {"deep": {"y": deep}}, "prefixItems": uses});
+    let spread = super::spread(&schema, schema.to_string().len());
+    assert!(super::whole_weight(&spread) < 200_000);
+}

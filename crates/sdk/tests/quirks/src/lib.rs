@@ -131,6 +131,16 @@ enum BoundOrder<T> {
     Sell { qty: T },
 }
 
+/// One that holds itself must build too.
+#[crankworks::data]
+#[serde(untagged)]
+#[allow(dead_code, reason = "it only has to build")]
+enum Nested<T> {
+    One(T),
+    Many(Vec<Nested<T>>),
+    Boxed { inner: Box<Self> },
+}
+
 /// It holds no such enum, so its parameter may borrow.
 #[crankworks::data]
 struct Page<T> {
