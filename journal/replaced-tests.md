@@ -326,7 +326,10 @@ By reading, the first three *demand less in one case:* most voters restart toget
 
 ## Letters that are never dropped
 
-These tests in `kernel/quotas` demanded the loss that [was the bug](bugs/letter-dropped-with-its-senders.md). The changes have been checked by nobody but their author.
+These tests in `kernel/quotas` demanded the loss that [was the bug](bugs/letter-dropped-with-its-senders.md).
+
+An independent check found the first change as strict as it can be, and the other two weaker. The second had dropped the requests that wake at once, for which the bound no longer holds. That case is back with its old numbers, as the expected failure of
+[messages-under-way-have-no-bound](bugs/messages-under-way-have-no-bound.md). After the third, nothing demanded that a whole method is refused on another kernel, so `calls_to_many_actors..` now does.
 
 | Change | Why |
 |---|---|
@@ -336,7 +339,9 @@ These tests in `kernel/quotas` demanded the loss that [was the bug](bugs/letter-
 
 ## Cranks that are put off
 
-These changes have been checked by nobody but their author.
+An independent check found both changes as strict as before. The first no longer waits for every request to end, but `end_amid_a_flood` now demands that all of a larger flood end well.
+
+That check also made `requests_that_must_all_grow_twice..` four times as fast. Timers now take 550 MB of the same room, and 63 requests the rest, instead of 338. It was seen to fail without the reserve. Nobody else has checked that change.
 
 | Change | Why |
 |---|---|
@@ -397,3 +402,4 @@ These verdicts are those of an independent check.
 | The expected failure of `ts-stale-copy-smuggled` demanded an error at run time. Its handler is now in `mistakes/hidden.ts`, where the build must refuse that very line | *As strict.* The handler is the same but for its names, and can no longer be deployed |
 | `messages.rs` lays the types of a package beside each file of mistakes | *As strict.* It still demands exactly the marked lines, with their words |
 | The console's test of a resume and a rollback also demands a key | *Stricter* |
+simulator asks, and waits until it has been mended. After a vouch it took the mending for granted. It now demands it there too (`World::agrees`), which is one more condition. An independent check found that stricter.

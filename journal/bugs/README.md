@@ -133,6 +133,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [pooled-home-overspends](pooled-home-overspends.md): After a vouch, a home in a pool spent what its branches had spent.
 - [prompt-command-overtaken](prompt-command-overtaken.md): A command that followed an answer at once was refused as overtaken.
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
+- [put-off-timeout-forgets-doubt](put-off-timeout-forgets-doubt.md): After a vouch, a timeout that was put off left its request unlisted.
+- [put-off-timers-never-give-way](put-off-timers-never-give-way.md): Timers that were put off waited for ever, and a sleeper did not wait at all.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
 - [read-error-cuts-log](read-error-cuts-log.md): One read error at a start cut synced writes off the log.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
@@ -141,6 +143,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
+- [refused-for-expired-keys](refused-for-expired-keys.md): A quiet kernel refused requests for keys that had all expired.
 - [removal-forgets-last-copy](removal-forgets-last-copy.md): A node was removed while it had the only copy of some history.
 - [removal-loses-the-other-nodes](removal-loses-the-other-nodes.md): A removal that had succeeded was reported as failed.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
@@ -170,6 +173,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
 - [retired-keys-in-hex](retired-keys-in-hex.md): The keys of a retired map were shown in hex.
 - [revert-crosses-a-destroy](revert-crosses-a-destroy.md): A change that was taken back after a destroy gave the successor its amounts.
+- [retried-letter-escapes-the-stop](retried-letter-escapes-the-stop.md): All that came of a retried letter could leave letters without bound.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
 - [rotten-entry-pins-log](rotten-entry-pins-log.md): One rotten entry kept all later log files from being freed.
@@ -270,4 +274,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
+- [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

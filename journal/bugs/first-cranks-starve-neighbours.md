@@ -28,3 +28,7 @@ Both failed when lanes did not rest. The queue's random test now rests lanes too
 
 While a method is suspect, its principal's cheap calls of that method wait in line with the costly ones, and for their rests too. Nothing tells them apart before they have run, so no order could put them first.
 A principal that floods through several methods makes a newcomer wait for two cranks of each. Format: the new sections `LaneRests` and `Suspects`, and a ticket in each rest. Results: the order of cranks after a costly one.
+
+## Independent check
+
+This was only read, and nothing was found. The rests and the suspects are saved, and compared with a restored kernel's. A lane rests as a whole, so no message overtakes another, and the clock of the rests runs while any lane rests.

@@ -42,3 +42,6 @@ The cost: by default one kernel sustains about 10,000 calls a second that each h
 
 The reproduction says gone. The limit at twice the quota failed the middle of innocent requests ([result-flood-stalls-others](result-flood-stalls-others.md)), and did not
 reach other kernels ([forwarded-results-pass-quota](forwarded-results-pass-quota.md)). In an open cluster, one client that reaches the quota had everybody's new calls to that kernel refused until keys expired ([results-shut-out-everybody](results-shut-out-everybody.md)).
+
+A second check found that both bounds [went on refusing](refused-for-expired-keys.md) after the keys had expired. By calculation, Tidewater's peak on 64 kernels takes about 150 MB of each kernel's 4 GiB with the default window.
+A window of many hours would reach the bound at that rate, and needs a larger `result_bytes`.

@@ -25,3 +25,11 @@ The seed passes with the same change made to `f9b989a`.
 ## Cost
 
 Beside a flood that makes one of its calls wait that long for a batch, a neighbour's next calls get 429 until that one is in a batch.
+
+## Independent check
+
+The fix held at four times the kernel's rate, but not at ten times, where no call was answered for fourteen seconds on end. While the ordinary calls drained, the reserve still grew towards its count, which for a slow kernel is minutes of work.
+
+Now a queue that is full by its age may grow by only a quarter of what it held when it became full, or by half for other principals. So a call waits at most about half as long again as without a reserve.
+`a_kernel_that_is_overloaded_tenfold_goes_on_answering` was seen to fail without that. With it, runs at 4, 10 and 30 times the rate, with up to three principals and seven actors, answered at least 82 of 100 in every second.
+`a_queue_that_one_principal_keeps_too_long_takes_every_call_of_another` checks that the reserve still serves its purpose. The cost: beside a slow flood, a burst of neighbours' calls gets 429 sooner.

@@ -51,3 +51,10 @@ takes 1 MB, calls A back, and ends on the reply. If A makes all N calls before i
 
 An answer from outside is as large as what its handler would keep, so to keep it waiting saves no room. And requests that are put off may hold the whole room and the reserve, and all need more.
 Then one must give way or none ever ends, so the one that has the reserve fails after half an hour without room (`quotas::requests_for_which_even_the_reserve_has_no_room..`).
+
+## Independent check
+
+The argument above holds: with messages in order and memory bounded, some request of its example must fail. It also covers a request that is [stopped for its dead letters](letter-dropped-with-its-senders.md) at a message, which the README had left out.
+
+The half hour of waiting did not hold ([put-off-timers-never-give-way](put-off-timers-never-give-way.md)), and a timeout that was put off after a vouch [lost its mark](put-off-timeout-forgets-doubt.md). Both are fixed.
+By reading, a timer that is put off can still be cancelled, destroyed with its actor or passed to its home, and keeps the module that it was written for. Who has the reserve is in the checkpoint.

@@ -24,3 +24,7 @@ No answer is wrong. `refused` [speaks of one attempt](../../docs/http.md#errors)
 ## Cost
 
 None.
+
+## Independent check
+
+The argument holds for any node with bounded memory. By reading, a node whose own earlier try may have been saved answers `unknown`, and not `refused`.

@@ -45,15 +45,15 @@ impl PeerLimits {
     pub fn result_bytes(&self, peer: KernelId) -> u64 {
         self.heard.get(&peer).and_then(|it| it.result_bytes).unwrap_or(self.first_result_bytes)
     }
-
-    /// No peer's quota is lower than this.
-    pub fn least_result_bytes(&self) -> u64 {
-        let set = self.heard.range(..).filter_map(|(_, limits)| limits.result_bytes);
-        set.fold(self.first_result_bytes, u64::min)
-    }
 }
 
 impl State {
+    /// No kernel's quota is lower than this.
+    pub fn least_result_bytes(&self) -> u64 {
+        let set = self.limits.heard.range(..).filter_map(|(_, limits)| limits.result_bytes);
+        set.chain([self.mail.quotas().result_bytes]).fold(self.limits.first_result_bytes, u64::min)
+    }
+
     /// Tells the peers of this kernel's limits, if those have changed.
     pub fn tell_limits(&mut self) {
         let quota = self.mail.quotas().result_bytes;

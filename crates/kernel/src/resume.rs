@@ -16,10 +16,11 @@ impl Crank<'_> {
     /// Ends a sleep, or times a call out.
     pub fn wake(&mut self, id: TaskId, call: CallId) -> Result<(), Fault> {
         let step = |crank: &mut Self, task: &mut Task, place: usize| {
+            // If it is put off or held back, it must again be in as much doubt as it was.
+            let woken = task.calls[place];
             if task.may_have_had_a_reply_instead(place) && crank.stop_or_list(task)? {
                 return Ok(());
             }
-            let woken = task.calls[place];
             if woken.wait == Wait::Sleep {
                 task.calls.remove(place);
                 return crank.resume(task, (call, Some(woken)), Ok(&[]));
@@ -60,16 +61,14 @@ impl Crank<'_> {
         if let Some(failure) = unconverted(&run.end) {
             self.hold_back(actor, failure);
             task.early = early;
-            task.reopen(call, woken.map_or(Wait::Reply, |it| it.wait));
+            task.reopen(woken.unwrap_or(OpenCall::plain(call, Wait::Reply)));
             return Ok(());
         }
         if let Some(woken) = woken
             && let Some(due) = self.put_off(task, &run, Body::Wake(task.id, call))?
         {
             task.early = early;
-            task.reopen(call, woken.wait);
-            let place = task.find_call(call).expect("it is open again");
-            task.calls[place] = OpenCall { alarm: Some(due), ..woken };
+            task.reopen(OpenCall { alarm: Some(due), ..woken });
             return Ok(());
         }
         self.conclude(task, run)

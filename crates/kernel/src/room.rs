@@ -30,11 +30,20 @@ pub(crate) struct Shortage {
 }
 
 /// The request that may use the reserve. It keeps it until it has no task, but only for so long, since it may itself
-/// be waiting for one that is put off. If the reserve is spent too for half of that time, it fails, and so gives way.
+/// be waiting for one that is put off. If it is put off itself for half of that time, it fails, and so gives way.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Favour {
     account: Account,
-    until: Time,
+    term: Term,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Term {
+    #[default]
+    None,
+    RunsSince(Time),
+    /// A timer that is put off has no task, but must keep the favour, or no timer would ever give way.
+    PutOffSince(Time),
 }
 
 impl Crank<'_> {
@@ -59,10 +68,11 @@ impl Crank<'_> {
         (!is_spared).then_some(shortage)
     }
 
-    /// Undos and repairs are let through, or an operator could not retry the very letters that fill the room.
+    /// Undos and repairs are let through, or an operator could not retry the very letters that fill the room. But their
+    /// timers and one-way messages are not, since those can go on for ever with nobody waiting for them.
     fn shortage_for_letters(&self, task: &Task) -> Option<Shortage> {
-        let is_stopped =
-            !task.origin.is_undo && self.state.is_stopped_for_letters(task.origin.account);
+        let is_awaited_undo = task.origin.is_undo && task.handle.is_some();
+        let is_stopped = !is_awaited_undo && self.state.is_stopped_for_letters(task.origin.account);
         is_stopped.then(|| {
             let message = "requests like this one have left far too many dead letters, and may send \
                            nothing more until an operator has retried or discarded some";
@@ -78,7 +88,9 @@ impl Crank<'_> {
         if is_too_large || !self.favours(origin.account) {
             return Some(Shortage { failure, may_pass: !is_too_large });
         }
-        let may_pass = self.state.head.time.0 + FAVOUR_MS / 2 < self.state.head.favour.until.0;
+        let (term, now) = (self.state.head.favour.term, self.state.head.time);
+        let may_pass =
+            !matches!(term, Term::PutOffSince(since) if since.0 + FAVOUR_MS / 2 <= now.0);
         objection(FAVOUR_BYTES).map(|failure| Shortage { failure, may_pass })
     }
 
@@ -86,10 +98,26 @@ impl Crank<'_> {
     fn favours(&mut self, account: Account) -> bool {
         let (favour, now) = (self.state.head.favour, self.state.head.time);
         let has_ended = || self.state.tasks.usage().held(favour.account).request == 0;
-        if favour.until <= now || (favour.account != account && has_ended()) {
-            self.state.head.favour = Favour { account, until: Time(now.0 + FAVOUR_MS) };
+        let is_free = match favour.term {
+            Term::None => true,
+            Term::RunsSince(_) if favour.account != account && has_ended() => true,
+            Term::RunsSince(since) | Term::PutOffSince(since) => since.0 + FAVOUR_MS <= now.0,
+        };
+        if is_free {
+            self.state.head.favour = Favour { account, term: Term::RunsSince(now) };
         }
         self.state.head.favour.account == account
+    }
+
+    /// Begins or ends the wait of the favoured request, if it is this one.
+    fn note_wait(&mut self, account: Account, is_put_off: bool) {
+        let (favour, now) = (self.state.head.favour, self.state.head.time);
+        self.state.head.favour.term = match favour.term {
+            _ if favour.account != account => return,
+            Term::RunsSince(_) if is_put_off => Term::PutOffSince(now),
+            Term::PutOffSince(_) if !is_put_off => Term::RunsSince(now),
+            _ => return,
+        };
     }
 
     /// Takes a run back if it may find room later, and sets an alarm that begins it again.
@@ -103,6 +131,7 @@ impl Crank<'_> {
             Ok(_) => self.shortage_for_answer(task)?,
             Err(failure) => run.may_find_room.then(|| failure.clone()),
         };
+        self.note_wait(task.origin.account, run.may_find_room);
         let Some(failure) = failure else { return Ok(None) };
         self.roll_back();
         // The more there can be of them, the less often each is tried.

@@ -11,14 +11,14 @@
 //! the next release, which may mend the migration or roll it back. A client's request is simply refused.
 //! A message between the parts of a split actor is held back too, whatever it fails for.
 
-use crank_abi::{Address, CallId, Caller, Failure, FailureKind};
+use crank_abi::{Address, Caller, Failure, FailureKind};
 
 use crate::chain::Link;
 use crate::crank::Crank;
 use crate::message::{Message, Sender, Start};
 use crate::parcel::Frame;
 use crate::state::State;
-use crate::task::{OpenCall, Task, Wait};
+use crate::task::{OpenCall, Task};
 use crate::{Hash, Pause, Problem, Release};
 
 impl State {
@@ -112,10 +112,10 @@ impl Crank<'_> {
 impl Task {
     /// Has it wait again for a call or sleep whose end is held back. What that call did has been accounted for.
     #[cold]
-    pub fn reopen(&mut self, id: CallId, wait: Wait) {
-        match self.calls.binary_search_by_key(&id, |call| call.id) {
-            Ok(place) => self.calls[place].wait = wait,
-            Err(place) => self.calls.insert(place, OpenCall::plain(id, wait)),
+    pub fn reopen(&mut self, call: OpenCall) {
+        match self.calls.binary_search_by_key(&call.id, |it| it.id) {
+            Ok(place) => self.calls[place] = call,
+            Err(place) => self.calls.insert(place, call),
         }
     }
 }

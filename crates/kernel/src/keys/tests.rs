@@ -35,7 +35,7 @@ fn run(keys: &mut Keys, batch: u64, numbers: impl Iterator<Item = u64>, made: Op
         keys.admit(claim, Account::default(), admitted);
         assert_eq!(keys.end(digest(number), BatchIndex(batch), ended.unwrap().2), Some(admitted));
     }
-    keys.finish_batch(Time(batch), Hash::of(&batch.to_le_bytes())).unwrap();
+    keys.finish_batch(Time(batch), Hash::of(&batch.to_le_bytes()), u64::MAX).unwrap();
 }
 
 #[test]

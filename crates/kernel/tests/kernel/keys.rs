@@ -297,3 +297,27 @@ fn a_principal_whose_keys_keep_too_many_small_outcomes_is_refused_until_some_exp
     }
     cluster.send(requests[399].clone()).bytes();
 }
+
+/// Requests that were admitted together leave many pages beyond a bound, and then nothing more is sent.
+fn outlast_keys(quota: u64, script: &[Step]) {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    let result_bytes = Some(quota);
+    cluster.direct(0, Command::SetQuotas(QuotaChanges { result_bytes, ..Default::default() }));
+    let late = [&[Sleep(10_000)], script].concat();
+    (0..1500).for_each(|_| _ = cluster.begin("a", &late));
+    cluster.drain();
+    cluster.pass_time(10_000);
+    assert!(cluster.perform("a", script).is_overloaded());
+    (0..56).for_each(|_| cluster.pass_time(window_ms() / 32));
+    cluster.tell("a", script);
+}
+
+#[test]
+fn nobody_is_refused_for_keys_that_have_all_expired() {
+    outlast_keys(4000, &vec![Random; 10]);
+}
+
+#[test]
+fn nobody_is_refused_for_large_results_that_have_all_expired() {
+    outlast_keys(500_000, &vec![Random; 30]);
+}

@@ -1,7 +1,9 @@
 //! A request of which no peer has a trace from lost batches goes on, and is listed too if they may have called the outside for it.
 
-use crank_kernel::{Command, Era, Input, KernelId, Remedy};
-use probe_actors::Step::{self, Add, After, Call, Count, Fetch, Put, Send, Sleep, Within};
+use crank_kernel::{Command, Era, Input, KernelId, QuotaChanges, Remedy};
+use probe_actors::Step::{
+    self, Add, After, Call, Count, Fetch, Fill, Get, Put, Send, Sleep, Within,
+};
 
 use crate::cluster::Cluster;
 use crate::fetches::{answer, open};
@@ -168,6 +170,26 @@ fn a_task_goes_on_and_is_listed_if_lost_batches_may_have_had_either_its_reply_or
         assert_eq!(cluster.count(&ids[0]), 1);
         assert_only_listed(&cluster, "seen otherwise");
     }
+}
+
+#[test]
+fn a_task_is_listed_if_its_reply_overtakes_a_timeout_that_lost_batches_may_have_had() {
+    let (mut cluster, ids) = stage(Calm, 0);
+    let [a, _, c] = &ids;
+    let wait = Within(30_000, c.clone(), vec![Sleep(MINUTE_MS + 500)]);
+    let ticket = cluster.begin(a, &[Fill(0, 1, 1000), wait, Get(0)]);
+    cluster.drain();
+    // There is no room for its result, so the timeout is put off.
+    let quota = |bytes| QuotaChanges { result_bytes: Some(bytes), ..Default::default() };
+    cluster.direct(0, Command::SetQuotas(quota(100)));
+    let other = cluster.begin(a, &[Get(0)]);
+    cluster.wait(other).bytes();
+    lose_another_request(&mut cluster, &ids, &[vec![Count]]);
+    cluster.drain();
+    assert!(cluster.fate(ticket).is_open());
+    cluster.direct(0, Command::SetQuotas(quota(1 << 20)));
+    assert!(!cluster.wait(ticket).result::<Vec<String>>()[0].starts_with("Timeout"));
+    assert_only_listed(&cluster, "seen otherwise");
 }
 
 /// The log that survives ends in a batch that was never committed, and the true ones had sent as much or more.

@@ -194,12 +194,30 @@ fn calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some
 
 #[test]
 fn calls_to_many_actors_that_leave_too_many_dead_letters_have_their_method_refused() {
+    let mut cluster = Cluster::new(2, &["probe"], Calm, 0);
+    // A long log has a kernel compared with a restored one less often.
+    (0..40_000).for_each(|_| cluster.step());
+    let senders = Vec::from_iter((0..100).map(|it| cluster.id_on(0, "puppet", &format!("s{it}-"))));
+    let mut fates = senders.iter().map(|id| cluster.perform(id, &[LargeLetter(MB)]));
+    assert!(fates.position(|fate| fate.is_overloaded()).is_some_and(|admitted| admitted < 72));
+    cluster.drain();
+    for other in [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "other")) {
+        assert!(cluster.perform(&other, &[Sleep(1)]).is_overloaded());
+    }
+}
+
+/// This is the known issue `messages-under-way-have-no-bound`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "letters of a megabyte are kept")]
+fn the_letters_of_requests_that_wake_together_are_bounded() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
-    (0..20_000).for_each(|_| cluster.step());
-    let mut fates = (0..100).map(|it| cluster.perform(&format!("s{it}"), &[LargeLetter(MB)]));
-    assert!(fates.position(|fate| fate.is_overloaded()).is_some_and(|admitted| admitted < 72));
-    assert!(cluster.perform("other", &[Sleep(1)]).is_overloaded());
+    (0..100_000).for_each(|_| cluster.step());
+    (0..600).for_each(|it| _ = cluster.begin(&format!("s{it}"), &[Sleep(DAY_MS), LargeLetter(MB)]));
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    let kept = dead_letters(&cluster).len();
+    assert!(kept < 550, "{kept} letters of a megabyte are kept");
 }
 
 #[test]
@@ -253,18 +271,26 @@ fn a_large_request_does_not_fail_midway_for_others_to_the_same_method_and_actor(
     grow_amid_a_flood("hog");
 }
 
-#[test]
-fn requests_that_must_all_grow_twice_before_any_can_end_all_end_well() {
+/// In a day, requests to `hog` will end and leave timers of so many megabytes. 700 take most of the reserve too.
+fn with_timers_of(megabytes: usize) -> Cluster {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
-    (0..200_000).for_each(|_| cluster.step());
+    (0..100_000).for_each(|_| cluster.step());
+    let script = [Sleep(DAY_MS), LargeTimers(10, MB)];
+    (0..megabytes / 10).for_each(|_| _ = cluster.begin("hog", &script));
+    cluster
+}
+
+#[test]
+fn requests_that_must_all_grow_twice_before_any_can_end_all_end_well() {
+    let mut cluster = with_timers_of(550);
     let grow = [Add(1), Sleep(DAY_MS), Hoard(2 * MB), Sleep(60_000), LargeTimers(1, MB / 2)];
-    let tickets: Vec<_> = (0..338).map(|_| cluster.begin("hog", &grow)).collect();
+    let tickets: Vec<_> = (0..63).map(|_| cluster.begin("hog", &grow)).collect();
     cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(1000)])]);
     cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(5000)])]);
     cluster.pass_time(DAY_MS);
     cluster.pass_time(40_000);
-    assert_eq!(cluster.tell("hog", &[Cancel, Count]), ["true", "338"], "the timers are put off");
+    assert_eq!(cluster.tell("hog", &[Cancel, Count]), ["true", "63"], "the timers are put off");
     for _ in 0..100 {
         if tickets.iter().any(|ticket| cluster.fate(*ticket).is_open()) {
             cluster.pass_time(600_000);
@@ -272,7 +298,7 @@ fn requests_that_must_all_grow_twice_before_any_can_end_all_end_well() {
     }
     (0..2).for_each(|_| cluster.pass_time(600_000));
     tickets.into_iter().for_each(|ticket| _ = cluster.fate(ticket).bytes());
-    assert_eq!(cluster.count("hog"), 1338);
+    assert_eq!(cluster.count("hog"), 1063);
     cluster.assert_no_incidents();
 }
 
@@ -290,6 +316,46 @@ fn requests_for_which_even_the_reserve_has_no_room_wait_and_give_way_one_by_one(
         fates.filter(|fate| fate.contains("bytes of waiting tasks and timers")).count()
     });
     assert_eq!(failures, [0, 0, 1]);
+}
+
+#[test]
+fn timers_for_which_even_the_reserve_has_no_room_give_way_too() {
+    let mut cluster = with_timers_of(700);
+    (0..3).for_each(|_| _ = cluster.tell("hog", &[After(2 * DAY_MS, vec![LargeTimers(45, MB)])]));
+    cluster.pass_time(DAY_MS);
+    let failures = [DAY_MS, 1_000_000, 1_000_000].map(|ms| {
+        cluster.pass_time(ms);
+        dead_letters(&cluster).len()
+    });
+    assert_eq!(failures, [0, 0, 1]);
+}
+
+#[test]
+fn a_request_that_has_had_the_reserve_for_long_still_waits_half_an_hour_for_room() {
+    let mut cluster = with_timers_of(700);
+    let script = [Sleep(2 * DAY_MS), LargeTimers(10, MB), Sleep(3_000_000), LargeTimers(35, MB)];
+    let ticket = cluster.begin("hog", &script);
+    cluster.drain();
+    let is_open = [DAY_MS, DAY_MS, 3_000_000, 1_000_000, 1_000_000].map(|ms| {
+        cluster.pass_time(ms);
+        cluster.fate(ticket).is_open()
+    });
+    assert_eq!(is_open, [true, true, true, true, false]);
+}
+
+#[test]
+fn the_timers_that_a_retried_letter_has_set_wait_while_there_are_far_too_many_letters() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..100_000).for_each(|_| cluster.step());
+    let timers = (0..30).map(|it| After(DAY_MS * (it + 1), vec![LargeLetter(MB); 10]));
+    let fragile = [Add(i64::MAX), Add(-i64::MAX)].into_iter().chain(timers).collect();
+    cluster.tell("a", &[Add(1), Send("a".into(), fragile)]);
+    cluster.tell("a", &[Add(-1)]);
+    assert_eq!(cluster.resolve(&dead_letters(&cluster)[0], Remedy::Retry), Fate::Done);
+    cluster.drain();
+    (0..30).for_each(|_| cluster.pass_time(DAY_MS));
+    assert_eq!(dead_letters(&cluster).len(), 270);
 }
 
 #[test]

@@ -27,6 +27,10 @@ impl Census {
         self.sum_of_squares = self.sum_of_squares - before * before + after * after;
     }
 
+    pub fn weight(&self) -> u64 {
+        self.sum
+    }
+
     /// Whether one more call may take a place in a reserve that has so many left. With it, its actor or method must have
     /// at most half as much waiting as that of the average call. If all have little, the kernel is simply overloaded.
     pub fn is_crowded_out(&self, whose: Sender, left: usize) -> bool {

@@ -54,6 +54,8 @@ pub struct Intake {
     attempts: FxHashMap<Attempt, Waiter>,
     /// Of those two, by actor and by method. A queued input has its weight, and one in a batch counts once.
     callees: [Census; 2],
+    /// Their weight when the last input came that needed no reserve.
+    full_weight: u64,
     /// Saved, and running.
     running: FxHashMap<RequestId, Vec<Waiter>>,
     /// When the last repeat came, unless its waiter would be forgotten by now.
@@ -123,7 +125,15 @@ impl Intake {
         let bytes = size(&input);
         self.queued_bytes += bytes;
         count(&mut self.callees, &waiter, weight(bytes) as i64);
+        if !waiter.is_in_reserve {
+            self.full_weight = self.callees[0].weight();
+        }
         self.queue.push_back((input, waiter));
+    }
+
+    /// Whether the reserve has added so many quarters to what was undecided when the queue became full.
+    pub fn has_grown_by(&self, quarters: usize) -> bool {
+        4 * self.callees[0].weight() >= self.full_weight * (4 + quarters as u64)
     }
 
     pub fn push_packet(&mut self, packet: Packet) {

@@ -10,7 +10,7 @@ use super::Replica;
 use super::executor::Asker;
 use super::fences::{Reader, Wish};
 use super::hog::{Sender, majority};
-use super::intake::{Origin, Waiter};
+use super::intake::{Intake, Origin, Waiter};
 use super::lead::Lead;
 use crate::context::Context;
 use crate::date::Date;
@@ -225,14 +225,9 @@ impl Replica {
     fn has_too_much_input(&self, cx: &Context) -> bool {
         let limits = &cx.config.limits;
         self.lead.as_ref().is_some_and(|lead| {
-            // Beyond half an election doors and clients send again, and a queue full of their copies
-            // never clears. A long queue that has stood for a quarter of that is no hiccup either.
-            let is_long = lead.intake.queued() > LONG_QUEUE;
-            let patience = cx.config.timing.election / if is_long { 8 } else { 2 };
-            let is_stale = |since| cx.since(since) > patience;
             lead.intake.undecided() >= limits.queued_requests
                 || lead.intake.queued_bytes() >= limits.queued_bytes()
-                || lead.intake.first_queued().is_some_and(|it| is_stale(it.since))
+                || is_stale(&lead.intake, cx)
         })
     }
 
@@ -247,10 +242,12 @@ impl Replica {
         {
             return false;
         }
-        // At twice the limit of bytes, packets from other kernels are dropped.
+        // At twice the limit of bytes, packets from other kernels are dropped. A queue that is full by its age may be
+        // far below both limits, and must not grow to them, or its calls would wait many times as long.
         let has_room = |halves: usize| {
             intake.undecided() < limits.queued_requests * (2 + halves) / 2
                 && intake.queued_bytes() < limits.queued_bytes() * (4 + halves) / 4
+                && !(is_stale(intake, cx) && intake.has_grown_by(halves))
         };
         // A principal can call other actors too, so half of the reserve is for other principals alone.
         (has_room(2) && majority(intake.sample()).is_some_and(|hog| hog != sender))
@@ -268,6 +265,13 @@ impl Replica {
         waiting >= 2 * limit
             || (waiting >= limit && self.executor.hog().is_none_or(|hog| hog == reader))
     }
+}
+
+/// Beyond half an election doors and clients send again, and a queue full of their copies never clears. A long queue that
+/// has stood for a quarter of that is no hiccup either.
+fn is_stale(intake: &Intake, cx: &Context) -> bool {
+    let patience = cx.config.timing.election / if intake.queued() > LONG_QUEUE { 8 } else { 2 };
+    intake.first_queued().is_some_and(|it| cx.since(it.since) > patience)
 }
 
 /// Rules that a replica does not know stop it, so a leader logs none that it does not know itself.

@@ -144,26 +144,58 @@ fn a_queue_that_is_full_of_calls_to_many_actors_takes_one_to_another_actor_or_me
     }
 }
 
-/// The kernel takes one call a step and is offered four, by two principals. One of them always has less waiting.
 #[test]
 fn a_kernel_that_is_overloaded_for_long_goes_on_answering() {
+    answer_under_overload(4);
+}
+
+#[test]
+fn a_kernel_that_is_overloaded_tenfold_goes_on_answering() {
+    answer_under_overload(10);
+}
+
+/// The kernel takes one call a step and is offered so many, by two principals. One of them always has less waiting.
+fn answer_under_overload(offered: u32) {
     let limits = Limits { batch_bytes: 1, batches_in_flight: 1, ..Limits::default() };
     let mut group = with_puppets(limits);
     group.late_runs = Some(Vec::new());
     for second in 0..15 {
         group.replies.clear();
-        for number in second * 400..(second + 1) * 400 {
+        for number in second * 100 * offered..(second + 1) * 100 * offered {
             let perform = call(|it| {
                 it.principal = format!("principal{}", number / 3 % 2);
                 (it.actor, it.method) = (ActorId::new("puppet", "a"), "perform".into());
                 (it.key, it.argument) = (Key::Text(number.to_string()), NOTHING.into());
             });
             group.ask(NODES[0], perform);
-            if number % 4 == 3 {
+            if number % offered == 3 {
                 group.pass(Duration::from_millis(10));
             }
         }
         let finished = group.replies.iter().filter(|it| matches!(it, Reply::Finished(_))).count();
         assert!(finished > 40, "only {finished} of 100 were answered in second {second}");
     }
+}
+
+#[test]
+fn a_queue_that_one_principal_keeps_too_long_takes_every_call_of_another() {
+    let limits = Limits { batch_bytes: 1, batches_in_flight: 1, ..Limits::default() };
+    let mut group = with_puppets(limits);
+    group.late_runs = Some(Vec::new());
+    for number in 0..4000 {
+        let is_modest = number % 400 == 399;
+        let perform = call(|it| {
+            it.principal = if is_modest { "modest" } else { "greedy" }.into();
+            (it.actor, it.method) = (ActorId::new("puppet", "a"), "perform".into());
+            let script = if is_modest { b"\x81\x66Caller" } else { NOTHING };
+            (it.key, it.argument) = (Key::Text(number.to_string()), script.into());
+        });
+        group.ask(NODES[0], perform);
+        if number % 4 == 3 {
+            group.pass(Duration::from_millis(10));
+        }
+    }
+    group.wait_until("all have ended", |group| group.replies.len() == 4000);
+    let answers = group.replies.iter().filter(|it| format!("{it:?}").contains("client modest"));
+    assert_eq!(answers.count(), 10);
 }
