@@ -343,6 +343,8 @@ An independent check found both changes as strict as before. The first no longer
 
 That check also made `requests_that_must_all_grow_twice..` four times as fast. Timers now take 550 MB of the same room, and 63 requests the rest, instead of 338. It was seen to fail without the reserve. Nobody else has checked that change.
 
+`lost_batches::a_reply_to_a_lost_task_decides_no_new_trade..` ages a kernel by writing over the end of its head. Since the head gained a field for the reserve, it wrote over that, and passed without ageing anything. It now finds the number again, and fails if the head changes its shape.
+
 | Change | Why |
 |---|---|
 | `keys::bound_results_of` counts the results that are kept once the kernel is idle, where it waited for every request to end | Those that [are put off](bugs/own-flood-fails-a-request.md) end when keys have expired. The bound is the same |
