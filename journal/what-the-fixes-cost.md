@@ -32,6 +32,8 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 - While a kernel's history has a gap that nobody can fill, a node that has left its group is [removed only with `--force`](bugs/removal-forgets-last-copy.md).
 - In a secure cluster, a replica of the control kernel [must reach a majority once](bugs/removed-node-poses-as-control-leader.md) before it hears a peer that has restarted.
 - A branch's [room for assets](bugs/recount-too-large.md) lasts for its actor's life. Changes to further assets go to the home.
+- Beside a flood of slow calls, a burst of its neighbours' calls [gets 429 sooner](bugs/overload-answers-nobody.md).
+- A vouch that finds a gap [lists most requests that were in flight](bugs/answered-request-runs-again.md), for an operator to compare.
 
 ## Formats and protocols
 
@@ -65,9 +67,9 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 |---|---|
 | Batches | The joint step of a move names the demoted members |
 | A kernel's state | Two new sections, for lanes that rest and for requests whose first cranks were costly. Tasks, eras, calls out, streams' positions, rests and the first runs of lost calls have new fields |
-| Streams | The frames `Limits` and `Taken`; the tally and its question |
+| Streams | The frames `Limits`, `Loss` and `Taken`; the tally and its question |
 | Results | The order of cranks after a costly one, what a vouch writes off, which letters are kept, the fuel of writes and of old tasks, and which deploys are refused |
-| Guests | The asks `Total` and `Totals`, the direction `Dropped`, and new maps and messages of the escrow. Build every app again |
+| Guests | ABI 3: the asks `Total` and `Totals` replace `ReadBranches`, `BranchResult` and `UnheardLoss`; the direction `Dropped`; new maps and messages of the escrow |
 | Disks and the shared store | The files `stored` and `unchecked`; `former` members in the map. The folder `held-up` is gone |
-| Peers | `Stored` between archives; the orders `List` and `VouchAsListed`; the status of nodes and replicas |
+| Peers | `Stored` between archives; the orders `List` and `VouchAsListed`; a verdict names the latest revocation; the status of nodes and replicas |
 | HTTP | `former` in `/v1/cluster` |
