@@ -118,7 +118,9 @@ def lead_from_behind_a_cut(stage):
     for breaking in (False, True):
         found = stage.wait("detours", "a node tells who leads", lambda: stage.survey(stage.nodes))
         followers = [(kernel, node) for kernel, group in stage.groups.items() for node in group if node != found[kernel]["leader"]]
-        heirs = dict(stage.chance.choice([(a, b) for a, b in itertools.combinations(followers, 2) if a[0] != b[0] and a[1] != b[1]]))
+        pairs = [(a, b) for a, b in itertools.combinations(followers, 2) if a[0] != b[0] and a[1] != b[1]]
+        # A leader hands over only to a follower that it hears, so the cut must not part an heir from its own leader.
+        heirs = dict(stage.chance.choice([(a, b) for a, b in pairs if found[a[0]]["leader"] != b[1] and found[b[0]]["leader"] != a[1]]))
         ends = list(heirs.values())
         doors = stage.others(ends)
         _cut(stage, ends[:1], ends[1:], breaking)
