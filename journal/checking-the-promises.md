@@ -58,6 +58,20 @@ Scripts that were written for one use then tried 34 promises that no rule judges
 They found [a read with a revoked token](bugs/cut-off-door-reads-with-revoked-token.md) and [the loss of a halted replica's evidence](bugs/evidence-lost-at-a-kill.md), both now fixed.
 None was added to the check. No run has had a link of little bandwidth.
 
+## The run on b6ab516
+
+This was a release build, with all clusters side by side on 32 cores, at a load of 50 to 200. The seed was 991386, and the result **62 passed, 2 failed**. No rule saw a wrong answer or lost data,
+and no node panicked. Ten clusters ran to their end, among them four of the five that had stopped on `f9b989a`.
+
+`beset` stopped in its second fault, `lead_from_behind_a_cut`, which failed `detours` and `recovers`. That fault cuts the link between followers of two kernels, and tells both to lead. It chose node 4 for kernel 0,
+and node 1 for another kernel. But node 1 led kernel 0, so it was told to hand over to the one follower that it could not hear. It kept the lead, as [documented](../docs/node.md): the preferred leader must be ready.
+Node 4 said that it waited for a leader. Kernel 0 committed 6,200 batches in those two minutes, and clients had 6,496 answers, none a 503, with 12 attempts unanswered. The code that hands over has not changed since the fault was written.
+
+So [the check was wrong](replaced-tests.md#a-handover-across-a-cut-link), and earlier runs had not drawn such a pair. With that mended, `beset` ran once more, alone, with the same programs and seed. It met all its six faults and reached its end.
+No rule objected to its record: `detours` had 145 pieces of evidence, `dead-machines` 430 and `recovers` 86. The other clusters were not repeated, so the 40 rules that need them failed as never exercised, and `judge` with them.
+
+Fixes of vouching, quotas, upgrades and the removal of a node came after `b6ab516`, and were in neither run.
+
 ## The wait of 42 seconds
 
 The storm gives up on a call after 25 s, so it can report an answer after 42 s only if its own process has stood still for at least 17. Its log shows that: steps that take a second took a minute,
