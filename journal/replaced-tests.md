@@ -284,8 +284,6 @@ The same check read two other changes. The cases of two bits make the tests of `
 a minority beside [a member that did not count yet](bugs/dead-plus-restart.md#a-member-that-has-just-come-back), and `goes-on` failed in two clusters. *The test was wrong:* each fault is meant to begin with a healthy cluster,
 and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older.
 An independent check read it. *It is as strict for every fault that the check means to inject,* and adds a demand. It no longer meets by chance a cut just after a return, which the README lists as beyond any fix.
-and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older. An independent check found it as strict: it adds two demands and drops none. The wait that it no longer meets by chance is a stated limit.
-
 
 ## The write-off by request
 
@@ -405,10 +403,17 @@ These verdicts are those of an independent check.
 | The expected failure of `ts-stale-copy-smuggled` demanded an error at run time. Its handler is now in `mistakes/hidden.ts`, where the build must refuse that very line | *As strict.* The handler is the same but for its names, and can no longer be deployed |
 | `messages.rs` lays the types of a package beside each file of mistakes | *As strict.* It still demands exactly the marked lines, with their words |
 | The console's test of a resume and a rollback also demands a key | *Stricter* |
-simulator asks, and waits until it has been mended. After a vouch it took the mending for granted. It now demands it there too (`World::agrees`), which is one more condition. An independent check found that stricter.
 
 ## A handover across a cut link
 
 `lead_from_behind_a_cut` in `checks/promises` could choose, as one end of its cut, the present leader of the other end's kernel. It then demanded that this leader hand over to a follower that it could not hear.
-*The test was wrong:* nothing promises that, and [the kernel went on](checking-the-promises.md#the-run-on-b6ab516). Such a pair is no longer drawn. It could never reach the calls that the fault is there to judge,
-and every other pair is judged as before, with the same limits. This has been checked only by its author.
+*The test was wrong:* nothing promises that, and [the kernel went on](checking-the-promises.md#the-run-on-b6ab516). Such a pair is no longer drawn. Unless the lead moved by chance, it could not reach the calls that the fault is there to judge,
+and every other pair is judged as before, with the same limits.
+
+An independent check read the failed run's record, the documents and the code, and ran nothing. *The test was wrong, and the new one is as strict.*
+
+- The order makes a replica lead "whenever it can", and its 200 says only that the map has it. Node 4 was 6,200 batches behind, and rightly not made leader. The other four served.
+- Nothing untrue was said: node 4 was `catching_up`, and named the remedy, which is to mend the links. By reading, `crank move leader` would not report success. As [documented](../docs/operations.md), it waits
+  until the link is back, or fails if healing undoes the order. Every five seconds it says that it waits, and to see `crank status`.
+- Both clusters that have this fault always have a pair to draw. With five replicas any two kernels give one. With three, there would be none only if all four kernels were on the same three nodes and had four different leaders.
+- No rule demands the handover after such a cut has healed, and none did before.

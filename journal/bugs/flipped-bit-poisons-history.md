@@ -25,7 +25,7 @@ The first attempt asked only the peers. The simulator's new `flip` fault stopped
 copy, and its restarted peers waited to catch up to it. So the replica asks its own disk too, which also serves a kernel with one replica.
 
 If a bit flips between the encoding of a batch and its write, and no peer has received the batch, no intact copy exists. That replica then waits until a new leader
-replaces the entry, and with no peers it waits for good. It gives no wrong answer.
+replaces the entry, and with no peers it waited for good, until [it learnt to look for the bit](lone-flip-waits-for-ever.md). It gives no wrong answer.
 
 ## Test
 

@@ -39,5 +39,5 @@ See [old-task-carries-a-value](old-task-carries-a-value.md).
 
 ## Independent check
 
-Rows that were swapped kept the fields of their keys, which was reproduced and [partly fixed](old-task-swaps-rows.md). The pause of a task that takes one row and adds another stays: without an answer,
+Rows that were swapped kept the fields of their keys, which was reproduced, and fixed [in two](old-task-swaps-rows.md) [steps](old-task-carries-a-value.md). The pause of a task that takes one row and adds another stays: without an answer,
 the only other choice is to guess. `old-task-wipes-new-field`, `first-value-forgotten`, `migration-fails-a-message` and `rollback-half-applies-trade` were run unchanged on this fix, and show no bug.

@@ -27,5 +27,5 @@ Each replica reads each segment from the store twice.
 ## Independent check
 
 An erasure still deleted segments without reading them back: see [erased-on-old-comparison](erased-on-old-comparison.md). A pause between the reading and the deletion was judged
-to need no fix: a copy that rots in that pause is lost just like one that rots after it, and nothing can join a read of the store to a deletion on the disk. A segment that is
-found damaged on the disk is still deleted on the word of `stored`.
+to need no fix: a copy that rots in that pause is lost just like one that rots after it, and nothing can join a read of the store to a deletion on the disk. A segment that was
+found damaged on the disk was still deleted on the word of `stored`. It now [moves to `given-up/`](unread-segment-erased.md#the-rest-of-it).

@@ -27,7 +27,7 @@ Writes wait while all logs are read back, after each purge that has failed.
 
 At first a log of over 256 MiB was not written anew. The bound is now that of one atomic write of the engine, 2 GiB, and the node needs about as much memory again while it writes.
 `a_log_that_is_larger_than_an_ordinary_write_can_be_written_anew` failed with the old bound. It checks the decision, and does not write that much.
-A still larger log, or one whose entry is damaged in memory too, keeps its files until it is cut.
+A still larger log, or one whose entry is damaged in memory too, keeps its files until it is cut. That costs room for a while, and loses nothing.
 
 ## Independent check
 

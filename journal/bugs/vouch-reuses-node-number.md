@@ -27,7 +27,7 @@ Nodes that join after such a vouch have numbers of 13 digits.
 
 The reproduction was run again, and is gone. But a number was still given out twice if the control kernel was reopened a second time by nodes
 that had heard nothing of the first, since both skipped to the same number. The skip now also goes to a thousand times the era, which is the time of the vouch in
-seconds. `two_reopenings_of_one_map_give_out_different_numbers` was seen to fail without that. Two such vouches in one second, by the nodes' clocks, still share their numbers.
+seconds. `two_reopenings_of_one_map_give_out_different_numbers` was seen to fail without that. Two such vouches in one second, by the nodes' clocks, still share their numbers, and the earlier disk is then barred, as above.
 
 A second check found that such numbers [made peers crash](long-node-number-stops-peers.md), which is fixed. A newcomer now serves in an open and in a secure cluster. A search of the
 sources found no other place that narrows a node's number. The numbers are exact in JavaScript, but the console was not run. They push their rows in `crank status` out of line.

@@ -140,3 +140,18 @@ fn so_is_a_map_whose_number_keys_would_be_read_as_the_places_of_an_earlier_struc
         Either<Flat<Qty<u64>>, Lots>,
     );
 }
+
+/// This is the known issue `plain-enum-variant-misread`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "it came back as another variant")]
+fn a_variant_of_an_enum_that_derives_serde_by_itself_comes_back_as_it_was_or_is_refused() {
+    use crate::encoding::{Encoded, decode};
+    type Note = Either<Side, String>;
+    let deploy_and_store = || {
+        schema::<Note>();
+        Encoded::of(&Note::Second("Buy".into())).checked("row")
+    };
+    let Ok(stored) = std::panic::catch_unwind(deploy_and_store) else { return };
+    let read = decode::<Note>(&stored).unwrap();
+    assert!(matches!(read, Either::Second(_)), "it came back as another variant");
+}
