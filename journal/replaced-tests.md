@@ -299,7 +299,9 @@ they still get a task that is written off with its hold. The third is *stricter*
 ## Requests that lost batches may have answered
 
 These demanded no incident for a request that lost batches [may have run unseen](bugs/answered-request-runs-again.md). The survivors are the same whether or not they did, so no kernel can meet that demand and list those that ran.
-Each now demands the exact number of incidents, and that each says `this goes on` and why. Their demands on answers and counts stand. Only the author of the change has checked this.
+Each now demands the exact number of incidents, and that each says `this goes on` and why. Their demands on answers and counts stand.
+An independent check read all five. *They are not as strict in the letter,* since each allows an incident, *but the old demand was wrong:* in each, the request was ready to run or had a message under way, and there is a gap.
+The numbers are exact, no other kind of incident passes, and the other users of `lost_tasks::outlive_a_loss` still demand none.
 
 - `lost_nothing`: the two tests of `outlive_a_loss` that pass.
 - `lost_tasks::a_task_whose_timeout_falls_due_during_the_outage_outlives_a_loss`, which now also demands the timeout.
@@ -340,9 +342,11 @@ An independent check found the first change as strict as it can be, and the othe
 
 An independent check found both changes as strict as before. The first no longer waits for every request to end, but `end_amid_a_flood` now demands that all of a larger flood end well.
 
-That check also made `requests_that_must_all_grow_twice..` four times as fast. Timers now take 550 MB of the same room, and 63 requests the rest, instead of 338. It was seen to fail without the reserve. Nobody else has checked that change.
+That check also made `requests_that_must_all_grow_twice..` four times as fast. Timers now take 550 MB of the same room, and 63 requests the rest, instead of 338. It was seen to fail without the reserve.
+A second independent check saw it fail with a reserve of nothing too. Its demands are the same, and it still shows that timers are put off. *It is as strict for its bug,* but has a fifth as many requests take turns at the reserve.
 
 `lost_batches::a_reply_to_a_lost_task_decides_no_new_trade..` ages a kernel by writing over the end of its head. Since the head gained a field for the reserve, it wrote over that, and passed without ageing anything. It now finds the number again, and fails if the head changes its shape.
+An independent check counted the reserve's 13 bytes, and saw the test fail with the old way of skipping numbers put back. *It is as strict as it first was.*
 
 | Change | Why |
 |---|---|

@@ -249,6 +249,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent kept later history from the shared store.
+- [unsent-message-listed-twice](unsent-message-listed-twice.md): After two vouches, one payment was listed twice, and its repairs paid twice.
 - [untagged-variant-misread](untagged-variant-misread.md): In Rust, an untagged variant arrived as another.
 - [upgrade-drops-argument-field](upgrade-drops-argument-field.md): An upgrade could drop a field of an argument.
 - [upgrade-forgets-setting](upgrade-forgets-setting.md): In TypeScript, an upgrade forgot a setting that equalled the first value.
@@ -276,4 +277,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
 - [plain-enum-variant-misread](plain-enum-variant-misread.md): In Rust, a variant of an untagged enum without `#[data]` can come back as another.
+- [uncommitted-ack-hides-a-fork](uncommitted-ack-hides-a-fork.md): After a vouch, a payment can reach nobody, with no incident, if its uncommitted batches took in an ack.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
+- [waking-request-keeps-the-reserve](waking-request-keeps-the-reserve.md): A request that keeps waking never gives the reserve up.

@@ -21,7 +21,7 @@ Each of these goes on, and is listed once with the words `this goes on` (`kernel
 - A message that its peer had sent before the tally, if it calls the outside.
 - After a gap, a request in doubt that is passed on to another kernel, if a peer has been reopened too.
 
-The search for what is in doubt also took a task on another kernel for one here with the same number. It now compares their vats. That was found by reading, and has no test.
+The search for what is in doubt also took a task on another kernel for one here with the same number. It now compares their vats. That was found by reading.
 
 ## Test
 
@@ -39,3 +39,8 @@ With a gap, batches are known to be lost, and the kernel errs the other way. A r
 
 A vouch with a gap lists most requests that were ready to run, or whose replies were on their way. An operator compares and discards them. The record of eras has one more map, and a doubt has one more flag.
 A message and an answer each cost a look at a map that is usually empty.
+
+## Independent check
+
+The change was read, and nothing was found. Two parts had no test, and now have one in `kernel/lost_traces`, each seen to fail with its line taken out:
+`a_message_in_an_outbox_is_listed_if_both_of_its_ends_may_have_lost_it` and `a_task_is_not_doubted_for_a_call_from_another_kernels_task_of_the_same_number`.

@@ -23,3 +23,7 @@ Without a gap, only a task that waits for the outside is doubted in that way (`k
 
 If there is no gap, and lost batches saw the other event and called the outside, and the task now calls nobody, nothing is listed. That is as it was before the write-off by request, and
 [no kernel can tell that past](answered-request-runs-again.md#what-no-fix-can-reach) from one that lost nothing.
+
+## Independent check
+
+The change was only read. It drops marks only where there is no gap, and a request in doubt is still listed if it calls the outside. Nothing was found beyond the cost above.

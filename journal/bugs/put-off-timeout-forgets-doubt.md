@@ -22,3 +22,7 @@ A sleep or a timeout whose crank is taken back is restored as it was before it r
 ## Cost
 
 None.
+
+## Independent check
+
+The change was read, and its test was run. A call that is held back now keeps the alarm that has rung, as it does while that waits in its lane. A request is listed once however often it is put off. Nothing was found.

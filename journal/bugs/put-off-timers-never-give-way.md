@@ -22,3 +22,7 @@ The kernel notes when the request that has the reserve is put off (`kernel/src/r
 ## Cost
 
 If that timer is cancelled, or a reply overtakes that timeout, nobody else gets the reserve for up to an hour. Format: the kernel's head, once a request has had the reserve.
+
+## Independent check
+
+The fix brought [a new bug](waking-request-keeps-the-reserve.md), which was reproduced and is open. The fix stays, since the old bug needed only two timers, and the new one needs a request that keeps waking.

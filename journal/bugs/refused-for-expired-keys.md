@@ -21,3 +21,8 @@ While keys are over a bound, a batch drops up to 64 expired pages, and the kerne
 ## Cost
 
 Such a batch takes longer, which was not measured. Results: a refusal ends sooner. No format has changed.
+
+## Independent check
+
+The change was only read. No key can be dropped early: a page still goes only once its latest key has expired, by the rule by which a repeat no longer finds it, and more batches never take the keys' clock ahead of
+batch time. Each batch that is asked for at once drops a page if it has fuel, so the asking ends. A restored kernel drops the same pages.

@@ -23,3 +23,7 @@ A handler of an undo that loops for ever is still not stopped. That undo never e
 ## Cost
 
 While its request is stopped, a one-way message from a retry becomes a letter if it would send another. That letter can be retried. No format has changed.
+
+## Independent check
+
+The change was only read. Undos and repairs are always sent as calls, so the handlers that they wait for are still exempt. Nothing was found.

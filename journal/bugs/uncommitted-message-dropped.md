@@ -29,6 +29,8 @@ nor deny is listed with the words `this may never have left`. It is not written 
 
 By reading: if the peer has lost those frames, its own news of that loss has them listed by their numbers, as messages whose effects are gone. That is true of a fork too.
 
+A second check reproduced two siblings. [One](unsent-message-listed-twice.md) is fixed, and [the other](uncommitted-ack-hides-a-fork.md) is open.
+
 ## Cost
 
 A tally has the checksums in place of one, and a stream's position has none.

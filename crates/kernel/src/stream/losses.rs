@@ -39,6 +39,7 @@ impl Streams {
         let checksums = &theirs.testimony.checksums;
         let (kept, displaced) = ours.split_at(agreed(&ours, checksums));
         evidence.displaced.extend(displaced.iter().filter_map(|it| it.1.message().cloned()));
+        let fork = displaced.iter().map(|it| it.0).find(|number| checksums.contains_key(number));
         let orphaned = theirs.received.saturating_sub(sent) + displaced.len() as u64;
         let first_orphan = theirs.received + 1 - orphaned;
         // A message that both have vouches for all before it.
@@ -54,6 +55,10 @@ impl Streams {
         }
 
         self.acknowledge(peer, theirs.received.min(sent));
+        if let Some(fork) = fork {
+            // These never left. Should the peer lose batches later, they must not be listed again, as if it had had them.
+            self.recent.list_once(peer, Way::Out, fork..theirs.received.min(sent) + 1)?;
+        }
         let position = &mut self.streams[peer.0 as usize].position;
         (position.sent, position.acked) = (sent.max(theirs.received), acked.max(theirs.received));
         position.received += lost;

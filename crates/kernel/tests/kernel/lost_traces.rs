@@ -1,6 +1,6 @@
 //! What lost batches may have done is listed or refused even where no kernel has kept a trace of it.
 
-use crank_kernel::{Command, KernelId};
+use crank_kernel::{Command, Era, Input, KernelId, QuotaChanges, Remedy};
 use probe_actors::Step::{
     self, Add, After, Call, Count, Fetch, Forward, Put, Refuse, Send, Sleep, Undo,
 };
@@ -162,5 +162,130 @@ fn a_message_is_listed_if_a_peer_has_forgotten_what_it_had_under_its_number() {
     assert_eq!((cluster.count(&a), cluster.count(&b)), (-100, 1));
     let [incident] = cluster.incidents(0).try_into().expect("the payment is gone unlisted");
     assert_eq!(incident.invocation.unwrap().actor.id, b);
+    cluster.assert_replays(1);
+}
+
+/// The message had left only in lost batches, since its peer had too much to acknowledge before.
+#[test]
+fn a_message_in_an_outbox_is_listed_if_both_of_its_ends_may_have_lost_it() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let window = QuotaChanges { window_messages: Some(4), ..Default::default() };
+    cluster.direct(1, Command::SetQuotas(window));
+    cluster.network.cut_off = Some(KernelId(0));
+    (0..4).for_each(|_| _ = cluster.tell(&b, &[Send(a.clone(), vec![Count])]));
+    cluster.tell(&b, &[Send(a, vec![post()])]);
+    let survive = [0, 1].map(|kernel| cluster.batch(kernel));
+    cluster.network.cut_off = None;
+    cluster.tell(&b, &[Call(c, vec![Count])]);
+    cluster.drain();
+    assert_eq!(open(&cluster).len(), 1);
+    (0..2).for_each(|kernel| cluster.lose(kernel, survive[kernel]));
+    cluster.drain();
+    assert_eq!(open(&cluster).len(), 1);
+    cluster.assert_go_on(1, 1, "another kernel may have called the outside");
+}
+
+/// Each of the two tasks is the first on its kernel.
+#[test]
+fn a_task_is_not_doubted_for_a_call_from_another_kernels_task_of_the_same_number() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let local = cluster.id_on(0, "puppet", "local");
+    let name = format!("puppet/{local}");
+    let ticket = cluster.begin(&a, &[Call(c.clone(), vec![Sleep(9_000)]), Add(1)]);
+    cluster.pull(&name, Command::Pause);
+    cluster.begin(&b, &[Call(local, vec![Count])]);
+    cluster.drain();
+    let survives = cluster.batch(0);
+    cluster.tell(&a, &[Send(c, vec![Count])]);
+    cluster.drain();
+    cluster.lose(0, survives);
+    cluster.drain();
+    cluster.pass_time(9_000);
+    cluster.wait(ticket).bytes();
+    assert_eq!(cluster.incidents(0), []);
+}
+
+/// The log that survives ends in batches that were never committed, and then any part of the reopening is lost too.
+#[test]
+fn a_forgotten_reply_from_a_lost_batch_is_not_believed_after_a_fork_and_a_second_loss() {
+    for kept in 0..6 {
+        let (mut cluster, [a, b, _]) = stage(Calm, 0);
+        let other = cluster.id_on(0, "puppet", "other");
+        let lost = cluster.begin(&a, &[Call(b.clone(), vec![Sleep(2_000), Add(5)])]);
+        cluster.drain();
+        cluster.pull(&format!("puppet/{a}"), Command::Pause);
+        let (fork, time) = (cluster.batch(1), cluster.time);
+        cluster.pass_time(2_000);
+        cluster.tell(&b, &flood(&other));
+        cluster.drain();
+        cluster.forget_after(1, fork);
+        let now = std::mem::replace(&mut cluster.time, time);
+        cluster.network.cut_off = Some(KernelId(0));
+        (0..90).for_each(|_| cluster.step());
+        cluster.tell(&b, &[Send(other, vec![Add(100)])]);
+        let survives = cluster.batch(1);
+        cluster.time = now;
+        cluster.lose(1, survives);
+        cluster.run_until(|cluster| cluster.batch(1) > survives + 3);
+        cluster.network.cut_off = None;
+        cluster.run_until(|cluster| !cluster.members[1].kernel.pressure().reconciling);
+        let reconciled = cluster.batch(1);
+        cluster.network.cut_off = Some(KernelId(0));
+        (0..9).for_each(|_| cluster.step());
+        cluster.forget_after(1, if kept == 0 { survives } else { reconciled + kept - 3 });
+        cluster.submit_to(1, Input::Command(Command::Reopen { era: Era(2) }));
+        cluster.run_until(|cluster| cluster.members[1].kernel.pressure().era.0 == 2);
+        cluster.network.cut_off = None;
+        cluster.drain();
+        cluster.pull(&format!("puppet/{a}"), Command::Resume);
+        cluster.wait(lost).stall();
+        assert!(format!("{:?}", cluster.incidents(1)).contains("may never have left"));
+    }
+}
+
+/// A deposed leader's last batch has taken in the peer's ack of what its successor had sent under the same number.
+/// This is the known issue `uncommitted-ack-hides-a-fork`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the payment is gone unlisted")]
+fn a_message_is_listed_if_its_uncommitted_batches_had_the_ack_of_another() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let fork = cluster.batch(0);
+    cluster.tell(&a, &[Send(b.clone(), vec![Add(1)])]);
+    cluster.drain();
+    cluster.forget_after(0, fork);
+    cluster.network.cut_off = Some(KernelId(1));
+    cluster.tell(&a, &[Add(-100), Send(b.clone(), vec![Add(100)])]);
+    cluster.tell(&b, &[Send(a.clone(), vec![Count])]);
+    cluster.run_until(|cluster| cluster.members[0].kernel.pressure().unacknowledged == 0);
+    cluster.lose(0, cluster.batch(0));
+    (0..6).for_each(|_| cluster.step());
+    cluster.network.cut_off = None;
+    cluster.drain();
+    assert_eq!((cluster.count(&a), cluster.count(&b)), (-100, 1));
+    assert!(!cluster.incidents(0).is_empty(), "the payment is gone unlisted");
+}
+
+#[test]
+fn a_message_that_never_left_is_not_listed_again_when_its_peer_loses_batches() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let (fork, early) = (cluster.batch(0), cluster.batch(1));
+    cluster.tell(&a, &[Send(b.clone(), vec![Add(1)])]);
+    cluster.drain();
+    cluster.forget_after(0, fork);
+    cluster.network.cut_off = Some(KernelId(1));
+    cluster.tell(&a, &[Add(-100), Send(b.clone(), vec![Add(100)])]);
+    cluster.lose(0, cluster.batch(0));
+    (0..6).for_each(|_| cluster.step());
+    cluster.network.cut_off = None;
+    cluster.drain();
+    cluster.lose(1, early);
+    cluster.drain();
+    for incident in cluster.incidents(0) {
+        let is_gone = incident.failure.message.contains("what it did there is gone");
+        let call = incident.invocation.clone().filter(|_| is_gone);
+        cluster.resolve(&incident, call.map_or(Remedy::Retry, Remedy::Call));
+    }
+    cluster.drain();
+    assert_eq!((cluster.count(&a), cluster.count(&b)), (-100, 100));
     cluster.assert_replays(1);
 }

@@ -330,6 +330,19 @@ fn timers_for_which_even_the_reserve_has_no_room_give_way_too() {
     assert_eq!(failures, [0, 0, 1]);
 }
 
+/// This is the known issue `waking-request-keeps-the-reserve`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "it has kept the reserve")]
+fn a_timer_gives_way_though_its_request_wakes_every_ten_minutes() {
+    let mut cluster = with_timers_of(700);
+    let begin = vec![After(2 * DAY_MS, vec![LargeTimers(45, MB)]), Sleep(2 * DAY_MS)];
+    cluster.begin("hog", &[begin, vec![Sleep(600_000); 20]].concat());
+    cluster.drain();
+    (0..2).for_each(|_| cluster.pass_time(DAY_MS));
+    (0..12).for_each(|_| cluster.pass_time(600_000));
+    assert_eq!(dead_letters(&cluster).len(), 1, "it has kept the reserve for two hours");
+}
+
 #[test]
 fn a_request_that_has_had_the_reserve_for_long_still_waits_half_an_hour_for_room() {
     let mut cluster = with_timers_of(700);
