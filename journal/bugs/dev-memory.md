@@ -27,3 +27,10 @@ On a machine with many cores, a module takes longer to compile, at a deploy and 
 ## Independent check
 
 The code was read, and nothing was found. Nothing new was run.
+
+## It came back
+
+With a module that was a tenth larger, the reproduction found 239 MiB in a node. The threads had ended and freed their memory, but mimalloc returns free memory to the system only while more is being freed,
+which an idle node does not do. The node's memory thread now has it do so every second (`allocator/src/fresh.rs`), and the reproduction finds 184 MiB.
+
+`a_process_that_falls_idle_gives_back_what_it_has_freed` in `allocator/tests/idle.rs` was seen to fail without that. It costs one wake-up a second. Nobody else has tried to break this.

@@ -1,4 +1,4 @@
-//! Has the system map fresh memory before the heap grows into it.
+//! Has the system map fresh memory before the heap grows into it, and take back what has long been free.
 //!
 //! The heap is made of huge pages, and the first touch of one stops its thread while the system finds and clears
 //! 2 MiB. In a virtual machine that was seen to take 5 ms, which is longer than any batch or checkpoint. The heap
@@ -8,12 +8,15 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How many huge pages are mapped ahead of each place where the heap grows.
 const AHEAD: usize = 2;
 /// A small process is left alone until it has used this many. It grows slowly, and the memory would show.
 const FIRST_PAGES: usize = 128;
+/// mimalloc gives back what has been free for a while only as it frees more, which an idle process never does.
+const COLLECT_PAUSE: Duration = Duration::from_secs(1);
 
 /// Which huge pages blocks have come from. Beyond 128 GiB two share a place, and one is not mapped ahead.
 static USED: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
@@ -22,13 +25,14 @@ static USED_COUNT: AtomicUsize = AtomicUsize::new(0);
 static WANTED: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; _];
 static MAPPER: OnceLock<Thread> = OnceLock::new();
 
-/// Starts the thread that maps memory ahead of the heap. Without it the allocator works all the same.
-pub fn map_memory_ahead() -> std::io::Result<()> {
+/// Starts the thread that does both. Without it the allocator works all the same.
+pub fn start_memory_thread() -> std::io::Result<()> {
     let mapper = thread::Builder::new().name("memory".into()).spawn(|| {
         loop {
             let wanted = WANTED.iter().map(|page| page.swap(0, Acquire)).filter(|&page| page != 0);
             wanted.for_each(|page| (page + 1..=page + AHEAD).for_each(map));
-            thread::park();
+            mimalloc::collect(false);
+            thread::park_timeout(COLLECT_PAUSE);
         }
     })?;
     MAPPER.get_or_init(|| mapper.thread().clone());

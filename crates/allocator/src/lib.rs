@@ -15,8 +15,8 @@ use std::ptr::{self, null_mut};
 
 use mimalloc::MiMalloc;
 
-pub use crate::fresh::map_memory_ahead;
 use crate::fresh::note;
+pub use crate::fresh::start_memory_thread;
 
 /// Every kept block is aligned to this, and a multiple of it.
 const GRAIN: usize = 16;

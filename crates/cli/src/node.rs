@@ -88,7 +88,7 @@ impl Options {
         if std::env::var_os(STOP_WITH_PARENT).is_some() {
             rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?;
         }
-        crank_allocator::map_memory_ahead()?;
+        crank_allocator::start_memory_thread()?;
         match crank_server::serve(settings) {
             Err(StartError::Again) => {
                 let mut same = Command::new(std::env::current_exe()?);
