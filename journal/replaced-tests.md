@@ -382,7 +382,7 @@ These were changed along with their fixes. An independent check read the old and
 | The two tests of a gap that holds up archiving | `held-up/` is [gone](bugs/unsent-gap-stops-archiving.md). `unsent_gaps.rs` demands the same report, and the same segments in the store's history. *Stricter:* every batch's hash is read back, and an audit's test demands that an export ends before the gap |
 | The archive tests' stand-in for a replica | Its disk gives the new error for a folder that cannot be listed. *As strict,* since a test with real processes shows that a real disk gives it |
 | The planted bug `dismissed-before-history` | Only a line of its context changed. *The same bug* |
-| `a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole` | The check itself added a case, and a tick before the damage, so that the faster scrub cannot find it in the check's place. Its demand is the same |
+| `a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole` | The check itself added a case, and a tick before the damage, so that the faster scrub cannot find it in the check's place. *As strict,* by a second independent check: with a check that reads no segment, each of its three cases fails on that demand |
 
 ## An old task's swap
 

@@ -36,3 +36,5 @@ The node in this case is not cut off from all that know, and its own replica wen
 - **The read of a branch**, on a kernel that knows better than the actor's home.
 
 `a_follower_shows_such_a_door_no_actor_either` and `a_leader_reads_no_split_actor_for_such_a_door` were seen to fail without this. The cost is one more number in a `Verdict`, which changes the peer protocol.
+
+That change was read in turn. A follower refuses only what its leader would, since each verdict replaces the number, and the door then asks the leader. A door that heeds the revocation is never refused.

@@ -23,3 +23,7 @@ A replica that reads its history now shows how far it has come, as `history`.
 ## Cost
 
 While a kernel has a gap that nobody can fill, the drain of a node that leaves it is carried out, but the command fails and says why.
+
+## Independent check
+
+It was only read. A kernel names its former members in the same change of the map that ends its move, so a drain cannot end between the two, and a long copy does not count against the 30 s. No fault was found.

@@ -25,3 +25,8 @@ Both failed without the fix. The script that first showed the bug no longer did,
 ## Cost
 
 An outvoted replica says `halted`, and can be repaired, one write later. No format or message between nodes changed.
+
+## Independent check
+
+By reading, the wait changes only what the status says. The replica drops its kernel and saves its halt in the same step as before, and neither waits for the evidence.
+`halt-lost-with-log` was run again, and is gone.

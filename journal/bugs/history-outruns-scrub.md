@@ -21,3 +21,7 @@ The scrub reads as many more bytes as the archive has written, so it always gain
 ## Cost
 
 An archive reads and checks as much history again as it writes. What that costs in speed was not measured.
+
+## Independent check
+
+It was only read. What was written is allowed for once, and no debt is left of it. No fault was found.

@@ -33,3 +33,5 @@ The fix held at four times the kernel's rate, but not at ten times, where no cal
 Now a queue that is full by its age may grow by only a quarter of what it held when it became full, or by half for other principals. So a call waits at most about half as long again as without a reserve.
 `a_kernel_that_is_overloaded_tenfold_goes_on_answering` was seen to fail without that. With it, runs at 4, 10 and 30 times the rate, with up to three principals and seven actors, answered at least 82 of 100 in every second.
 `a_queue_that_one_principal_keeps_too_long_takes_every_call_of_another` checks that the reserve still serves its purpose. The cost: beside a slow flood, a burst of neighbours' calls gets 429 sooner.
+
+That bound was read in turn, and nothing was run. It only refuses calls before they are queued, and ends as soon as the queue's first call is no longer old. No fault was found.

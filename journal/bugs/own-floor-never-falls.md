@@ -25,3 +25,8 @@ The wide search, unchanged, now holds in all of its 9,017,139 states, and `wide_
 ## Cost
 
 None. No format or message has changed.
+
+## Independent check
+
+It was only read, and no fault was found. A replica's own floor counted only where a verdict rests on an overlap, and that needs either enough peers that have joined, whose floors still count, or every member.
+All answers date from this start, and what it has promised since is in its log. A vouch's floor can fall only after a leader has been heard, as it already could if every member answered.

@@ -22,3 +22,7 @@ The command remembers every node that any answer has called up (`cli/src/operate
 ## Cost
 
 None.
+
+## Independent check
+
+It was only read. The command still ends well only on a map that is as new as its order. A node that has gone down since is asked too, which can cost one timeout in each poll once the first node has stopped.

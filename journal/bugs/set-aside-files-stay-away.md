@@ -23,3 +23,9 @@ The first uses real folders and a stand-in for the bad inode.
 ## Cost
 
 Each start waits 0.6 s for each folder that was set aside and still has an error.
+
+## Independent check
+
+If the bad inode was the manifest's own, the segments still stayed away, since only those up to the kept checkpoint were tried again. A replica without peers then never loaded, though its whole history was intact.
+One that must load with no manifest and no other member now takes back each segment that contradicts none of its own, and the replay checks them all.
+`read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` was seen to fail without that. No format or message has changed.

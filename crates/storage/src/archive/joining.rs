@@ -37,6 +37,9 @@ impl Archive {
     pub(super) fn fit(&mut self, segment: &Segment) -> Result<Fit> {
         let span = segment.span();
         let rivals = self.rivals(span, segment.before())?;
+        if self.has_only_history() {
+            return Ok(if rivals.is_empty() { Fit::Replaces(rivals) } else { Fit::Undecided });
+        }
         // What was left to the shared store beyond a gap is known to be history, like the checkpoint.
         if let Some(stretch) = self.history.stored().after(span.first)
             && stretch.span.first <= span.last.next()

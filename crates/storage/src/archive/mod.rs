@@ -267,11 +267,13 @@ impl Archive {
         Ok(())
     }
 
-    /// Forgets what it has read and what it was doing, as a restart of the process would.
+    /// Forgets what it has read and what it was doing, as a restart of the process would. A check of the history
+    /// begins again, even if the disk has no note of it yet, since its replica waits for that.
     pub fn restart(&mut self) {
         let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
         let blank = Self {
             knows_peers: self.knows_peers,
+            checked: self.checked.and(Some(BatchIndex(0))),
             reported_checked: self.reported_checked,
             ..blank
         };

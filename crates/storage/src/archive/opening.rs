@@ -22,7 +22,7 @@ impl Archive {
         self.history = names.iter().filter_map(|name| Span::parse(name)).collect();
         self.history.set_stored(Stored::on(&*self.store)?);
         self.unread = rereading::unread(&self.list(GIVEN_UP)?.unwrap_or_default());
-        self.checked = self.store.get(UNCHECKED)?.map(|_| BatchIndex(0));
+        self.checked = self.store.get(UNCHECKED)?.map(|_| BatchIndex(0)).or(self.checked);
         self.read_manifest()?;
         self.opened = true;
         Ok(true)

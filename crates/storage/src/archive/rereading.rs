@@ -5,8 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use crank_kernel::BatchIndex;
+
 use super::joining::{Fit, GIVEN_UP, aside};
-use super::{Archive, Remark, Result};
+use super::{Archive, Phase, Remark, Result};
 use crate::UNREADABLE;
 use crate::segment::{self, Segment, Span};
 
@@ -40,7 +42,8 @@ impl Archive {
             return Ok(());
         }
         let is_missed = |span: &Span| {
-            self.history.holding(span.first).is_none() && span.last <= self.kept.checkpoint.batch
+            self.history.holding(span.first).is_none()
+                && (span.last <= self.kept.checkpoint.batch || self.has_only_history())
         };
         let mut missed: Vec<_> = self.unread.iter().copied().filter(is_missed).collect();
         let turn = ((self.ticks / TICKS_BETWEEN) as usize).checked_rem(missed.len());
@@ -52,6 +55,13 @@ impl Archive {
             self.unread.remove(&span);
         }
         Ok(())
+    }
+
+    /// Whether it must load, with neither a manifest nor another member. The replay then checks each segment.
+    pub(super) fn has_only_history(&self) -> bool {
+        let is_alone = self.knows_peers && self.peers.len() == self.former.len();
+        let has_manifest = self.kept.checkpoint.batch > BatchIndex(0) || self.is_manifest_unread;
+        is_alone && !has_manifest && matches!(self.phase, Phase::Loading(_))
     }
 
     /// Says whether that segment need not be tried again.

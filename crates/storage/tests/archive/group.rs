@@ -36,6 +36,8 @@ pub struct Faults {
     pub puts: usize,
     /// The contents that lie on bad sectors, under whatever name.
     pub unreadable: Vec<Bytes>,
+    /// The next read of this file panics.
+    pub panics_at: Option<String>,
 }
 
 impl Disk {
@@ -78,6 +80,8 @@ impl Store for Disk {
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        let panics = self.faults.lock().unwrap().panics_at.take_if(|it| it == name).is_some();
+        assert!(!panics, "a test has asked for this");
         let unreadable = &self.faults.lock().unwrap().unreadable;
         let is_jammed = |file: &Bytes| unreadable.iter().any(|it| it.as_ptr() == file.as_ptr());
         Ok(self.memory.get(name)?.map(|file| if is_jammed(&file) { UNREADABLE } else { file }))
@@ -104,7 +108,7 @@ impl Store for Disk {
 pub struct Member {
     pub config: ArchiveConfig,
     /// None while it is down.
-    archive: Option<Archive>,
+    pub archive: Option<Archive>,
     pub disk: Arc<Disk>,
     pub kernel: Option<Box<Kernel>>,
     pub sealed: Option<Checkpoint>,

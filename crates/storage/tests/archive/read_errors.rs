@@ -188,6 +188,22 @@ fn segments_come_back_for_a_former_member_and_for_a_replica_that_has_lost_its_ch
     }
 }
 
+/// The bad inode was the manifest's own, so a start has moved back everything but that.
+#[test]
+fn a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 20);
+    let (segments, disk) = (group.files(0, "history"), group.members[0].disk.clone());
+    for name in &segments {
+        disk.copy(name, &format!("{}-unreadable", name.replace("history", "given-up"))).unwrap();
+        disk.delete(name).unwrap();
+    }
+    disk.delete("checkpoint").unwrap();
+    group.restart(0, 20);
+    group.until(is_loaded(0));
+    assert_eq!((group.files(0, "history"), group.members[0].history), (segments, 20));
+}
+
 #[test]
 fn evidence_is_called_saved_only_once_there_was_room_for_it() {
     let mut group = Group::new(1);

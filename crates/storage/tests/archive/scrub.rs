@@ -1,5 +1,7 @@
 //! How the scrub shares its pace.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use crank_kernel::BatchIndex;
 use crank_node::NodeId;
 use crank_node::archive::Order;
@@ -53,6 +55,29 @@ fn a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole() {
         let copies = [0, 1].map(|who| group.members[who].disk.get(&name).unwrap());
         assert!(copies[0] == copies[1], "the last intact copy would be erased");
     }
+}
+
+/// Its replica counts the check as begun, gives that order only once, and says `catching_up` until the check ends.
+#[test]
+fn a_check_outlasts_a_panic_in_the_order_that_begins_it() {
+    let mut group = Group::new(2);
+    group.members[0].config.tuning.scrub_bytes_per_tick = 0;
+    group.restart(0, 0);
+    (0..2).for_each(|who| group.keep_until(who, 40));
+    group.order(0, Order::Tick);
+    let (segments, disk) = (group.files(0, "history"), group.members[0].disk.clone());
+    disk.flip(&segments[7]);
+    disk.faults.lock().unwrap().panics_at = Some(segments[2].clone());
+
+    group.members[0].is_checking = true;
+    let archive = group.members[0].archive.as_mut().unwrap();
+    let alone = Order::Peers { members: Vec::new(), former: vec![NodeId(1)] };
+    assert!(catch_unwind(AssertUnwindSafe(|| archive.handle(alone))).is_err());
+    archive.restart();
+    group.order(0, Order::Load { at_least: BatchIndex(40) });
+    group.until(|group| group.members[0].history == 40 && !group.members[0].is_checking);
+    let copies = [0, 1].map(|who| group.members[who].disk.get(&segments[7]).unwrap());
+    assert!(copies[0] == copies[1], "the last intact copy would be erased");
 }
 
 #[test]
