@@ -366,7 +366,8 @@ These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). An in
 
 What `twins` has lost of reads in a merge and of recounts, `shops::an_actor_that_is_paused_at_any_moment_of_a_merge_can_be_read` and `lost_destroys` demand of both languages on real kernels.
 With the first planted bug, the former test fails. With the second, `wide_shops::odd_names_are_read_and_merged_whether_they_are_owned_or_not` spends an amount twice.
-That check made two changes of its own, which nobody else has checked.
+That check made two changes of its own. Another has read both, and found them *as strict*. A status that names too many branches is now cut down to the kernels, where an ask for them was refused, and the test demands that.
+The shared shop cannot go stale, since it counts only under its own run's id, and a process without one builds its own. It is read and written under one lock, and half a file lacks that id.
 
 | Change | Why |
 |---|---|
@@ -391,6 +392,9 @@ The test demands that, then deploys `is_move`, and demands the same summary as b
 
 An independent check found both as strict. The swap test keeps its summary, and also demands that the task is open exactly when no `is_move` is deployed. It no longer demands that the task ends unaided, which no kernel can give both to a swap and to a
 transfer. `may_drop` changes nothing that the third version's tests assert: a row that should have been followed and is dropped still shows in the count of deposits.
+
+`nor_if_it_does_other_work_while_a_row_is_out_and_then_puts_that_back` went with [the fix that was undone](bugs/old-task-held-for-other-work.md). Its way is now among those that must be held back, keep their new field, and end after a `may_drop`.
+Nobody else has checked that change.
 
 ## The simulator waits for a damaged batch to be mended after a vouch too
 

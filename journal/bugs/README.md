@@ -40,6 +40,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
 - [evidence-lost-at-a-kill](evidence-lost-at-a-kill.md): A replica that was killed just after it halted lost its evidence.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
+- [failed-deposit-stalls](failed-deposit-stalls.md): In Rust, a deposit that failed made its handler's later failure a stall.
 - [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
 - [false-books-are-added-up-free](false-books-are-added-up-free.md): A guest could have the kernel read long rows for next to no fuel.
 - [false-summary-restored](false-summary-restored.md): A checkpoint with a false summary passed replay and was restored.
@@ -112,9 +113,10 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-split-app-runs-wrongly](old-split-app-runs-wrongly.md): A split app that was built earlier was deployed, and ran a destroyed actor's timer.
 - [old-task-carries-a-value](old-task-carries-a-value.md): A row that an old task carried out of its map, or swapped, lost its new fields.
-- [old-task-held-for-other-work](old-task-held-for-other-work.md): An old task that took a row out, did other work and put it back paused its vat.
+- [old-task-held-for-other-work](old-task-held-for-other-work.md): An old task that takes a row out, does other work and puts it back pauses its vat.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
 - [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
+- [old-task-sweeps-a-row-away](old-task-sweeps-a-row-away.md): An old task that never ends could carry a changed row off without its new fields.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
 - [one-full-disk-stops-healing](one-full-disk-stops-healing.md): One node with a full disk stopped all healing.
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
@@ -231,6 +233,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
 - [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md): In TypeScript, a stale copy could be written back by another function.
 - [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
+- [ts-stale-list-refilled](ts-stale-list-refilled.md): In TypeScript, a list could be emptied and filled again from a stale copy.
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
 - [ts-walk-refuses-ordinary-code](ts-walk-refuses-ordinary-code.md): In TypeScript, the search for stale copies refused ordinary code.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
@@ -276,6 +279,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
+- [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md): In Rust, an upgrade can narrow keys and strings that stand behind a value which checks itself.
 - [plain-enum-variant-misread](plain-enum-variant-misread.md): In Rust, a variant of an untagged enum without `#[data]` can come back as another.
 - [uncommitted-ack-hides-a-fork](uncommitted-ack-hides-a-fork.md): After a vouch, a payment can reach nobody, with no incident, if its uncommitted batches took in an ack.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

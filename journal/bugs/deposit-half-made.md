@@ -24,4 +24,4 @@ None.
 
 ## Independent check
 
-By reading, the amounts are taken back exactly, also if an asset is named twice or had only rights before.
+By reading, the amounts are taken back exactly, also if an asset is named twice or had only rights before. But those writes [counted as effects](failed-deposit-stalls.md), which is fixed.

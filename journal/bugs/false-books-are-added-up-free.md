@@ -23,3 +23,8 @@ The three tests of `kernel/false_books`. Each was seen to fail without its fix.
 ## Cost
 
 A long hold or page takes more fuel in a read.
+
+## Independent check
+
+By reading, no honest actor reaches either cap. A status has 13 members of fixed size, which come to under 300 bytes. A branch's result has the names that it owns or has moved, and the library counts each
+with 13 bytes for its amount against [its bound](recount-too-large.md) of 1 MiB. Nothing was run at those bounds beyond the existing tests.

@@ -28,3 +28,7 @@ The trial value has the tags that stand beside a reference or a union, a key tha
 
 The schemas of such types say more, so a module that is rebuilt may differ from its own earlier build. State whose keys gain a variant needs a migration, as it always did if the enum had no doc comments. An argument that does not fit is decoded three times.
 Two of the tests' Rust modules grew by 5% and 10%.
+
+## Independent check
+
+The trial value is refused too early if a value with a `try_from` must come first. That was reproduced, and [is open](narrowed-behind-a-checked-value.md). The rest of the probe and `flattened.rs` were only read, and nothing else was found.

@@ -21,3 +21,7 @@ The deploy refuses the enum, and says to put the map first or to add a tag (`sdk
 ## Cost
 
 None but that refusal.
+
+## Independent check
+
+The refusal and its test were read, and nothing was found. No other types were tried.

@@ -17,8 +17,8 @@ The burden of proof is turned round. Old code never drops the new fields of a va
 
 | An old task that has read rows of a map | Happens |
 |---|---|
-| Removes one, and later puts it back or [moves it](old-task-moves-a-row.md) | The fields go with the row, as before |
-| Removes one, and writes or sends its value elsewhere, answers, ends or fails while it is out, or takes out over 4 MiB | That crank is held back, unless `may_drop` (`kernel/src/taken.rs`) |
+| Removes one, and then only reads, removes and sleeps until it puts it back or [moves it](old-task-moves-a-row.md) | The fields go with the row, as before |
+| Removes one, and does anything else, ends or fails while it is out, or takes out over 4 MiB | That crank is held back, unless `may_drop` (`kernel/src/taken.rs`) |
 | Destroys the actor | The same, for those rows and for the root value |
 | Writes over one, whose value it gives to another row of the map, or with which another row exchanges a member, in any of its cranks | The same, unless `is_move` says which row is which (`kernel/src/overwritten.rs`) |
 | Writes over one in any other way | That is a change of the row, and `up` is shown it |
@@ -45,14 +45,14 @@ and `stale::a_migration_says_whether_new_fields_may_be_dropped` asks TypeScript'
 
 ## Cost
 
-An old task that consumes a row, or destroys its actor, after new code has set a new field there, pauses its vat until a version with `may_drop` is deployed or the app is rolled back. So does one that passes such a row to another actor while it is out,
+An old task that consumes a row, or destroys its actor, after new code has set a new field there, pauses its vat until a version with `may_drop` is deployed or the app is rolled back. So does one that calls another actor while it has such a row out,
 one that happens to give a row the former value of such a row, as a transfer of a whole balance to an empty account does, and one that goes on after it has written over 2 MiB of them. A swap with an await between its writes is held at the second, and cannot be followed.
 
 A saved task has three new members, which is a change of format. The guest ABI has a new variant, `Direction::Dropped`. An old task pays for up to four more runs of the migration for each row that it writes over. Those are changes of results.
 
 ## Independent check
 
-An ordinary task [was held for nothing](old-task-held-for-other-work.md). The rest was read. Tidewater's migrations can all be undone exactly, so its upgrade holds no task. A task that is held names the actor, the map and both remedies in `crank vat list`.
+An ordinary task [is held for nothing](old-task-held-for-other-work.md), and no safe fix is possible. The rest was read. Tidewater's migrations can all be undone exactly, so its upgrade holds no task. A task that is held names the actor, the map and both remedies in `crank vat list`.
 
 The proof above holds. To hold back every write would pause each upgrade that adds a field, and to hold back none of the doubtful ones would mix up rows. For the same reason the holds that remain cannot go: a task that consumes a row makes the
 same asks as one that carries it off.

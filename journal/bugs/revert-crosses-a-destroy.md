@@ -22,3 +22,7 @@ That test, in both languages, for a sale and for a credit. It was seen to fail w
 ## Cost
 
 The escrow's message `revert` has `recovery`.
+
+## Independent check
+
+By reading, a revert names the recovery that the home has confirmed for its change, and both languages drop it by the same rule as the end of a hold, before any wait. Nothing was found.

@@ -12,17 +12,15 @@
 //! explain is [looked for](crate::overwritten).
 //!
 //! A row that the task has read and taken out could go anywhere: to another map, the root value, a message or a result. The
-//! kernel does not try to follow it there. While such a row is *out*, the task may not answer, end or fail, nor write or send its value
-//! [elsewhere](crate::outlets). A crank that would is held back, unless the migration lets the row's new fields go.
+//! kernel does not try to follow it there. While such a row is *out*, the task may only read, remove and sleep. A crank that does
+//! more, ends the task or fails is held back, unless the migration lets the row's new fields go.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crank_abi::Ask;
 use serde::{Deserialize, Serialize};
 
 use self::origin::origin;
 use crate::actors::{Place, RowName};
-use crate::outlets::Outlets;
 use crate::overwritten::{Change, Overwritten};
 use crate::reader::Halt;
 use crate::rules::{ADDED_ROWS_MAX, ASK_FUEL, ROW_KEY_BYTES_MAX, TAKEN_BYTES_MAX};
@@ -100,7 +98,8 @@ pub(crate) struct Moves {
     /// The rows that it has taken out of a map which the task had read.
     out: BTreeSet<RowName>,
     overwritten: Overwritten,
-    outlets: Outlets,
+    /// Whether it has done more than read, remove and sleep.
+    pub has_outlet: bool,
     /// Whether the rows that were out before it need no further watching.
     has_settled: bool,
 }
@@ -123,13 +122,6 @@ impl Moves {
     #[cold]
     pub fn read(&mut self, map: &str) {
         self.read.insert(map.into());
-    }
-
-    #[inline]
-    pub fn note(&mut self, earlier: &Taken, ask: &Ask<'_>) {
-        if !(self.read.is_empty() && earlier.read.is_empty()) {
-            self.outlets.note(ask);
-        }
     }
 
     pub fn has_read(&self, earlier: &Taken, map: &str) -> bool {
@@ -215,31 +207,17 @@ impl Moves {
         let bytes = earlier.bytes + self.taken.values().flatten().map(weight).sum::<usize>();
         // Other code may have made a row anew, which would now be kept in the place of one that is out.
         let takes_again = self.taken.iter().any(|it| it.1.is_some() && earlier.out.contains(it.0));
-        let may_wait =
-            goes_on && !self.outlets.has_answer() && !takes_again && bytes < TAKEN_BYTES_MAX;
-        if may_wait && self.outlets.is_empty() {
+        if goes_on && !self.has_outlet && !takes_again && bytes < TAKEN_BYTES_MAX {
             return Ok(());
         }
         let before = earlier.out.iter().filter(|row| !matches!(self.taken.get(row), Some(None)));
         let before = before.filter_map(|row| Some((row, earlier.rows.get(row)?)));
         let now = self.out.iter().filter_map(|row| Some((row, self.taken.get(row)?.as_ref()?)));
-        let mut has_settled = true;
         for (row, whole) in before.chain(now) {
-            let (map, whole) = (Some(row.map()), whole.read()?);
-            match lens.check_drop(map, whole, Doubt::Removal, fuel) {
-                // It may yet be put back.
-                Err(Halt::Failure(_))
-                    if may_wait && !self.outlets.contain(&lens.show(map, whole, fuel)?, fuel) =>
-                {
-                    has_settled = false;
-                }
-                verdict => verdict?,
-            }
+            lens.check_drop(Some(row.map()), whole.read()?, Doubt::Removal, fuel)?;
         }
-        if has_settled {
-            self.out.clear();
-        }
-        self.has_settled = has_settled;
+        self.out.clear();
+        self.has_settled = true;
         Ok(())
     }
 

@@ -82,6 +82,7 @@ class Copies {
     if (!this.now) return;
     this.now.waits++;
     this.now.empty = [];
+    this.now.cleared = [];
     this.now.ages.forEach((age, read, ages) => ages.set(read, Math.max(age, this.#readBeside.has(read.root) ? UNWATCHED : WATCHED)));
   }
 
@@ -118,6 +119,15 @@ class Copies {
     const names = unite(value.filter((thing) => this.isFresh(thing) && !thing.isComputed).map(({ place }) => nameOf(place)));
     if (names.length === 1) this.now.empty = unite(this.now.empty, names);
     return names.length === 1;
+  }
+
+  /** After `this.list.length = 0`, what is added to that list takes the place of what it had. */
+  clear(place) {
+    if (this.now) this.now.cleared = unite(this.now.cleared, [nameOf(place)]);
+  }
+
+  isCleared(place) {
+    return this.now?.cleared.includes(nameOf(place));
   }
 
   isFresh(thing) {

@@ -14,7 +14,8 @@ const STRICT: u8 = b'D';
 const LENIENT: u8 = b'E';
 const PURSE: &str = "purse/p";
 
-const CARRIES: [&str; 8] = [
+const CARRIES: [&str; 9] = [
+    "ask and put back",
     "archive",
     "hold",
     "send",
@@ -123,19 +124,17 @@ fn nor_if_it_changes_rows_where_they_are_or_removes_what_it_has_not_read() {
 }
 
 #[test]
-fn nor_if_it_does_other_work_while_a_row_is_out_and_then_puts_that_back() {
-    let (mut cluster, task) = stage("ask and put back", 2);
+fn an_old_task_that_never_ends_is_held_back_before_a_changed_copy_takes_a_rows_place() {
+    let (mut cluster, task) = stage("sweep", 2);
     cluster.call(PURSE, "freeze", &(1, true)).bytes();
-    wake(&mut cluster);
-    assert!(!cluster.fate(task).is_open(), "it is held back");
-    cluster.wait(task).bytes();
-    assert_eq!(frozen(&cluster), ["holder 0"]);
-    cluster.assert_replays(1);
+    (0..3).for_each(|_| wake(&mut cluster));
+    assert_eq!(frozen(&cluster), ["holder 0"], "the new field is lost");
+    assert_held_back(&cluster, task, "sweep");
 }
 
 #[test]
 fn an_old_task_can_neither_end_nor_fail_while_a_row_is_out() {
-    for way in ["call for a fee", "call for a fee and fail"] {
+    for way in ["call for a fee", "call for a fee and fail", "wait and fail"] {
         let (mut cluster, task) = stage(way, 2);
         cluster.call(PURSE, "freeze", &(1, true)).bytes();
         wake(&mut cluster);

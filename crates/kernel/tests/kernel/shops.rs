@@ -178,6 +178,18 @@ fn a_deposit_that_fails_adds_nothing_though_its_handler_goes_on() {
 }
 
 #[test]
+fn nor_does_it_make_a_later_failure_of_that_handler_a_stall() {
+    let stock = [("seats".into(), 100), ("full".into(), i64::MAX)];
+    for mut cluster in shops_on(1, &stock).into_iter().rev() {
+        cluster.call(SHOP, "try_and_fail", &[("seats", 5), ("full", 1)]).failure();
+        cluster.call(SHOP, "try_and_fail", &[("seats", 5), ("full", 1), ("rooms", 1)]).failure();
+        cluster.assert_no_incidents();
+        cluster.call(SHOP, "try_and_fail", &[("seats", 5)]).stall();
+        cluster.call(SHOP, "try_and_fail", &[("seats", 5), ("rooms", 1)]).stall();
+    }
+}
+
+#[test]
 fn a_burst_of_credits_at_a_branch_leaves_the_home_room_for_deposits() {
     // With so many assets, the branches begin with no room at all.
     let stock: Vec<_> = (0..8000).map(|item| (format!("item{item}"), 1_000_000)).collect();

@@ -124,25 +124,38 @@ impl<'a, S: Store> Home<'a, S> {
         }
     }
 
-    /// Adds to an asset out of the home's own room, and says whether that sufficed. It never waits.
-    pub fn deposit(&mut self, asset: &str, amount: i64) -> bool {
-        let mut account = self.account(asset);
-        let has_room = match self.status.stage {
-            // Its rights mean nothing until the account is corrected.
-            Stage::Recovering => account.owned.checked_add(amount).is_some(),
-            _ => self.rights(&account).allow(amount),
-        };
-        if has_room {
+    /// Adds to assets out of the home's own room, or gives the place of one for which that is too little. It never waits.
+    ///
+    /// Only the last write counts as an effect, so a deposit that fails has none.
+    pub fn deposit<N: AsRef<str>>(&mut self, amounts: &[(N, u64)]) -> Result<(), usize> {
+        let last = amounts.len().saturating_sub(1);
+        for (place, (asset, amount)) in amounts.iter().enumerate() {
+            let mut account = self.account(asset.as_ref());
+            let amount = i64::try_from(*amount).ok().filter(|amount| match self.status.stage {
+                // Its rights mean nothing until the account is corrected.
+                Stage::Recovering => account.owned.checked_add(*amount).is_some(),
+                _ => self.rights(&account).allow(*amount),
+            });
+            let Some(amount) = amount else {
+                // The handler may go on, so its crank's failure cannot be relied on to take these back.
+                if place > 0 {
+                    amounts[..place].iter().for_each(|it| self.take_back(it.0.as_ref(), it.1));
+                    self.store.set_bookkeeping(false);
+                }
+                return Err(place);
+            };
+            if last > 0 && (place == 0 || place == last) {
+                self.store.set_bookkeeping(place < last);
+            }
             account.owned = account.owned.wrapping_add(amount);
-            self.store.set_account(asset, &account);
+            self.store.set_account(asset.as_ref(), &account);
         }
-        has_room
+        Ok(())
     }
 
-    /// Takes back a deposit of this crank.
-    pub fn take_back(&mut self, asset: &str, amount: i64) {
+    fn take_back(&mut self, asset: &str, amount: u64) {
         let account = self.account(asset);
-        let owned = account.owned.wrapping_sub(amount);
+        let owned = account.owned.wrapping_sub_unsigned(amount);
         self.store.set_account(asset, &Account { owned, ..account });
     }
 

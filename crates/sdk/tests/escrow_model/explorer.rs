@@ -35,7 +35,8 @@ impl<const PAGE_BYTES: usize> Model for Explorer<PAGE_BYTES> {
     fn init_states(&self) -> Vec<World> {
         let mut world = World { truth: self.size.opening.map(i128::from), ..World::default() };
         for (asset, amount) in changes_of(self.size.opening) {
-            assert!(self.at_home(&mut world, |mut home| home.deposit(&asset, amount)));
+            let amounts = [(&asset, amount.try_into().unwrap())];
+            assert!(self.at_home(&mut world, |mut home| home.deposit(&amounts).is_ok()));
         }
         vec![world]
     }

@@ -116,6 +116,7 @@ function callList(walk, asked, isMap) {
   }, callbacks.length > 0);
 
   self.forEach((thing) => (thing.isShuffled = true));
+  if (["push", "unshift", "splice"].includes(name)) refill(walk, asked);
   if (name === "fill") walk.put(self, ANY, given[0], node, node.expression.expression.getText());
   else if (isAdd) walk.put(self, ADDED, isMap ? tupleOf(...given) : given.flat(), node);
   if (isMap && ["get", "keys", "values"].includes(name)) return name === "get" ? items : listOf(name === "keys" ? keys : items);
@@ -132,6 +133,16 @@ function callList(walk, asked, isMap) {
   const all = [walk.contents(self), ...given, results];
   const mixed = walk.copies.mix(...all, ...partsOf(self));
   return walk.source.isPrimitive(node) ? mixed : [opaque(name !== "with" && mixed.some((thing) => thing.compared) ? mixed : all.flat())];
+}
+
+/** What is added to a list of the state replaces nothing, unless its items have been thrown away. */
+function refill(walk, { node, name, self, given }) {
+  const { copies } = walk, text = node.expression.expression.getText(), [from, count] = node.arguments?.map((it) => it.getText()) ?? [];
+  const clears = name === "splice" && from === "0" && (count === undefined || [`${text}.length`, "Infinity"].includes(count)) && walk.source.isForEffect(node);
+  for (const { place } of self.filter((thing) => copies.isFresh(thing) && !thing.isComputed)) {
+    if (clears) copies.clear(place);
+    if (copies.isCleared(place)) copies.write(place, listOf(given.slice(name === "splice" ? 2 : 0).flat()), walk.site(node, text));
+  }
 }
 
 /** What lists were put together from. */

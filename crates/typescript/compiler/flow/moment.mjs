@@ -13,9 +13,11 @@ const CARRIED_DEPTH_MAX = 3;
 
 export class Moment {
   /** The age of each read that may have been made, the value of each variable that has been assigned, and how often the task may have waited. */
-  constructor(ages = new Map(), assigned = new Map(), waits = 0, empty = []) {
+  constructor(ages = new Map(), assigned = new Map(), waits = 0, empty = [], cleared = []) {
     /** The names of the places that have been found empty since the last wait. */
     this.empty = empty;
+    /** The names of the lists whose items have been thrown away since then. */
+    this.cleared = cleared;
     this.waits = waits;
     this.ages = ages;
     this.assigned = assigned;
@@ -23,7 +25,7 @@ export class Moment {
 
   copy() {
     spend(this.ages.size + this.assigned.size);
-    return new Moment(new Map(this.ages), new Map(this.assigned), this.waits, this.empty);
+    return new Moment(new Map(this.ages), new Map(this.assigned), this.waits, this.empty, this.cleared);
   }
 
   valueOf(variable) {
@@ -37,6 +39,7 @@ export class Moment {
     const joined = one.copy();
     joined.waits = Math.max(one.waits, other.waits);
     joined.empty = one.empty.filter((name) => other.empty.includes(name));
+    joined.cleared = one.cleared.filter((name) => other.cleared.includes(name));
     other.ages.forEach((age, read) => joined.ages.set(read, Math.max(age, one.ages.get(read) ?? FRESH)));
     for (const variable of unite([...one.assigned.keys()], [...other.assigned.keys()])) {
       const [these, those] = [one.valueOf(variable), other.valueOf(variable)];

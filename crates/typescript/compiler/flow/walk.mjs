@@ -226,15 +226,21 @@ export class Walk {
       const setters = isField || step.name === undefined ? [] : get([thing], step).filter((it) => it.code && ts.isSetAccessor(it.code.node));
       this.callAll(setters, { node, self: [thing], given: [value] });
       if (thing.isActor) {
-        for (const root of [...this.fields].filter((name) => name === (step.name ?? name))) copies.write({ root, path: [] }, value, site);
+        for (const root of [...this.fields].filter((name) => name === (step.name ?? name))) this.#write({ root, path: [] }, value, site);
       } else if (!thing.isComputed) {
-        if (text && step !== ADDED && copies.isFresh(thing)) copies.write({ ...thing.place, path: [...thing.place.path, step] }, value, site);
+        if (text && step !== ADDED && copies.isFresh(thing)) this.#write({ ...thing.place, path: [...thing.place.path, step] }, value, site);
+        if (step.name === "length" && value[0]?.constant === "0" && copies.isFresh(thing)) copies.clear(thing.place);
         const isOneMember = isAssignment && targets.length === 1 && thing.round?.isOpen && step.name !== undefined;
         if (isOneMember) copies.now?.assigned.set(thing.variableFor(step, (variable) => copies.now?.valueOf(variable) ?? []), value);
         // What is appended to a list of the state is from then on as current as the rest of it.
         else if (step !== ADDED || !copies.isFresh(thing)) thing.members.push([step, value]);
       }
     }
+  }
+
+  #write(place, value, site) {
+    this.copies.write(place, value, site);
+    if (value.length > 0 && value.every((it) => it.isList && it.members.length + it.bases.length === 0)) this.copies.clear(place);
   }
 
   /** Calls whatever a value may be. */

@@ -93,7 +93,10 @@ export class Home {
       this.status.stage === "recovering" ? account.owned + amount <= AMOUNT_MAX : allow(this.rights(account), amount);
     const full = amounts.find(([, amount], place) => !hasRoom(accounts[place], amount));
     if (full !== undefined) return full[0];
+    const last = amounts.length - 1;
     amounts.forEach(([asset, amount], place) => {
+      // As in Rust, only the last write counts as an effect.
+      if (last > 0 && (place === 0 || place === last)) store.setBookkeeping(place < last);
       apply(accounts[place], amount);
       store.setAccount(asset, accounts[place]);
     });

@@ -178,6 +178,51 @@ export class Till {
     this.list = list.map((n) => n + 1); // error: `list` is stale
   }
 
+  @method async refilled(way: number): Promise<void> {
+    const old = [...this.list];
+    await pause();
+    if (way === 0) {
+      this.list.length = 0;
+      this.list.push(...old, 1); // error: `old` is stale
+    } else if (way === 1) {
+      this.list.splice(0, this.list.length, ...old); // error: `old` is stale
+    } else if (way === 2) {
+      this.list.splice(0);
+      for (const n of old) this.list.unshift(n + 1); // error: `n` is stale
+    } else if (way === 3) {
+      this.list.splice(0, this.list.length);
+      this.list.splice(0, 0, ...old); // error: `old` is stale
+    } else if (this.list.length < 9) {
+      this.list = [];
+      this.list.push(...old); // error: `old` is stale
+    }
+  }
+
+  @method async putBack(way: number): Promise<void> {
+    const batch = [...this.list];
+    try {
+      this.list.length = 0;
+      await pause();
+    } catch {
+      return void this.list.push(...batch);
+    }
+    if (way === 0) {
+      const now = this.list.splice(0);
+      this.list.push(...batch);
+      this.list.push(...now);
+    } else if (way === 1) {
+      const now = [...this.list];
+      this.list.length = 0;
+      this.list.push(...batch, ...now);
+    } else if (way === 2) {
+      this.list.splice(0, 1);
+      this.list.splice(0, 0, ...batch);
+    } else {
+      this.list.length = 0;
+      this.list.push(way);
+    }
+  }
+
   @method async inRows({ id, other }: { id: string; other: string }): Promise<void> {
     const old = this.rows.get(id)!;
     await pause();

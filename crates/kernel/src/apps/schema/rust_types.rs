@@ -216,3 +216,36 @@ fn a_flattened_option_may_not_gain_a_field_that_it_needs() {
     assert!(takes::<Flat<Old>, Flat<Option<Old>>>() && !takes::<Flat<Option<Old>>, Flat<Old>>());
     assert!(takes::<Flat<Empty>, Flat<Option<Old>>>());
 }
+
+#[data]
+#[serde(try_from = "String")]
+struct Currency(String);
+
+impl TryFrom<String> for Currency {
+    type Error = &'static str;
+
+    fn try_from(code: String) -> Result<Self, Self::Error> {
+        if code.len() == 3 { Ok(Self(code)) } else { Err("a currency has three letters") }
+    }
+}
+
+#[data]
+struct InCurrency<T> {
+    currency: Currency,
+    #[serde(flatten)]
+    rest: T,
+}
+
+/// This is the known issue `narrowed-behind-a-checked-value`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the check takes [true, true, true, true]")]
+fn narrower_keys_and_strings_are_seen_behind_a_value_that_checks_itself() {
+    type Keyed<K> = Holder<BTreeMap<K, u8>>;
+    let taken = [
+        takes::<InCurrency<Keyed<u64>>, InCurrency<Keyed<u16>>>(),
+        takes::<InCurrency<Holder<String>>, InCurrency<Holder<SocketAddr>>>(),
+        takes::<(Currency, Keyed<u64>), (Currency, Keyed<u16>)>(),
+        takes::<(Currency, String), (Currency, SocketAddr)>(),
+    ];
+    assert!(!taken.contains(&true), "the check takes {taken:?}");
+}

@@ -75,6 +75,17 @@ pub mod old {
                         return Err(crankworks::Error::new("no"));
                     }
                 }
+                "wait and fail" => {
+                    take()?;
+                    ctx.yield_now().await;
+                    return Err(crankworks::Error::new("no"));
+                }
+                "sweep" => loop {
+                    if let Some(card) = ctx.with(|it| it.cards.take(&0))? {
+                        ctx.with(|it| it.archive.insert(&0, &card.plus(-1)))?;
+                    }
+                    ctx.sleep(Duration::from_secs(100)).await;
+                },
                 "call and remove" => {
                     other.receive(get(0)?).await?;
                     ctx.with(|it| it.cards.remove(&0))?;

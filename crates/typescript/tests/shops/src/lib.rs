@@ -51,6 +51,14 @@ impl Shop {
         ctx.escrow().deposit(amounts).is_ok()
     }
 
+    /// Tries that, and fails in a later crank.
+    #[public]
+    async fn try_and_fail(ctx: Context<Self>, amounts: Vec<(String, u64)>) -> Result<()> {
+        _ = ctx.escrow().deposit(amounts);
+        ctx.sleep(Duration::from_millis(1)).await;
+        Err(crankworks::Error::new("no"))
+    }
+
     #[public]
     async fn change(ctx: Context<Self>, order: Order) -> Result<()> {
         Ok(ctx.escrow().apply(order.changes).await?)

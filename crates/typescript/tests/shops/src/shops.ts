@@ -33,6 +33,13 @@ export class Shop {
     }
   }
 
+  /** Tries that, and fails in a later crank. */
+  @method async try_and_fail(amounts: [string, u64][]): Promise<void> {
+    this.try_deposit(amounts);
+    await ctx.sleep(1);
+    throw new Error("no");
+  }
+
   @method async change({ changes }: Order): Promise<void> {
     await ctx.escrow.apply(Object.fromEntries(changes));
   }
