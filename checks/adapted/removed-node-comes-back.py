@@ -74,7 +74,7 @@ context = c.tls(); context.set_alpn_protocols([]); context.load_cert_chain(stole
 def greet(node, charter):
     s = context.wrap_socket(socket.create_connection(("127.0.0.1", c.base + 10 + node), 5), server_hostname="node.crank.invalid")
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    s.sendall(b"crank\0\5\0" + frame(b"\0" + charter + number(4) + number(1 << 62) + b"\1\1" + text("x") + b"\0" + number(node) + b"\0\1\0\0")); file = s.makefile("rb")
+    s.sendall(b"crank\0\6\0" + frame(b"\0" + charter + number(4) + number(1 << 62) + b"\1\1" + text("x") + b"\0" + number(node) + b"\0\1\0\0")); file = s.makefile("rb")
     hello = file.read(struct.unpack("<I", file.read(24)[8:12])[0]); at = 1 + hello[0]
     for _ in range(9): at = take(hello, at)[1]
     charter = hello[:at]; at = take(hello, at)[1]
