@@ -1,6 +1,6 @@
 # Bugs, and what found them
 
-Every bug found in the system once its parts ran together. A seed is given for the build on which it failed; on a later build it
+Every bug found in the system from when its parts first ran together until `72f2b53`. Later ones have [a file each](bugs/README.md). A seed is given for the build on which it failed; on a later build it
 is another run.
 
 ## Wrong answers, or a way to them
@@ -233,7 +233,7 @@ for a client to stop a kernel, and nothing that differs between replicas. Each o
 - **A `#` method or an `accessor` field of a TypeScript actor worked until the actor was stored,** and then threw. The build refuses them.
 
 One limit remains, and `docs/upgrades.md` now states it: a field that a call sets to its first value stores nothing, so it follows a
-later version's first value.
+later version's first value. That has since been [fixed](bugs/first-value-forgotten.md).
 
 Suspected from reading and not reproduced: methods are compared only with the active version, so a field that one version drops and the
 next brings back with another type could fail an older timer; and a page of rows is limited by its size before migration.
@@ -326,9 +326,9 @@ and a token scoped to `sale/shoes@*/*` did. The kernel now gives an event the id
 answered that it was too old. The door took that for a wrong clock, dated the call anew and sent it again, by when the first request's key was
 forgotten. The door now corrects its clock but keeps the time that the call has waited, and gives up at a second such answer. The judge had excused this, and found it once it was tightened.
 
-**Not fixed: a split actor may never work again after a forced recovery** (seeds 1673 and 1799107652000649). The escrow protocol assumes that no message is lost
+**A split actor might never work again after a forced recovery** (seeds 1673 and 1799107652000649). The escrow protocol assumes that no message is lost
 and that no part goes back in time. After `crank vouch --accept-loss`, reads of such an actor can time out for ever, or its kernels never come to rest.
-The simulator still demands that the cluster work again, so these seeds fail. [recovery.md](../docs/recovery.md) states the limit.
+The simulator demanded that the cluster work again, so these seeds failed. That has since been [fixed](escrow-recovery.md).
 
 ## Found by an independent review of split actors
 
@@ -404,7 +404,7 @@ But a node forgets a leader whose connection closes, only that leader could name
 missed it, since its cut is silent. The independent check met it on both clusters that had its new fault `cut_between_leaders`. Relayed packets now go to the route's
 last known leader, and a stream keeps its relay when it finds the same leader again. The first fix kept that name in the stream, and an independent check found it
 incomplete: a leader that was elected, or a stream that was first used, after the connection had closed had no name, and waited until the link healed.
-**Not fixed:** two leaders that have never heard of each other still wait for their link.
+Two leaders that had never heard of each other still waited for their link, which has since been [fixed](bugs/leaders-never-met.md).
 
 **The load generator never caught up once it had fallen behind.** One run at peak settled 66,000 a second with half of the machine idle, at a p99 of 27 s.
 The generator gave all overdue orders to one of its threads. They now take turns, and offered 330,000 requests a second the same cluster settles 198,000 where it settled 80,000.
@@ -413,5 +413,5 @@ Our first guess, Tokio's budget for a task, had been dealt with long before. Ear
 **A relayed packet could name an old leader with the next term.** That node would have answered that the next term was over, and the sender would have ignored the real
 leader for two election timeouts. Found by an independent reading, and not seen in a run. A route now remembers its last leader with that leader's own term.
 
-**Not fixed: a command was refused because its module "is not installed",** for which the simulator knew no cause (seed 77003621 at `f68bfad`, the only failure of 4,000).
-Whether the system or the simulator's expectation is wrong is not known.
+**A command was refused because its module "is not installed",** for which the simulator knew no cause (seed 77003621 at `f68bfad`, the only failure of 4,000).
+Whether the system or the simulator's expectation was wrong was not known then. It was the system, and has since been [fixed](bugs/late-install-drops-next-module.md).

@@ -20,7 +20,7 @@ The reproduction still showed. Now the control kernel takes input while disks ar
 
 ## Test
 
-`only_the_map_changes_while_disks_are_short_of_room`. With the fix taken out, that failed. `a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room` guards the first cause, and was not run against the code from before. The reproduction no longer shows the bug.
+`only_the_map_changes_while_disks_are_short_of_room`. With the fix taken out, that failed. `a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room`, since replaced by `a_disk_that_stays_full_is_pruned_and_notes_that_once_it_has_room`, guards the first cause, and was not run against the code from before. The reproduction no longer shows the bug.
 
 ## Cost
 
