@@ -281,9 +281,13 @@ a call must cross a cut link while both leaders stay, and then the followers are
 
 An independent check found that first form *weaker* than what it replaced: the link was healed before anything had to cross it again. A second call must now cross
 the cut link after the followers have restarted, while both leaders stay. It is still weaker in one way: carried packets used to meet every other fault, and they
-still meet only this one. The second form has not been checked independently.
+still meet only this one.
 
 The same check found the changed fixture of `crates/audit/tests/tampering.rs`, whose nodes now have a manifest, *as strict* as before.
 
 The form with the second call was checked by reading, by someone who did not write it: *at least as strict as the first form, and it can fail.* It repeats when a lead moves, so it could
 also run out of patience on an unlucky run, and one pass may cover only a silent cut.
+
+A later independent check agrees, by reading, and finds the fault *as strict as it can be*. No node carries packets any more unless a link is cut, so no test can have that go on throughout. What is left is that
+packets which go round a cut meet other faults. The check's `storm` cuts single links amid kills and pauses, and the simulator draws `partial-partition` beside all its other faults. A hundred seeds of it with `kill`, `pause`,
+`wipe`, `rollback`, `power-loss`, `diverge` and `move` passed (run). No probe counts the seeds in which a packet took such a way.

@@ -17,8 +17,8 @@ These were checked by reading, by someone who did not write the changes.
 | `garbage_costs_only_its_own_connection` | *As strict*. Its garbled greeting follows the current version, and its other version can be no real one |
 | The simulator's `flip` | *As strict*. No judge excuses anything for it, and a run must also end with intact tails. It draws one more number for each mix, so the seeds of `failed-seeds.txt` run differently, as that file says they do after any change |
 
-Two more changes have not been checked independently. The test of a false summary now demands that replay and restore both refuse it. The history in memory of
-`explain/record.rs` gives its checkpoints true summaries, since replay now checks them.
+Two more changes had a later independent check. The test of a false summary now demands that replay and restore both refuse it. That is *stricter* (read and run): the forgery is the same, a second kind of replay must refuse it too,
+and the other kernel must still be restored. The history in memory of `explain/record.rs` gives its checkpoints true summaries, since replay now checks them. That is *as strict* (read): two lines of the fixture changed, and no assertion.
 
 ## Dates and keys of calls and commands
 
@@ -198,6 +198,12 @@ An independent check read these changes, and found each at least as strict. Its 
 | `windows_and_packets_are_bounded_in_bytes` counts one more frame, and `a_message_altered_on_its_way..` expects number 1862 for 1861 | The new frame `Taken` has a number too. The same messages are demanded |
 | The simulator demands that what is left of a trade after a vouch is whole or listed | *Stricter.* It did not look at trades that had a part in a loss, unless their answers survived |
 
+The test of the home no longer has a task that survives and is given up, only one that is lost. The home must refuse both, and the task is gone in both. The three other tests that
+were expected to fail keep their steps and demands, and one now runs in both languages. The simulator's new check is skipped in a seed where messages were too old to be listed.
+
+That check also found a true answer that the simulator called false, at seed 60 of `--only majority-wipe`. The seller's leg had been made by a call's first run, and the second run only repeated its answer.
+The simulator now counts that first run as part of the trade, and still demands both legs once. That change has [a check of its own](#a-repeated-calls-first-run).
+
 ## Halts, gaps, removals, two machines and sagas
 
 Read by someone who did not write them.
@@ -211,7 +217,7 @@ Read by someone who did not write them.
 | `--sagas` | *It excuses nothing that it could judge.* A script's entries go unchecked only if its undos can be confused and it neither returned a sum nor failed, since an operator decides those. It does not demand that any request succeeds |
 
 `a_flip_that_has_reached_the_disk_is_mended_from_a_peer..` and `a_batch_that_is_damaged_in_every_memory..` keep their cases, and repeat each with two flipped bits. A replica with peers now searches
-for one bit too, which would have let them pass without a peer or a disk. This last change has been checked only by its author.
+for one bit too, which would have let them pass without a peer or a disk. An independent check found both *stricter* (read and run): every case of one bit is still there, and no search can mend the new ones.
 
 ## The check of the promises
 
@@ -236,16 +242,11 @@ These were checked by reading, by someone who did not write them.
 | `handedOn` has moved to `mistakes/copies.ts` | *As strict.* `toAClosure` is the same function, and must be refused at the line of its write |
 | The comparison of the two escrows forces a repeated read and a recount | *As strict.* It only adds steps, after the random ones. But its demand for a repeated read no longer shows that the random steps meet one |
 
-This has not been checked independently.
+A later independent check read and ran this one.
 
-| Change | Why |
+| Change | Verdict |
 |---|---|
-| The test of `old-task-carries-a-value` shows a swap with no `is_move` | Its copy before an await [is now followed](bugs/old-task-swaps-rows.md), and is a case of the test of moved rows. The fixture's `is_move` now also says no to fewer coins |
-The test of the home no longer has a task that survives and is given up, only one that is lost. The home must refuse both, and the task is gone in both. The three other tests that
-were expected to fail keep their steps and demands, and one now runs in both languages. The simulator's new check is skipped in a seed where messages were too old to be listed.
-
-That check also found a true answer that the simulator called false, at seed 60 of `--only majority-wipe`. The seller's leg had been made by a call's first run, and the second run only repeated its answer.
-The simulator now counts that first run as part of the trade, and still demands both legs once. This change has been checked by nobody but its author.
+| The test of `old-task-carries-a-value` shows a swap with no `is_move`. The fixture's `is_move` now also says no to fewer coins | *Stricter.* The old case, a copy before an await, [is now followed](bugs/old-task-swaps-rows.md). It has the same steps and summary in the test of moved rows, and two more amounts. `is_move` gives the same answers for all three amounts there |
 
 ## Jams and parked vats
 
@@ -261,7 +262,10 @@ An independent check read these changes.
 
 **The simulator's judge after a vouch** called a true `settled` false at seed 60 of `majority-wipe`. *The judge was wrong* (read, not run). The seller's leg had been made by a call's first run,
 whose answer the second run only repeated, and the judge did not count that run towards the trade. It now counts an earlier crank only if that had the same vat and content, had a lost cause,
-and gave the very answer that was repeated. That adds cranks to a trade and excuses none, so a leg that is made twice still shows.
+and gave the very answer that was repeated. That adds cranks to a trade and leaves none out, so a leg that is made twice still shows.
+
+A second independent check found it *weaker in one way, which is now restored* (read). A first run has answered a lost task, so to count it could mark the whole trade as harmed, and a harmed trade need not end. Such a trade was unharmed before the change.
+The first run now counts only towards the legs. With that, the first 500 seeds of `majority-wipe` pass. Only one trade in them had a first run, and it was harmed anyway, so it is `kernel/lost_work` that really tests this.
 
 ## The compile bomb
 
@@ -352,6 +356,7 @@ An independent check counted the reserve's 13 bytes, and saw the test fail with 
 |---|---|
 | `keys::bound_results_of` counts the results that are kept once the kernel is idle, where it waited for every request to end | Those that [are put off](bugs/own-flood-fails-a-request.md) end when keys have expired. The bound is the same |
 | The hogs of `quotas::a_trade_settles_on_a_kernel_that_other_requests..` grow at a reply, and not after a sleep | The test knows that the kernel is full by a hog's failure, and sleepers no longer fail |
+
 ## The kernel adds up a split actor
 
 These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). An independent check has read each change, and agrees with these verdicts.
@@ -373,6 +378,7 @@ The shared shop cannot go stale, since it counts only under its own run's id, an
 |---|---|
 | `bad_input` asks for `Total` and `Totals` where it asked for `ReadBranches` and `BranchResult` | [Those are gone](bugs/old-split-app-runs-wrongly.md). It still demands that no crank reads branches, that none is read beyond the kernels, and that no guest's method runs as a branch's view |
 | The kernel's tests build the TypeScript shop once in a run | Each built it for every cluster, and all builds took turns. The module and all demands are the same |
+
 ## Storage's last known issues
 
 These were changed along with their fixes. An independent check read the old and the new tests, and gave the verdicts.

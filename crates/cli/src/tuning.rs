@@ -25,7 +25,7 @@ pub struct Tuning {
     /// The longest that a client's request waits
     #[arg(long, env = "CRANK_REQUEST_TIMEOUT_MS", value_name = "MS")]
     request_timeout_ms: Option<NonZeroU64>,
-    /// How long an idempotency key is kept. The same on all nodes, and fixed at the first start
+    /// For how long a repeat under a key is safe. The same on all nodes, and fixed at the first start
     #[arg(long, env = "CRANK_KEY_WINDOW_MS", value_name = "MS")]
     pub key_window_ms: Option<NonZeroU64>,
     /// Client operations in progress at one node

@@ -160,7 +160,6 @@ impl Survivors {
         let (mut cranks, mut is_unharmed, mut next) = (vec![first], true, 0);
         while let Some(&crank) = cranks.get(next) {
             next += 1;
-            cranks.extend(self.first_run_of(crank));
             is_unharmed &=
                 self.reopened.get(&crank.id.kernel).is_none_or(|it| crank.id.batch >= *it);
             let successors = self.successors.get(&crank.id).into_iter().flatten();
@@ -176,6 +175,9 @@ impl Survivors {
                 }
             }
         }
+        // A first run has answered a lost task. That is no harm to the request which has got that answer again.
+        let first_runs = Vec::from_iter(cranks.iter().filter_map(|it| self.first_run_of(it)));
+        cranks.extend(first_runs.into_iter().flat_map(|it| self.course(it, matters).cranks));
         Course { cranks, is_unharmed }
     }
 
