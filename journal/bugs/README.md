@@ -227,9 +227,11 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-client-garbles-bytes](ts-client-garbles-bytes.md): The TypeScript client sent a `Buffer` as an object.
 - [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.
 - [ts-copies-misjudged](ts-copies-misjudged.md): In TypeScript, the build refused ordinary helpers, and let a copy pass that was read again between two awaits.
+- [ts-digest-too-narrow](ts-digest-too-narrow.md): In TypeScript, a change with the same digest was written over.
 - [ts-early-rows-unwatched](ts-early-rows-unwatched.md): In TypeScript, a stale row could be written back if many were read after it.
 - [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
 - [ts-frozen-in-part](ts-frozen-in-part.md): In TypeScript, a write was lost inside an object that its author had frozen.
+- [ts-own-value-written-again](ts-own-value-written-again.md): In TypeScript, a row of the handler's own making was written again over a change.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
 - [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md): In TypeScript, a stale copy could be written back by another function.
 - [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
@@ -281,6 +283,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
 - [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md): In Rust, an upgrade can narrow keys and strings that stand behind a value which checks itself.
 - [plain-enum-variant-misread](plain-enum-variant-misread.md): In Rust, a variant of an untagged enum without `#[data]` can come back as another.
+- [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
 - [uncommitted-ack-hides-a-fork](uncommitted-ack-hides-a-fork.md): After a vouch, a payment can reach nobody, with no incident, if its uncommitted batches took in an ack.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
 - [waking-request-keeps-the-reserve](waking-request-keeps-the-reserve.md): A request that keeps waking never gives the reserve up.

@@ -12,7 +12,7 @@ Only the last 256 rows were watched, and a write to any other was let through.
 
 ## Fix
 
-A reading is now a name and a digest of the bytes as they arrived, so about 4,000 fit in half a MiB. Beyond that the oldest are still dropped, but the table is marked. A write to a
+A reading is now a name and a digest of the bytes as they arrived, so about 4,000 fit in 768 KiB. Beyond that the oldest are still dropped, but the table is marked. A write to a
 row of that table which is not watched throws, and says to read the row first. It goes through only if the row is absent, and either it is a removal or every dropped row was absent too.
 
 ## Test

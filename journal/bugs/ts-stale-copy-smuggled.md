@@ -38,9 +38,12 @@ same text as correct code, so that only its author can tell the two apart:
 | Only decided by the copy: `if (old) this.open = false` | it closes whatever happened | it is meant to toggle |
 | Through the state or a reply: `this.n = this.saved`, `this.n = await other.next(old)` | it restores, or takes the other's word | it is meant to add |
 | Under a key that is made from something else: `set(to, oldOfFrom)` | it moves a row | the keys are equal, and nothing checks that |
-| Never read: `set(id, mine)`, an await, `set(id, mine)` | the last writer is to win | others change that row |
+| Never read, and [made anew](ts-own-value-written-again.md): an await, `set(id, { .. })` | the last writer is to win | others change that row |
 | Added to a list that was not [plainly emptied](ts-stale-list-refilled.md): `while (full()) list.pop(); list.push(...old)` | it makes room, and puts a batch back | it empties the list, and the copy is of all of it |
 | Through a package whose result is used: `log(format(old)); this.n = next()` | `format` only formats | it keeps its argument for `next` |
+
+For the last row, the other rule was tried again: that a package keeps all that it is given. It refuses `this.dueAt = add(Date.now(), 30)` and `this.price = new Big(reply).toString()` in `mistakes/everyday.ts`, since
+each package had been shown the old value. The app's text and the package's types are the same whether it keeps its argument or not. In Rust, a crate's `static` carries a copy just as well.
 
 The source of a package and of an `eval` is not read. A write that such code itself makes to the actor meets only the check at run time.
 

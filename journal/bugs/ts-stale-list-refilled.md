@@ -23,6 +23,24 @@ It notes the lists that have been emptied since the last wait: by `length = 0`, 
 
 Some correct code is refused: one that keeps the present items elsewhere, empties the list, and adds the old copy in a call of its own. It builds if it takes the items with `splice(0)`.
 
+## Independent check
+
+Nineteen more ways built (run): a loop of `pop`, `shift` or `splice`; an emptying under an `if`; a length that was kept in a variable; a new list that is not `[]`, or that is filled by another name; a new object or row
+around the list; and `concat` or a spread in place of `push`. So did `push.apply`. All are now refused, and are in `mistakes/refills.ts`, beside the correct handlers that look like them.
+
+A place now counts as emptied if it may have been, for the copies that were old by then. It is emptied by any value that is not made from what it holds, and by a loop that only drops items and that only its length bounds.
+A later read of it is no longer taken for what the others have left there. The cost is that `if (isNewDay) this.list = []`, followed by a `push` of items from before the await, is refused. It builds if the list is first used, or is taken with `splice(0)`.
+A first version also refused `if (isFull) { send(this.list); this.list = [] }`, and a loop that takes out batches. So a list that was used, or that a wait may follow, counts only if it is emptied on every way, as before.
+
 ## Where the line is
 
-A list that loses items in another way, such as by `pop` in a loop or only under an `if`, is not taken for emptied. To drop some items and put a batch back is also what correct code does, and the build does not count items.
+What is left removes items after it has read the list again, by a rule of its own or while it uses them. It then adds an old copy. Each of these is in `mistakes/refills.ts`, as correct code:
+
+| Not refused | Correct, if | Loses a write, if |
+|---|---|---|
+| `while (list.length > most) list.shift()` | it makes room | `most` is 0 |
+| `list.splice(0, count)`, or `filter` | it drops the batch that it has dealt with | that happens to be all |
+| `while (list.length > 0) use(list.shift())` | `use` delivers the item | `use` only logs it |
+| `if (isFull) { use(list); list.length = 0 }` | likewise | likewise |
+
+No stale value takes anything's place there: the handler itself deletes what it can see, as it may with no await at all. Rust allows the same, and the guide says which forms are refused.

@@ -49,5 +49,5 @@ undo, it is then `stalled` (read). That stays as a cost: the same shape wipes ou
 
 ## What it left
 
-See [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md) and [ts-early-rows-unwatched](ts-early-rows-unwatched.md). The digest has 31 bits, so by chance the check at run time misses about one change in two thousand million. Rust has no such check and promises none:
+See [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md) and [ts-early-rows-unwatched](ts-early-rows-unwatched.md). The digest had only 31 bits, [which is fixed](ts-digest-too-narrow.md). Rust has no such check and promises none:
 there, a value can be held only by copying it out of a closure.

@@ -33,3 +33,8 @@ A copy that a package keeps in secret, while it also returns something that is u
 Each of these is told which place to read again. The first three can lose a write: an entry of a record that is put back with no look at its place; a copy that is written after a check of *another* field's version;
 and a member, other than `id`, that is carried over from the old row. The rest are safe, but rare: an old row written under `n + 1` after row `n` was read again; a sum over a list of a copy and a new read;
 `with` on a list, given an old `id`; a memoized function that is given both; and the text of an exception that quoted the member which it is written to.
+
+## Independent check
+
+Some fifty correct handlers were built, with queues, retries, nested records and helper classes. One common form was refused: to put old items back into `rows.get(id) ?? { items: [] }` or `this.groups[id] ?? []`, and save that.
+An object that is made while its place is known to be empty may now go there until the next wait. `beginsAList` in `mistakes/refills.ts` has these, with two wrong handlers that look like them.

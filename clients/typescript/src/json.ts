@@ -4,6 +4,7 @@
 // string, behind a mark that no other string can have because it is random and never leaves.
 
 import { randomUUID } from "node:crypto";
+import { types } from "node:util";
 
 /** An integer in a result: a `number` where that is exact, and a `bigint` beyond 2^53. */
 export type Integer = number | bigint;
@@ -28,14 +29,22 @@ export function stringify(value: unknown): string {
 function mark(this: Record<string, unknown>, name: string, value: unknown): unknown {
   if (typeof value === "bigint") return MARK + value;
   // A `Buffer` has already turned itself into an object.
-  const bytes = [value, this[name]].find((it) => it instanceof Uint8Array);
-  if (bytes) return [...bytes];
-  if ([Map, Set, ArrayBuffer, DataView].some((type) => value instanceof type)) {
-    const type = (value as object).constructor.name;
+  const numbers = [value, this[name]].find(types.isTypedArray);
+  if (numbers) return [...numbers];
+  if (value === null && types.isDate(this[name])) throw new TypeError("JSON cannot hold an invalid date");
+  if (isHollow(value)) {
+    const type = Object.prototype.toString.call(value).slice("[object ".length, -1);
     throw new TypeError(`JSON would have this ${type} empty: give an object or an array`);
   }
   if (typeof value !== "number") return value;
   if (!Number.isFinite(value)) throw new TypeError(`JSON cannot hold ${value}`);
   // It may have been rounded already. As a float, it is refused where an integer is expected.
   return Math.abs(value) > Number.MAX_SAFE_INTEGER ? MARK + value.toExponential() : value;
+}
+
+/** Whether an object keeps its contents where JSON does not look, as a `Map`, a `Blob` or a promise does. */
+function isHollow(value: unknown): boolean {
+  if (typeof value !== "object" || value === null || Array.isArray(value) || types.isBoxedPrimitive(value)) return false;
+  if (types.isMap(value) || types.isSet(value)) return true;
+  return Object.prototype.toString.call(value) !== "[object Object]" && Object.keys(value).length === 0;
 }

@@ -6,6 +6,7 @@ import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 import { type Call, Client, CrankError, newKey, type Read } from "crankworks-client";
 
 type Reply = [status: number, body: string];
@@ -115,6 +116,15 @@ test("bytes are sent as a list, and are never left out", async () => {
   await client.call("t", "i", "m", [Buffer.of(1, 2), { more: Uint8Array.of(3) }]);
   assert.equal(got[0]!.body, '[[1,2],{"more":[3]}]');
   await assert.rejects(async () => client.call("t", "i", "m", new ArrayBuffer(1)), TypeError);
+});
+
+test("nothing that JSON cannot see into is sent empty", async () => {
+  const { client, got } = await serve([[200, line(0)]]);
+  const foreign: unknown = runInNewContext("[Uint8Array.of(1), {}]");
+  await client.call("t", "i", "m", [foreign, Int16Array.of(-2), BigUint64Array.of(2n ** 63n), new Date(0), new (class {})()]);
+  assert.equal(got[0]!.body, '[[[1],{}],[-2],[9223372036854775808],"1970-01-01T00:00:00.000Z",{}]');
+  const hollow = [new Blob(["a"]), new SharedArrayBuffer(1), Promise.resolve(1), [1].values(), runInNewContext("new Map([[1, 2]])"), new Date(NaN)];
+  for (const value of hollow) await assert.rejects(async () => client.call("t", "i", "m", { value }), TypeError);
 });
 
 test("a refused poll says nothing of the call", async () => {

@@ -4,7 +4,7 @@ import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
 import { digest } from "./runtime/engine.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
 import { ABSENT } from "./runtime/readings.ts";
-import { changes, isWatched, noteChange, rowsRead } from "./runtime/state.ts";
+import { changes, isRewritten, isWatched, noteChange, rowsRead } from "./runtime/state.ts";
 import * as wire from "./runtime/wire.ts";
 
 type KeyPart = string | number | bigint | boolean;
@@ -29,8 +29,8 @@ const FIRST_PAGE_ROWS = 4;
 const LARGEST_PAGE_ROWS = 256;
 
 /** The digest of the stored value that has just been passed over. A view has no use for it. */
-function digestSince(start: number): number {
-  return isWatched() ? digest(start, wire.at - start) : 0;
+function digestSince(start: number): string {
+  return isWatched() ? digest(start, wire.at - start) : ABSENT;
 }
 
 /**
@@ -112,7 +112,7 @@ export class Table<K extends Key, V> {
   }
 
   /** The digest of a row as it is now. */
-  private look(key: K): number {
+  private look(key: K): string {
     const start = this.begin(wire.Ask.Get, key);
     wire.ask(start);
     const isThere = wire.readByte() === 1;
@@ -123,13 +123,15 @@ export class Table<K extends Key, V> {
   }
 
   /** Notes that the handler has seen a row's value. */
-  private watch(key: K, read: number): void {
+  private watch(key: K, read: string): void {
     if (isWatched()) rowsRead.note(this.nameOf(key), read);
   }
 
   private checkWrite(key: K, isRemoval: boolean): void {
     const kept = (Array.isArray(key) ? [...key] : key) as K;
-    rowsRead.checkWrite(this.nameOf(key), isRemoval, () => this.look(kept));
+    const name = this.nameOf(key), look = () => this.look(kept);
+    rowsRead.checkWrite(name, isRemoval, look);
+    if (!isRemoval && isRewritten(this.name)) rowsRead.note(name, look);
   }
 
   private nameOf(key: K): string {
@@ -146,7 +148,7 @@ export class Table<K extends Key, V> {
     }
     const reverse = range.reverse ?? false;
     for (let limit = FIRST_PAGE_ROWS, more = true; more; ) {
-      const rows: [K, V, number][] = [];
+      const rows: [K, V, string][] = [];
       more = this.readPage(from, until, reverse, limit, rows);
       limit = Math.min(limit * 2, LARGEST_PAGE_ROWS);
       const readAt = changes;
@@ -166,7 +168,7 @@ export class Table<K extends Key, V> {
   }
 
   /** Says whether the range holds further rows. */
-  private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V, number][]) {
+  private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V, string][]) {
     const start = wire.begin(wire.Ask.Range);
     wire.writeString(this.name);
     wire.writeBytes(from);

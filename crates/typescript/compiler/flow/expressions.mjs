@@ -8,6 +8,8 @@ import { ADDED, ANY, computedFrom, constant, get, listOf, named, opaque, spend, 
 
 const { SyntaxKind } = ts;
 const WRAPPERS = [ts.isParenthesizedExpression, ts.isAssertionExpression, ts.isNonNullExpression, ts.isSatisfiesExpression, ts.isExpressionWithTypeArguments];
+/** The members of a list that are no use of its items. */
+const BLIND = ["length", "push", "unshift", "pop", "shift", "splice"];
 
 const isMember = (node) => ts.isPropertyAccessExpression(node) || ts.isElementAccessExpression(node);
 const bare = (node) => (WRAPPERS.some((is) => is(node)) ? bare(node.expression) : node);
@@ -16,16 +18,22 @@ export function evaluate(walk, wrapped) {
   if (wrapped === undefined || !walk.copies.now) return [];
   spend(50);
   const node = bare(wrapped), { frame } = walk.scope;
-  if (ts.isLiteralExpression(node)) return constant(node.text);
+  if (ts.isLiteralExpression(node) || (ts.isTemplateLiteralToken(node) && node.text !== "")) return constant(node.text);
   if (ts.isIdentifier(node)) return walk.values.set(node, variable(walk, node)).get(node);
   if (node.kind === SyntaxKind.ThisKeyword || node.kind === SyntaxKind.SuperKeyword) return frame.self ?? [];
-  if (isMember(node)) return walk.values.set(node, member(walk, node).value).get(node);
+  if (isMember(node)) {
+    const { value } = member(walk, node);
+    if (!BLIND.includes(wrapped.parent.expression === wrapped && wrapped.parent.name?.text)) walk.copies.use(value);
+    return walk.values.set(node, value).get(node);
+  }
   if (ts.isCallExpression(node) || ts.isNewExpression(node) || ts.isTaggedTemplateExpression(node)) return walk.values.set(node, call(walk, node, {})).get(node);
   if (ts.isAwaitExpression(node)) return awaited(walk, node.expression);
   if (ts.isFunctionLike(node)) return walk.codeOf(node);
   if (ts.isClassExpression(node)) return walk.codeOf(node, walk.scope.variables.set(node, {}).get(node));
-  if (ts.isObjectLiteralExpression(node)) return object(walk, node);
-  if (ts.isArrayLiteralExpression(node)) return array(walk, node);
+  if (ts.isObjectLiteralExpression(node) || ts.isArrayLiteralExpression(node)) {
+    const { empty, waits } = walk.copies.now, [made] = node.elements ? array(walk, node) : object(walk, node);
+    return [Object.assign(made, { madeAt: { empty, waits } })];
+  }
   if (ts.isYieldExpression(node)) {
     const value = evaluate(walk, node.expression);
     frame.yields = unite(frame.yields, node.asteriskToken ? get(itemsOf(walk, value, node), ANY) : value);
@@ -61,7 +69,11 @@ function binary(walk, node, left, operator) {
   const { copies } = walk, right = () => evaluate(walk, node.right);
   if (operator === ",") return right();
   if (["&&", "||", "??"].includes(operator)) {
-    return branch(walk, left, operator !== "&&" || walk.source.isPrimitive(node.right) ? () => fallback(walk, left, right()) : right, () => left);
+    const other = () => {
+      assume(walk, node.left, operator === "&&");
+      return operator !== "&&" || walk.source.isPrimitive(node.right) ? fallback(walk, left, right()) : right();
+    };
+    return branch(walk, left, other, () => left);
   }
   const other = right(), mixed = walk.mix(node, left, other);
   if (operator === "in") walk.values.set(node, get(other.filter((thing) => thing.place), stepBy(left)));

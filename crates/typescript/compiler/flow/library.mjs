@@ -17,11 +17,11 @@ const CHANGES = /^(set.*|define.*|call|apply|bind|register)$/;
 export function callTable(walk, table, { node, name, given: [key = [], value = []] }) {
   const { copies } = walk;
   if (["get", "take"].includes(name)) return copies.read(table, stepBy(key));
-  if (name === "has") return [new Thing({ askedAbout: copies.touch(table, stepBy(key)), isComputed: true })];
+  if (name === "has") return [new Thing({ askedAbout: copies.touch(table, stepBy(key)), askedOf: table, isComputed: true })];
   if (name === "delete") copies.touch(table, stepBy(key));
   if (name === "set") {
     const [keyNode, valueNode] = node.arguments, text = `${node.expression.expression?.getText()}.get(${keyNode?.getText()})`;
-    copies.write({ root: table, path: [stepBy(key)] }, value, walk.site(valueNode ?? node, text));
+    copies.store({ root: table, path: [stepBy(key)] }, value, { ...walk.site(valueNode ?? node, text), isRow: true });
   }
   if (name === "keys") return listOf(input(`key of ${table}`));
   if (name === "entries") return [new Thing({ pull: () => rowOf(copies, table) })];
@@ -62,6 +62,9 @@ export function callLanguage(walk, asked) {
   if (REACTIONS.includes(name)) return react(walk, asked);
   if (receiver && LISTS.test(walk.source.typeNameOf(receiver) ?? "")) return callList(walk, asked, /Map$/.test(walk.source.typeNameOf(receiver)));
   const functions = self.filter((thing) => thing.code);
+  if (["call", "apply"].includes(name) && ["push", "unshift"].includes(receiver?.name?.text)) {
+    for (const { place } of listsOfState(walk, first)) walk.copies.add(place, listOf([], given.slice(1)), walk.site(node, node.arguments[0].getText()));
+  }
   if (name === "call" && functions.length > 0) return walk.callAll(functions, { node, self: first, given: given.slice(1) });
   if (name === "bind" && functions.length > 0 && given.length === 1) return functions.map(({ code }) => new Thing({ code: { self: first, ...code } }));
 
@@ -118,7 +121,7 @@ function callList(walk, asked, isMap) {
   self.forEach((thing) => (thing.isShuffled = true));
   if (["push", "unshift", "splice"].includes(name)) refill(walk, asked);
   if (name === "fill") walk.put(self, ANY, given[0], node, node.expression.expression.getText());
-  else if (isAdd) walk.put(self, ADDED, isMap ? tupleOf(...given) : given.flat(), node);
+  else if (isAdd) walk.put(self, ADDED, isMap ? tupleOf(...given) : given.flat(), node, node.expression.expression.getText());
   if (isMap && ["get", "keys", "values"].includes(name)) return name === "get" ? items : listOf(name === "keys" ? keys : items);
   if (PICKS.includes(name)) return items;
   if (name === "toSpliced") return listOf(given.slice(2).flat(), [walk.contents(self)]);
@@ -135,13 +138,18 @@ function callList(walk, asked, isMap) {
   return walk.source.isPrimitive(node) ? mixed : [opaque(name !== "with" && mixed.some((thing) => thing.compared) ? mixed : all.flat())];
 }
 
+export function listsOfState(walk, value) {
+  return value.filter((thing) => walk.copies.isFresh(thing) && !thing.isComputed);
+}
+
 /** What is added to a list of the state replaces nothing, unless its items have been thrown away. */
 function refill(walk, { node, name, self, given }) {
-  const { copies } = walk, text = node.expression.expression.getText(), [from, count] = node.arguments?.map((it) => it.getText()) ?? [];
-  const clears = name === "splice" && from === "0" && (count === undefined || [`${text}.length`, "Infinity"].includes(count)) && walk.source.isForEffect(node);
-  for (const { place } of self.filter((thing) => copies.isFresh(thing) && !thing.isComputed)) {
-    if (clears) copies.clear(place);
-    if (copies.isCleared(place)) copies.write(place, listOf(given.slice(name === "splice" ? 2 : 0).flat()), walk.site(node, text));
+  const { copies } = walk, text = node.expression.expression.getText(), [from = [], count] = given;
+  const isAll = (place) => count === undefined || node.arguments[1].getText() === "Infinity" || copies.isLengthOf(count, place);
+  const clears = (place) => (from[0]?.constant === "0" || (node.arguments[0]?.getText().startsWith("-") && copies.isLengthOf(from, place))) && isAll(place);
+  for (const { place } of listsOfState(walk, self)) {
+    if (name === "splice" && walk.source.isForEffect(node) && clears(place)) copies.clear(place);
+    copies.add(place, listOf(given.slice(name === "splice" ? 2 : 0).flat()), walk.site(node, text));
   }
 }
 

@@ -13,11 +13,18 @@ const CARRIED_DEPTH_MAX = 3;
 
 export class Moment {
   /** The age of each read that may have been made, the value of each variable that has been assigned, and how often the task may have waited. */
-  constructor(ages = new Map(), assigned = new Map(), waits = 0, empty = [], cleared = []) {
+  constructor(ages = new Map(), assigned = new Map(), waits = 0, empty = [], cleared = [], tested = [], used = []) {
     /** The names of the places that have been found empty since the last wait. */
     this.empty = empty;
-    /** The names of the lists whose items have been thrown away since then. */
+    /**
+     * The places whose contents may have been thrown away since then. Each has its `name`, the ids of the reads that were `old` by then,
+     * and `isDoubtful` if it counts only where all ways have cleared that place.
+     */
     this.cleared = cleared;
+    /** The fields and tables that a condition has looked at since then. */
+    this.tested = tested;
+    /** The names of the places whose contents may have been used since then. */
+    this.used = used;
     this.waits = waits;
     this.ages = ages;
     this.assigned = assigned;
@@ -25,7 +32,7 @@ export class Moment {
 
   copy() {
     spend(this.ages.size + this.assigned.size);
-    return new Moment(new Map(this.ages), new Map(this.assigned), this.waits, this.empty, this.cleared);
+    return new Moment(new Map(this.ages), new Map(this.assigned), this.waits, this.empty, this.cleared, this.tested, this.used);
   }
 
   valueOf(variable) {
@@ -39,7 +46,10 @@ export class Moment {
     const joined = one.copy();
     joined.waits = Math.max(one.waits, other.waits);
     joined.empty = one.empty.filter((name) => other.empty.includes(name));
-    joined.cleared = one.cleared.filter((name) => other.cleared.includes(name));
+    const isInBoth = ({ name }) => [one, other].every(({ cleared }) => cleared.some((it) => it.name === name));
+    joined.cleared = unite(one.cleared, other.cleared).filter((it) => !it.isDoubtful || isInBoth(it));
+    joined.tested = unite(one.tested, other.tested);
+    joined.used = unite(one.used, other.used);
     other.ages.forEach((age, read) => joined.ages.set(read, Math.max(age, one.ages.get(read) ?? FRESH)));
     for (const variable of unite([...one.assigned.keys()], [...other.assigned.keys()])) {
       const [these, those] = [one.valueOf(variable), other.valueOf(variable)];

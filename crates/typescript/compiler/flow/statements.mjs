@@ -1,10 +1,13 @@
 // The walk through each kind of statement.
 
 import ts from "typescript";
+import { within } from "../syntax.mjs";
 import { assignTo, assume, awaited, evaluate, stepOf } from "./expressions.mjs";
-import { callOpaque } from "./library.mjs";
+import { callOpaque, listsOfState } from "./library.mjs";
 import { Moment } from "./moment.mjs";
 import { ANY, get, input, listOf, named, opaque, Thing, unite } from "./things.mjs";
+
+const DROPS = ["pop", "shift", "splice"];
 
 /** Runs a statement, or the expression that is a function's body. */
 export function run(walk, node) {
@@ -92,7 +95,9 @@ function loop(walk, node) {
   const { initializer } = node, isEach = ts.isForOfStatement(node) || ts.isForInStatement(node);
   const all = isEach ? evaluate(walk, node.expression) : [];
   if (initializer && !isEach) ts.isVariableDeclarationList(initializer) ? declareAll(walk, initializer) : evaluate(walk, initializer);
-  const test = () => walk.copies.branchOn(evaluate(walk, isEach ? undefined : node.condition ?? node.expression));
+  // A loop over a copy of a list has a round for each item.
+  let bound = isEach && node.expression.elements?.length === 1 ? get(all.flatMap((thing) => thing.bases.flat()), named("length")) : [];
+  const test = () => walk.copies.branchOn(isEach ? [] : (bound = evaluate(walk, node.condition ?? node.expression)));
   if (!ts.isDoStatement(node)) test();
   walk.repeat(() => walk.inBlock(() => {
     if (node.awaitModifier) walk.wait();
@@ -105,9 +110,23 @@ function loop(walk, node) {
     evaluate(walk, node.incrementor);
     test();
   }));
+  noteEmptied(walk, node, bound);
   // Only a `break` ends a loop that has no condition.
   if (!isEach && ["true", undefined].includes((node.condition ?? node.expression)?.getText())) walk.copies.now = undefined;
   arrive(walk, node);
+}
+
+/** A loop empties a list if it does nothing but drop items, and only the list's length bounds it. */
+function noteEmptied(walk, node, bound) {
+  const { copies, values } = walk, isDrop = (it) => it && ts.isCallExpression(it) && DROPS.includes(it.expression.name?.text);
+  const statements = (node.statement.statements ?? [node.statement]).filter((it) => !ts.isEmptyStatement(it));
+  if (!statements.every((it) => ts.isExpressionStatement(it) && isDrop(it.expression))) return;
+  for (const drop of within(node, isDrop)) {
+    const tested = drop.pos < node.statement.pos || drop.pos >= node.statement.end ? values.get(drop) : [];
+    for (const { place } of listsOfState(walk, values.get(drop.expression.expression) ?? [])) {
+      if (copies.isLengthOf(bound, place, tested)) copies.clear(place);
+    }
+  }
 }
 
 function choose(walk, node) {

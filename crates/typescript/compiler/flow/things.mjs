@@ -57,8 +57,9 @@ export class Thing {
   isComputed = false;
   /** For what was computed from a copy and from what has taken its place, the read that gave the copy. */
   compared = undefined;
-  /** For the answer of a table's `has`, the reads that it may have left unwatched. */
+  /** For the answer of a table's `has`, the reads that it may have left unwatched, and the table. */
   askedAbout = undefined;
+  askedOf = undefined;
   /** Pairs of a step and a value. */
   members = [];
   /** What was spread into it, and the names that were given after that. */
@@ -81,6 +82,8 @@ export class Thing {
   isActor = false;
   /** For an object of the app's, the round of the walk that made it. */
   round = undefined;
+  /** For a literal, the places that were `empty` when it was made, and after how many `waits`. */
+  madeAt = undefined;
   #variables = new Map();
   #children = new Map();
   #computed = undefined;

@@ -63,6 +63,7 @@ export class Walk {
     sideWork.forEach(({ moment, readsBefore }) => copies.readBeside(readsBefore, moment));
     for (const { work, moment } of sideWork) {
       [copies.now, copies.isRepeat] = [Moment.join(moment, end), true];
+      copies.stores = [];
       work();
     }
   }
@@ -95,11 +96,12 @@ export class Walk {
 
   /** Does some work any number of times, or none. */
   repeat(work, isNeeded = true) {
-    const { copies, round } = this, facts = new Set();
+    const { copies, round } = this, facts = new Set(), storesBefore = copies.stores.length;
     this.#loops.push(facts);
     let ever = copies.now?.copy();
     for (let known = -1; isNeeded && copies.now && facts.size > known; ever = Moment.join(ever, copies.now)) {
       known = facts.size;
+      copies.forgetItems(storesBefore);
       this.round = { isOpen: true };
       work();
       [this.round.isOpen, this.round] = [false, round];
@@ -226,9 +228,10 @@ export class Walk {
       const setters = isField || step.name === undefined ? [] : get([thing], step).filter((it) => it.code && ts.isSetAccessor(it.code.node));
       this.callAll(setters, { node, self: [thing], given: [value] });
       if (thing.isActor) {
-        for (const root of [...this.fields].filter((name) => name === (step.name ?? name))) this.#write({ root, path: [] }, value, site);
+        for (const root of [...this.fields].filter((name) => name === (step.name ?? name))) copies.store({ root, path: [] }, value, site);
       } else if (!thing.isComputed) {
-        if (text && step !== ADDED && copies.isFresh(thing)) this.#write({ ...thing.place, path: [...thing.place.path, step] }, value, site);
+        if (text && step !== ADDED && copies.isFresh(thing)) copies.store({ ...thing.place, path: [...thing.place.path, step] }, value, site);
+        if (text && !thing.place) copies.changeStored(thing, step, value, site);
         if (step.name === "length" && value[0]?.constant === "0" && copies.isFresh(thing)) copies.clear(thing.place);
         const isOneMember = isAssignment && targets.length === 1 && thing.round?.isOpen && step.name !== undefined;
         if (isOneMember) copies.now?.assigned.set(thing.variableFor(step, (variable) => copies.now?.valueOf(variable) ?? []), value);
@@ -236,11 +239,6 @@ export class Walk {
         else if (step !== ADDED || !copies.isFresh(thing)) thing.members.push([step, value]);
       }
     }
-  }
-
-  #write(place, value, site) {
-    this.copies.write(place, value, site);
-    if (value.length > 0 && value.every((it) => it.isList && it.members.length + it.bases.length === 0)) this.copies.clear(place);
   }
 
   /** Calls whatever a value may be. */

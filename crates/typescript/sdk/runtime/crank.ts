@@ -100,7 +100,7 @@ function start(end: number): void {
   if (use === "creates") {
     state.create(construct.bind(undefined, argument));
   } else {
-    result = handler.call(use === "none" ? scene.type.class : state.load(use === "reads"), argument);
+    result = handler.call(use === "none" ? scene.type.class : state.load(method), argument);
   }
   if (result instanceof Promise || result instanceof Call) result.then(settle, failWith);
   else hasEnded = true;

@@ -7,7 +7,7 @@ declare const __engine: [
   writeText: (start: number, text: string) => number,
   same: (start: number, other: number, length: number) => boolean,
   drain: () => void,
-  digest: (start: number, length: number) => number,
+  digest: (start: number, length: number) => string,
 ];
 
 /** For each line of the script, `column:place` for each part of it that is the app's own, with tabs between. */
@@ -25,7 +25,7 @@ export const writeText = __engine[3];
 export const same = __engine[4];
 /** Runs promises' reactions until there are none. */
 export const drain = __engine[5];
-/** A 31-bit hash of a run of one or more bytes. */
+/** A cryptographic hash of a run of bytes, as 32 characters. */
 export const digest = __engine[6];
 
 export const sourceLines = __sourceLines();

@@ -8,9 +8,9 @@ import { digest } from "./engine.ts";
 import { at, begin, seek } from "./wire.ts";
 
 /** The digest of a field or a row that has no value. */
-export const ABSENT = -1;
+export const ABSENT = "";
 
-export function digestOf(codec: Codec, value: unknown): number {
+export function digestOf(codec: Codec, value: unknown): string {
   if (value === undefined) return ABSENT;
   const start = begin();
   writeValue(codec, value, "state");
@@ -25,10 +25,10 @@ function stale(name: string): TypeError {
 
 export class FieldReadings {
   /** One that was read or written in this crank has no digest yet. */
-  private all: Map<string, number | undefined> | undefined = undefined;
+  private all: Map<string, string | undefined> | undefined = undefined;
 
   /** `look` gives the digest of what is in a field now. */
-  constructor(private readonly look: (name: string) => number) {}
+  constructor(private readonly look: (name: string) => string) {}
 
   note(name: string): void {
     (this.all ??= new Map()).set(name, undefined);
@@ -54,24 +54,24 @@ export class FieldReadings {
 }
 
 /** What the readings of rows may add to a task, which may live for ever, and what each weighs besides its name. */
-const ROWS_BYTES_MAX = 512 << 10;
-const ROW_BYTES = 96;
+const ROWS_BYTES_MAX = 768 << 10;
+const ROW_BYTES = 152;
 
 /** Gives the digest of what is in a row now. */
-type Look = () => number;
+type Look = () => string;
 
 /** The same for rows. Their names begin with that of their table and a bracket. */
 export class RowReadings {
   /** Those from earlier cranks, oldest first. */
-  private earlier: Map<string, number> | undefined = undefined;
+  private earlier: Map<string, string> | undefined = undefined;
   /** Those from this crank. A row that was then written has yet to be looked at. */
-  private fresh: Map<string, number | Look> | undefined = undefined;
+  private fresh: Map<string, string | Look> | undefined = undefined;
   private bytes = 0;
   /** The tables with rows that found no room, and whether any of those rows existed. The second are from this crank. */
   private forgotten: Map<string, boolean> | undefined = undefined;
   private justForgotten: Map<string, boolean> | undefined = undefined;
 
-  note(name: string, read: number | Look): void {
+  note(name: string, read: string | Look): void {
     const fresh = (this.fresh ??= new Map());
     if (!fresh.has(name) && !this.earlier?.delete(name)) this.bytes += ROW_BYTES + name.length;
     fresh.set(name, read);
@@ -97,7 +97,7 @@ export class RowReadings {
   }
 
   seal(): void {
-    this.fresh?.forEach((read, name) => (this.earlier ??= new Map()).set(name, typeof read === "number" ? read : read()));
+    this.fresh?.forEach((read, name) => (this.earlier ??= new Map()).set(name, typeof read === "string" ? read : read()));
     this.justForgotten?.forEach((hadRows, table) => (this.forgotten ??= new Map()).set(table, hadRows || this.forgotten.get(table)));
     this.fresh = this.justForgotten = undefined;
   }
@@ -107,11 +107,11 @@ export class RowReadings {
     this.bytes = 0;
   }
 
-  private dropOldest(readings: Map<string, number | Look>, tables: Map<string, boolean>): void {
+  private dropOldest(readings: Map<string, string | Look>, tables: Map<string, boolean>): void {
     const [name, read] = readings.entries().next().value!, table = tableOf(name);
     readings.delete(name);
     this.bytes -= ROW_BYTES + name.length;
-    tables.set(table, tables.get(table) || (typeof read === "number" ? read : read()) !== ABSENT);
+    tables.set(table, tables.get(table) || (typeof read === "string" ? read : read()) !== ABSENT);
   }
 }
 

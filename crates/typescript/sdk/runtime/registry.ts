@@ -19,7 +19,7 @@ export interface Description {
   splitAbove?: number;
   state: Exclude<Schema, true>;
   tables: { name: string; key: Schema; value: Schema }[];
-  methods: { name: string; use: Use; takesArgument: boolean; argument: Schema; result: Schema }[];
+  methods: { name: string; use: Use; takesArgument: boolean; argument: Schema; result: Schema; rewrites?: string[] }[];
   migrations: { table?: string; step: number; before: Schema; after: Schema }[];
 }
 
@@ -45,6 +45,8 @@ export interface ActorType {
 export interface Method extends Target {
   readonly use: Use;
   readonly takesArgument: boolean;
+  /** The fields and tables to which it writes a value of its own, and after a wait the same again. */
+  readonly rewrites?: string[];
   readonly handler: Function;
 }
 

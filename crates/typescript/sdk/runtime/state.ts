@@ -9,6 +9,7 @@ import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
 import { same } from "./engine.ts";
 import { digestOf, FieldReadings, RowReadings } from "./readings.ts";
+import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell } from "./wire.ts";
 
@@ -33,6 +34,7 @@ let first: Uint8Array | undefined;
 let fields: any;
 let self: object | undefined;
 let standing = Standing.Absent;
+let rewrites: string[] | undefined;
 
 const fieldsRead = new FieldReadings((name: string) => digestOf(scene.type.fields.get(name)!, fields[name]));
 export const rowsRead = new RowReadings();
@@ -70,6 +72,11 @@ export function isWatched(): boolean {
   return self !== fields;
 }
 
+/** Whether what the handler writes to a field or a table counts as read, since it keeps that value to write it again. */
+export function isRewritten(name: string): boolean {
+  return rewrites !== undefined && rewrites.includes(name);
+}
+
 /** An actor's fields, and what its handlers are given in their place. */
 export interface Watched {
   fields: object;
@@ -81,12 +88,13 @@ export function watched(fields: object): Watched {
 }
 
 /** The actor, for a handler that is starting. A view can neither wait nor write, so it is not watched. */
-export function load(isView: boolean): object {
+export function load(method: Method): object {
+  rewrites = method.rewrites;
   standing = stored === 0 && isBranch() ? Standing.Absent : Standing.Live;
   const actor = stored === 0 && standing === Standing.Live ? watched(initial()) : scene.type.blank;
   fields = actor.fields;
   if (stored !== 0) read();
-  return (self = isView && standing === Standing.Live ? fields : actor.proxy);
+  return (self = method.use === "reads" && standing === Standing.Live ? fields : actor.proxy);
 }
 
 /** Fills the handler's `this` again. */
@@ -155,6 +163,7 @@ const WATCH: ProxyHandler<any> = {
   set(target, name: string, value, receiver) {
     if (!isField(name)) return Reflect.set(target, name, value, receiver);
     fieldsRead.checkWrite(name, value === undefined);
+    if (isRewritten(name)) fieldsRead.note(name);
     return Reflect.set(target, name, value);
   },
   deleteProperty(target, name: string) {
@@ -197,10 +206,13 @@ function initial(): object {
 let passed: Set<object> | undefined;
 
 function freeze(value: any): void {
-  if (typeof value !== "object" || value === null) return;
+  // Bytes are never stored, and cannot be frozen.
+  if (typeof value !== "object" || value === null || ArrayBuffer.isView(value)) return;
   if (Object.isFrozen(value)) {
     if ((passed ??= new Set()).has(value)) return;
     passed.add(value);
   }
-  Object.values(Object.freeze(value)).forEach(freeze);
+  if (Array.isArray(Object.freeze(value))) return value.forEach(freeze);
+  // A member is stored even if it is inherited.
+  for (const name in value) freeze(value[name]);
 }

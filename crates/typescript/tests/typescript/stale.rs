@@ -2,7 +2,7 @@
 
 use crank_abi::{Ask, Conversion, Direction, Entry};
 use crank_sandbox::{Optimize, Sandbox};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::actor::Actor;
 use crate::rig::{Delivery, probe};
@@ -32,6 +32,64 @@ fn a_write_fails_if_it_would_undo_a_change_that_its_handler_has_not_seen() {
     ] {
         assert_eq!(run(method, meanwhile), (Ok(Value::Null), count.into()), "{method}");
     }
+}
+
+#[test]
+fn no_change_hides_behind_its_digest() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    for method in ["number", "row"] {
+        let mut tally = Actor::new(&module, "tally");
+        tally.call("oneTwin", &Value::Null).result().unwrap();
+        let result = tally.interrupt(method, "otherTwin").result();
+        assert!(format!("{result:?}").contains("read it again"), "{method}: {result:?}");
+    }
+    // These are from the BLAKE2b of Python's `hashlib`.
+    for (length, hash) in [
+        (1, "03170a2e7597b7b7e3d84c05391d139a62b157e78786d8c082f29dcf4c111314"),
+        (127, "f2fe67ff342e21b8f45e8f2e0bcd1d9243245d50ee6c78042e9c491388791c72"),
+        (128, "c3582f71ebb2be66fa5dd750f80baae97554f3b015663c8be377cfcb2488c1d1"),
+        (129, "f7f3c46ba2564ff4c4c162da1f5b605f9f1c4aa6a20652a9f9a337c1a2f5b9c9"),
+        (256, "39a7eb9fedc19aabc83425c6755dd90e6f9d0c804964a1f4aaeea3b9fb599835"),
+        (1000, "c636324d47d89f2b2434dc2c994100663fbbaea880ff020fc5de89dd0f77a1ec"),
+    ] {
+        let byte = |at| u8::from_str_radix(&hash[at..at + 2], 16).unwrap();
+        let text: String = (0..64).step_by(2).map(|at| char::from(byte(at) & 0x7f)).collect();
+        let result = Actor::new(&module, "tally").call("digests", &json!([length])).result();
+        assert_eq!(result, Ok(json!([text])), "{length}");
+    }
+}
+
+#[test]
+fn a_value_of_the_handlers_own_is_not_written_again_over_a_change() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let run = |method, other| Actor::new(&module, "orders").interrupt(method, other).result();
+    for method in ["savesAgain", "spreads", "savesAllAgain", "savesInRounds"] {
+        let result = run(method, "cancel");
+        assert!(format!("{result:?}").contains("read it again"), "{method}: {result:?}");
+        assert_eq!(run(method, "idle"), Ok(Value::Null), "{method}");
+    }
+    for method in ["overwrites", "loadsInBulk", "loadsByIndex", "readsFirst"] {
+        assert_eq!(run(method, "cancel"), Ok(Value::Null), "{method}");
+    }
+}
+
+#[test]
+fn all_that_is_stored_is_frozen_and_what_is_not_does_no_harm() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let run = |method| Actor::new(&module, "roll").interrupt(method, "idle").result();
+    let (inherited, beside_bytes) = (run("inherited"), run("besideBytes"));
+    let is_right = format!("{inherited:?}").contains("await") && beside_bytes.is_ok();
+    assert!(is_right, "{inherited:?} and {beside_bytes:?}");
+}
+
+/// The known issue `ts-change-behind-a-getter`.
+#[test]
+#[should_panic(expected = "the change was lost")]
+fn a_change_behind_a_getter_of_an_old_object_is_not_lost() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let mut roll = Actor::new(&module, "roll");
+    let has_failed = roll.call("behindAGetter", &Value::Null).result().is_err();
+    assert!(has_failed || roll.root()["list"]["names"][1] == "second", "the change was lost");
 }
 
 #[test]

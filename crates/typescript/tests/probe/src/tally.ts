@@ -2,6 +2,8 @@
 
 import { actor, ctx, method, type Migration, migrations, Table } from "crankworks";
 
+declare const __engine: any[];
+
 const pause = () => ctx.sleep(1);
 
 @actor
@@ -18,6 +20,26 @@ export class Tally {
   }
 
   @method idle(): void {}
+
+  /** These two leave values that had the same digest when that had 31 bits. */
+  @method oneTwin(): void {
+    this.count = 140_210_445;
+    this.rows.set(["a", "b"], 414_572_056);
+  }
+
+  @method otherTwin(): void {
+    this.count = 588_211_539;
+    this.rows.set(["a", "b"], 1_041_556_265);
+  }
+
+  /** The digests of the first bytes of 0, 1, 2 and so on. */
+  @method static digests(lengths: number[]): string[] {
+    const [bytes, , , , , , digest] = __engine, start = 1 << 20;
+    return lengths.map((length) => {
+      bytes.set(Array.from({ length }, (_, index) => index % 256), start);
+      return digest(start, length);
+    });
+  }
 
   @method clear(): void {
     this.rows.delete(["a", "b"]);
@@ -141,6 +163,88 @@ export class Noted {
   @migrations(withNote) rows = new Table<string, { count: number; note: string }>();
 }
 
+interface Order {
+  id: string;
+  status: string;
+}
+
+/** Its handlers write orders of their own making, and read none. */
+@actor
+export class Orders {
+  last?: Order;
+  rows = new Table<string, Order>();
+
+  @method idle(): void {}
+
+  @method cancel(): void {
+    this.last = { id: "a", status: "cancelled" };
+    this.save(this.last);
+  }
+
+  private save(order: Order): void {
+    this.rows.set(order.id, order);
+  }
+
+  @method async savesAgain(): Promise<void> {
+    const order = { id: "a", status: "new" };
+    this.save(order);
+    await pause();
+    order.status = "paid";
+    this.save(order);
+  }
+
+  @method async spreads(): Promise<void> {
+    const order = { id: "a", status: "" };
+    this.last = { ...order, status: "new" };
+    await pause();
+    this.last = { ...order, status: "paid" };
+  }
+
+  @method async savesAllAgain(): Promise<void> {
+    const orders = ["a", "b"].map((id) => ({ id, status: "new" }));
+    for (const order of orders) this.save(order);
+    await pause();
+    for (const order of orders) this.save({ ...order, status: "paid" });
+  }
+
+  @method async savesInRounds(): Promise<void> {
+    const order = { id: "a", status: "" };
+    for (const status of ["new", "paid"]) {
+      this.save({ ...order, status });
+      await pause();
+    }
+  }
+
+  @method async overwrites(): Promise<void> {
+    for (const status of ["new", "paid"]) {
+      this.save((this.last = { id: "a", status }));
+      await pause();
+    }
+  }
+
+  @method async loadsInBulk(): Promise<void> {
+    for (const order of ["a", "a"].map((id) => ({ id, status: "new" }))) {
+      this.save(order);
+      await pause();
+    }
+  }
+
+  @method async loadsByIndex(): Promise<void> {
+    const orders: Order[] = JSON.parse('[{"id":"a","status":"new"},{"id":"a","status":"paid"}]');
+    for (let index = 0; index < orders.length; index++) {
+      this.save(orders[index]);
+      await pause();
+    }
+  }
+
+  @method async readsFirst(): Promise<void> {
+    const order = { id: "a", status: "new" };
+    this.save(order);
+    await pause();
+    if (this.rows.get("a")) this.save(order);
+  }
+}
+
 @actor
 export class Roll {
   list: { readonly names: string[] } = { names: [] };
@@ -152,5 +256,31 @@ export class Roll {
     this.list = Object.freeze(Object.assign(list, { itself: list }));
     await pause();
     list.names.push("second");
+  }
+
+  @method async inherited(): Promise<void> {
+    const names = ["first"];
+    this.list = Object.create({ names });
+    await pause();
+    names.push("second");
+  }
+
+  @method async behindAGetter(): Promise<void> {
+    let names = ["first"];
+    const list = {
+      get names() {
+        return names;
+      },
+      add: (name: string) => (names = [...names, name]),
+    };
+    this.list = list;
+    await pause();
+    list.add("second");
+  }
+
+  @method async besideBytes(): Promise<void> {
+    const list = { names: ["first"], bytes: Uint8Array.of(1) };
+    this.list = list;
+    await pause();
   }
 }

@@ -1,0 +1,31 @@
+# In TypeScript, a row of the handler's own making was written again over a change
+
+Reproduction: none but its test. It was left by [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md).
+
+## How it showed
+
+A handler made an order, saved it, and waited. Another delivery cancelled the order. The first then marked its own object as paid and saved it again, and the cancellation was lost.
+
+## Cause
+
+Only what a handler had read was watched, and this one read nothing.
+
+## Fix
+
+The build finds the handlers that store an object or an argument, wait, and store the same one again, or one that it is spread into. For those, a write to that field or table counts as a read, so the second
+write throws if another delivery has come between. Nothing new is refused at the build.
+
+To watch every write would be simpler. But then two handlers that each note the time before and after an await would fail each other, and only under load, and a load of more than 4,000 rows would fail by itself.
+
+## Test
+
+`stale::a_value_of_the_handlers_own_is_not_written_again_over_a_change` has four ways that must throw, and four that must not. It was seen to fail without the fix.
+
+## Cost
+
+Such a handler asks for the rows that it has written again as it starts to wait, and they count towards its 4,000.
+
+## Where the line is
+
+`set(id, { status: "new" })`, an await, and `set(id, { status: "paid" })` holds nothing across the await but, at most, the parts from which both are made. Its second write is the very one that a handler makes with no first write, and
+that must replace whatever is there: it is what `set` means, in Rust too. A handler that reads the row again has seen the change, and to write a value of its own then is what any update does.
