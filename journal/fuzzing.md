@@ -28,3 +28,26 @@ The first runs were short, on a busy machine, one core each:
 | `module-bytes` | 280 | 26,022 | nothing |
 
 So this shows that the shallow bugs are gone, and no more. `peers`, `batches` and `modules` were still finding new paths when they stopped.
+
+## After the formats changed
+
+`archive`, `export`, `batches` and `records` would pass just as well if a new format had made everything be refused. So what they bend is now first
+tried unbent: the archive must load, the export must replay after the forger has rewritten its index, and Tidewater must answer more calls than those
+that open its actors. All did. `peers` now also flips bits in a replica's memory of its log, and vouches from a list.
+
+On a9dcc614, each target ran for 300 s from an empty corpus, on about half a core. `peers`, `batches` and `log` then went on from their corpora, with
+the changes above. None found anything.
+
+| Target | Seconds | Inputs |
+|---|---|---|
+| `frames` | 300 | 1,935,809 |
+| `peers` | 900 | 8,384 |
+| `log` | 600 | 24,328 |
+| `archive` | 300 | 6,962 |
+| `export` | 300 | 5,284 |
+| `batches` | 600 | 2,681 |
+| `records` | 300 | 14,372 |
+| `modules` | 300 | 6,665 |
+| `module-bytes` | 300 | 11,916 |
+
+The machine was very busy, so most targets tried far fewer inputs than in the first runs. `batches` sends no directives and no answers to outbound calls.

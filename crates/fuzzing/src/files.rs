@@ -35,6 +35,12 @@ static ARCHIVES: LazyLock<Archives> =
 static EXPORT: LazyLock<Files> = LazyLock::new(|| {
     let store = MemoryStore::default();
     crank_audit::export(&*ARCHIVES, &store, &Progress::default()).unwrap();
+    let mut files = store.files().clone();
+    let index = take_index(&mut files);
+    let export = forge(files, index, 0..KERNELS as usize).expect("a forger gets past the index");
+    let options = Options { kernel: None, until: None, from_start: true };
+    let verdict = Auditor::new(&export, &SANDBOX, &Progress::default()).replay(&options);
+    assert!(verdict.ok, "nothing to bend: {:?}", verdict.errors);
     store.files().clone()
 });
 
@@ -57,23 +63,14 @@ pub fn load(choices: &mut Unstructured<'_>) -> Result<()> {
 
 pub fn replay(choices: &mut Unstructured<'_>) -> Result<()> {
     let mut files = EXPORT.clone();
-    let mut index: Value = envelope::unwrap_json(&files.remove(INDEX).unwrap()).unwrap();
+    let mut index = take_index(&mut files);
     if choices.arbitrary()? {
         files = spoil(files, choices)?;
     } else {
         bend::field(&mut index, choices)?;
     }
-    // A forger makes the index agree with the files.
-    for kernel in (0..2).filter(|_| choices.arbitrary().unwrap_or(true)) {
-        let folder = format!("kernels/{kernel}/");
-        let listed = files.iter().filter_map(|(name, file)| {
-            Some((name.strip_prefix(&folder)?, Hash::of(file).to_string()))
-        });
-        index["kernels"][kernel]["files"] = listed.collect();
-    }
-    files.insert(INDEX.into(), envelope::wrap_json(&index));
-
-    let Ok(export) = Export::open(store_of(files)) else { return Ok(()) };
+    let mended = (0..2).filter(|_| choices.arbitrary().unwrap_or(true));
+    let Some(export) = forge(files, index, mended) else { return Ok(()) };
     let until = choices.arbitrary::<Option<u8>>()?.map(|batch| BatchIndex(batch.into()));
     let options = Options { kernel: None, until, from_start: choices.arbitrary()? };
     for (id, Kept { hashes, .. }) in (0..).zip(&ARCHIVES.0) {
@@ -85,6 +82,27 @@ pub fn replay(choices: &mut Unstructured<'_>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn take_index(files: &mut Files) -> Value {
+    envelope::unwrap_json(&files.remove(INDEX).unwrap()).unwrap()
+}
+
+/// Makes the index agree with these kernels' files, as a forger would, and opens the result.
+fn forge(
+    mut files: Files,
+    mut index: Value,
+    kernels: impl Iterator<Item = usize>,
+) -> Option<Export> {
+    for kernel in kernels {
+        let folder = format!("kernels/{kernel}/");
+        let listed = files.iter().filter_map(|(name, file)| {
+            Some((name.strip_prefix(&folder)?, Hash::of(file).to_string()))
+        });
+        index["kernels"][kernel]["files"] = listed.collect();
+    }
+    files.insert(INDEX.into(), envelope::wrap_json(&index));
+    Export::open(store_of(files)).ok()
 }
 
 fn spoil(mut files: Files, choices: &mut Unstructured<'_>) -> Result<Files> {
@@ -118,7 +136,11 @@ fn keep(id: KernelId) -> Kept {
         archive.handle(Order::Seal { delta: kernel.checkpoint(), batches }).unwrap();
         archive.handle(Order::Keep(kernel.batch())).unwrap();
     }
-    Kept { files: store.files().clone(), hashes }
+    let files = store.files().clone();
+    let load = Order::Load { at_least: kernel.batch() };
+    let reports = self::archive(id, store_of(files.clone())).handle(load).unwrap().reports;
+    assert!(reports.iter().any(|it| matches!(it, Report::Loaded { .. })), "nothing to bend");
+    Kept { files, hashes }
 }
 
 fn archive(kernel: KernelId, store: Arc<MemoryStore>) -> Archive {

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use crank_abi::{VatRule, Vats};
 use crank_kernel::{
-    ActorId, Answer, Batch, Command, Hash, Input, Kernel, KernelId, Key, Optimize, Query, Request,
-    Sandbox, Settings, Time,
+    ActorId, Answer, Batch, Command, Hash, Input, Kernel, KernelId, Key, Notice, Optimize, Outcome,
+    Query, Request, Sandbox, Settings, Time,
 };
 use serde_json::json;
 
@@ -74,17 +74,26 @@ pub fn request(number: u64) -> (KernelId, Request) {
 pub static HISTORY: LazyLock<[Vec<Batch>; 2]> = LazyLock::new(|| {
     let mut kernels = [0, 1].map(|id| newborn(KernelId(id)));
     let mut waiting = [0, 1].map(|_| Vec::from(deploy().map(Input::Command)));
-    let mut history = [Vec::new(), Vec::new()];
+    let (mut history, mut returned) = ([Vec::new(), Vec::new()], 0);
     for number in 0..24 {
         let (home, request) = request(number);
         waiting[home.0 as usize].push(Input::Request(request));
         for (at, kernel) in kernels.iter_mut().enumerate() {
             let (time, inputs) = (Time(START.0 + number), std::mem::take(&mut waiting[at]));
             let batch = Batch { time, fuel: 100_000, inputs, ..Batch::default() };
-            waiting[1 - at]
-                .extend(kernel.run(&batch).unwrap().packets.into_iter().map(Input::Packet));
+            let outputs = kernel.run(&batch).unwrap();
+            waiting[1 - at].extend(outputs.packets.into_iter().map(Input::Packet));
+            returned += outputs.notices.iter().filter(|it| has_returned(it)).count();
             history[at].push(batch);
         }
     }
+    assert!(
+        returned > 6,
+        "nothing to bend: {returned} requests returned, and six only open actors"
+    );
     history
 });
+
+fn has_returned(notice: &Notice) -> bool {
+    matches!(notice, Notice::Finished(it) if matches!(it.outcome, Outcome::Returned(_)))
+}

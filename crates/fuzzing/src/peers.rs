@@ -11,8 +11,8 @@ use arbitrary::{Result, Unstructured};
 use crank_kernel::{KernelId, Query, Time};
 use crank_node::archive::Report;
 use crank_node::{
-    Config, Effect, Event, Freshness, Instant, Intervention, Limits, Message, Node, NodeId, Now,
-    Operation, Placement, SavedLog, Shard, Ticket, Timing, Until,
+    Config, Effect, Event, Flip, Freshness, Instant, Intervention, Limits, Message, Node, NodeId,
+    Now, Operation, Placement, SavedLog, Shard, Ticket, Timing, Until,
 };
 use crank_storage::{Archive, ArchiveConfig, MemoryStore, Tuning};
 
@@ -75,7 +75,15 @@ pub fn talk(choices: &mut Unstructured<'_>) -> Result<()> {
                 world.boot(node, if choices.arbitrary()? { disk } else { Disk::default() });
             }
             8 => {
-                let all = [Intervention::Repair, Intervention::Vouch, Intervention::Diverge];
+                let (back, in_hash) = (choices.int_in_range(0..=3)?, choices.arbitrary()?);
+                let all = [
+                    Intervention::Repair,
+                    Intervention::Vouch,
+                    Intervention::Diverge,
+                    Intervention::Flip(Flip { back, in_hash, bit: choices.arbitrary()? }),
+                    Intervention::List(NODES[..choices.int_in_range(0..=3)?].to_vec()),
+                    Intervention::VouchAsListed,
+                ];
                 world.handle(node, Event::Intervene(kernel, choices.choose(&all)?.clone()));
             }
             9 => world.run_calmly(2),
