@@ -431,3 +431,8 @@ An independent check read the failed run's record, the documents and the code, a
   until the link is back, or fails if healing undoes the order. Every five seconds it says that it waits, and to see `crank status`.
 - Both clusters that have this fault always have a pair to draw. With five replicas any two kernels give one. With three, there would be none only if all four kernels were on the same three nodes and had four different leaders.
 - No rule demands the handover after such a cut has healed, and none did before.
+
+## An ack that hid a fork
+
+The expected failure `kernel/lost_traces::a_message_is_listed_if_its_uncommitted_batches_had_the_ack_of_another` handed a kernel a batch that [no node cuts any more](bugs/uncommitted-ack-hides-a-fork.md). A story with nodes,
+in `sim/src/stories/forks.rs`, replaces it and demands more. No independent check has judged this yet.

@@ -27,7 +27,7 @@ peer surely has. Those were committed, so every lost batch is that one or later.
 `kernel/lost_traces::a_reply_from_a_lost_batch_is_not_believed_though_its_frame_is_forgotten` was seen to fail without this. It also demands that a reply from a surviving batch is believed.
 
 A second check had a fork meet a second loss, at six points of the first reopening. The reply was never believed:
-`kernel/lost_traces::a_forgotten_reply_from_a_lost_batch_is_not_believed_after_a_fork_and_a_second_loss`, which fails if the news names no batch. That batch is only as sure as the acks, which [need not be committed](uncommitted-ack-hides-a-fork.md).
+`kernel/lost_traces::a_forgotten_reply_from_a_lost_batch_is_not_believed_after_a_fork_and_a_second_loss`, which fails if the news names no batch. That batch is as sure as the acks, which a leader takes in [only for committed messages](uncommitted-ack-hides-a-fork.md).
 
 ## Cost
 

@@ -1,25 +1,36 @@
-# After a vouch, a payment can reach nobody, with no incident, if its uncommitted batches took in an ack
+# After a vouch, a payment reached nobody, with no incident, if its uncommitted batches took in an ack
 
-Reproduction: `kernel/lost_traces::a_message_is_listed_if_its_uncommitted_batches_had_the_ack_of_another`, which is expected to fail. It was not tried with real nodes.
+Reproduction: none with real processes. The simulator story below shows it with six nodes.
 
 ## How it showed
 
-As in [uncommitted-message-dropped](uncommitted-message-dropped.md), the surviving log ends in batches that were never committed, and one of them sends 100 to another kernel. Here a later one has also taken in that peer's
+As in [uncommitted-message-dropped](uncommitted-message-dropped.md), the surviving log ended in batches that were never committed, and one of them sent 100 to another kernel. Here a later one had also taken in that peer's
 ack for the same number. After the vouch the 100 was gone, and its kernel listed nothing.
 
 ## Cause
 
-The reopened kernel compares only its unacknowledged frames with the peer's. But a leader that has been deposed without knowing it still takes in packets, for up to two election timeouts. An ack in one of them may be
-for what its successor has sent.
+The reopened kernel compares only its unacknowledged frames with the peer's. But a leader that has been deposed without knowing it still takes in packets, for up to two election timeouts of its own clock. An ack in one of them
+may be for what its successor has sent. In the story, the peer has a new leader that has not heard of the successor.
 
-So it takes all of this: the deposed leader sends a message in that moment, the peer's ack of the successor's message reaches it, it never hears from the successor, and then only its disk survives.
-By reading, a node that has had the successor's message sends its acks to the successor (`node/src/routes.rs`). So the peer's leader must also have changed just then, or have given up on the successor.
+## Fix
 
-## Still open
+A leader takes in no packet that acknowledges more than its gate has released (`Streams::admit` in `node/src/replica/streams.rs`). What was released is committed, so every ack in any log is now for the very message that this log
+has under that number. A peer's reply to the successor's message comes with such an ack, and is kept out too. Tallies are exempt, since a kernel takes no ack from them.
 
-No fix was written. These were reasoned about:
+A new leader learns what its predecessors have sent only when its first batch is released. Until then it keeps the last such packet of each peer, and judges it afterwards.
 
-- A tally could have the checksums of acknowledged frames too. That changes the result of every recorded history with a vouch, and misses a peer that has forgotten them. Nor does it help if the same packet
-  had a reply to the successor's task, which by reading would find the deposed leader's task of the same number.
-- A leader could drop a packet that acknowledges more than it has released. That is cheap, and every such ack does so, since the deposed leader cannot commit the batch that has the number. But a new leader does not know
-  at first what its predecessors have released (`node/src/replica/streams.rs`), so this would drop packets at every change of leader. It looks like the right fix, and needs a test with nodes, which would replace this one.
+Checksums of acknowledged frames in the tally were considered and not tried. They would change the result of every recorded history with a vouch, and miss a peer that has forgotten those frames.
+
+## Test
+
+`stories::forks::a_payment_is_listed_if_its_deposed_leader_was_sent_the_ack_of_another` in the simulator. Without the fix it was seen to fail with "the payment is gone unlisted".
+
+It replaces the expected failure `kernel/lost_traces::a_message_is_listed_if_its_uncommitted_batches_had_the_ack_of_another`, which handed a kernel a batch that no node cuts any more. The story also demands exact balances,
+and besides that exactly one incident, which names the payment, and histories that replay.
+
+With the fix, 500 seeds passed: 300 ordinary ones, 100 with sagas, and 100 with only `majority-wipe`, `stray-vouch`, `partition` and `pause`.
+
+## Cost
+
+No format or message changes. A packet that reaches a new leader before its first batch is released waits for that. If a peer sends several in that time, all but the last are sent again, which takes a commit on the
+receiver and a round trip. This was not measured. A log that an earlier version wrote may still end in such an ack.

@@ -29,7 +29,7 @@ nor deny is listed with the words `this may never have left`. It is not written 
 
 By reading: if the peer has lost those frames, its own news of that loss has them listed by their numbers, as messages whose effects are gone. That is true of a fork too.
 
-A second check reproduced two siblings. [One](unsent-message-listed-twice.md) is fixed, and [the other](uncommitted-ack-hides-a-fork.md) is open.
+A second check reproduced two siblings. [One](unsent-message-listed-twice.md) and [the other](uncommitted-ack-hides-a-fork.md) are both fixed.
 
 ## Cost
 

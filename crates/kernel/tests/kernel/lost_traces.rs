@@ -243,28 +243,6 @@ fn a_forgotten_reply_from_a_lost_batch_is_not_believed_after_a_fork_and_a_second
     }
 }
 
-/// A deposed leader's last batch has taken in the peer's ack of what its successor had sent under the same number.
-/// This is the known issue `uncommitted-ack-hides-a-fork`, so the test is expected to fail.
-#[test]
-#[should_panic(expected = "the payment is gone unlisted")]
-fn a_message_is_listed_if_its_uncommitted_batches_had_the_ack_of_another() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let fork = cluster.batch(0);
-    cluster.tell(&a, &[Send(b.clone(), vec![Add(1)])]);
-    cluster.drain();
-    cluster.forget_after(0, fork);
-    cluster.network.cut_off = Some(KernelId(1));
-    cluster.tell(&a, &[Add(-100), Send(b.clone(), vec![Add(100)])]);
-    cluster.tell(&b, &[Send(a.clone(), vec![Count])]);
-    cluster.run_until(|cluster| cluster.members[0].kernel.pressure().unacknowledged == 0);
-    cluster.lose(0, cluster.batch(0));
-    (0..6).for_each(|_| cluster.step());
-    cluster.network.cut_off = None;
-    cluster.drain();
-    assert_eq!((cluster.count(&a), cluster.count(&b)), (-100, 1));
-    assert!(!cluster.incidents(0).is_empty(), "the payment is gone unlisted");
-}
-
 #[test]
 fn a_message_that_never_left_is_not_listed_again_when_its_peer_loses_batches() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);

@@ -53,7 +53,11 @@ impl Replica {
                     return;
                 };
                 match answer {
-                    Answer::Streams(positions) => lead.streams.take_over(cx, positions, batch),
+                    Answer::Streams(positions) => {
+                        for packet in lead.streams.take_over(cx, positions, batch) {
+                            self.take_packet(cx, packet);
+                        }
+                    }
                     Answer::Fetches(open) => self.inherit_calls(cx, open),
                     Answer::Resend(packets) => {
                         packets.into_iter().for_each(|packet| lead.streams.send(cx, packet))

@@ -36,10 +36,13 @@ pub struct Streams {
     acks_due: Option<Instant>,
     /// Bare acks from peers, which wait for a batch to ride in.
     idle_acks: BTreeMap<KernelId, Packet>,
+    /// Until it is known what earlier leaders have sent: each peer's last packet that acknowledges any of that.
+    early: Option<BTreeMap<KernelId, Packet>>,
 }
 
 #[derive(Default)]
 struct Stream {
+    /// As far as the gate has released, so no other leader can have sent other messages under these numbers.
     sent: u64,
     /// As heard, so it may be ahead of the kernel.
     acked: u64,
@@ -64,16 +67,18 @@ struct Stream {
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
         let (batch, streams, idle_acks) = Default::default();
-        Self { me, term, batch, streams, acks_due: None, idle_acks }
+        Self { me, term, batch, streams, acks_due: None, idle_acks, early: Some(BTreeMap::new()) }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
+    ///
+    /// Returns the packets that have waited for this.
     pub fn take_over(
         &mut self,
         cx: &mut Context,
         positions: Vec<StreamPosition>,
         batch: BatchIndex,
-    ) {
+    ) -> Vec<Packet> {
         self.batch = self.batch.max(batch);
         for StreamPosition { peer, sent, acked, received } in positions {
             let stream = self.streams.entry(peer).or_default();
@@ -83,6 +88,7 @@ impl Streams {
             stream.waits_since = cx.now.steady;
             self.probe(cx, peer);
         }
+        self.early.take().into_iter().flat_map(BTreeMap::into_values).collect()
     }
 
     pub fn send(&mut self, cx: &mut Context, packet: Packet) {
@@ -104,6 +110,23 @@ impl Streams {
         } else {
             self.transmit(cx, packet);
         }
+    }
+
+    /// Gives back a packet unless it acknowledges more than is known to have left.
+    ///
+    /// A leader that has been deposed without knowing it may be sent the ack of its successor's message, and replies to that. It
+    /// would take them for those of its own message of that number. Should its log be the only one to survive, the reopened kernel
+    /// would believe that this message had arrived.
+    pub fn admit(&mut self, packet: Packet) -> Option<Packet> {
+        let sent = self.streams.get(&packet.from).map_or(0, |stream| stream.sent);
+        // A tally is there to tell of lost batches, and a kernel takes no ack from it.
+        if packet.ack <= sent || packet.is_tally() {
+            return Some(packet);
+        }
+        if let Some(early) = &mut self.early {
+            early.insert(packet.from, packet);
+        }
+        None
     }
 
     /// Notes a packet from a peer. Returns the query for what it missed, if it asks for that.

@@ -3,6 +3,7 @@
 
 mod delays;
 mod demotions;
+mod forks;
 mod gaps;
 mod links;
 mod outages;
