@@ -291,3 +291,39 @@ fn patience(cx: &Context, probes: u32) -> Duration {
     let timing = cx.config.timing;
     timing.heartbeat.saturating_mul(probes.saturating_add(2)).min(timing.election)
 }
+
+#[cfg(test)]
+mod tests {
+    use crank_kernel::Time;
+
+    use super::*;
+    use crate::{Config, Limits, NodeId, Now, Placement, Shard, Timing};
+
+    fn acking(from: u32, ack: u64) -> Packet {
+        let (era, batch, messages) = Default::default();
+        let (from, to, probe, resend) = (KernelId(from), KernelId(0), false, false);
+        Packet { from, to, era, batch, ack, first: 1, count: 0, messages, probe, resend }
+    }
+
+    #[test]
+    fn a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent() {
+        let (me, timing, limits) = (NodeId(1), Timing::default(), Limits::default());
+        let placement = Placement::spread(&[me], 3, 1);
+        let config = Config { me, boot: 1, placement, shard: Shard::whole(), timing, limits };
+        let cx = &mut Context::new(config, Now { steady: Instant::default(), wall: Time(0) });
+        let mut streams = Streams::new(KernelId(0), 2);
+        for early in [acking(1, 4), acking(1, 5), acking(2, 6)] {
+            assert_eq!(streams.admit(early), None);
+        }
+
+        let at = |peer| StreamPosition { peer: KernelId(peer), sent: 5, acked: 0, received: 0 };
+        let kept = streams.take_over(cx, vec![at(1), at(2)], BatchIndex(9));
+        assert_eq!(kept, [acking(1, 5), acking(2, 6)]);
+        let admitted = Vec::from_iter(kept.into_iter().filter_map(|it| streams.admit(it)));
+        assert_eq!(admitted, [acking(1, 5)]);
+
+        // A reopened kernel moves its numbers on without a message, and says so in a bare packet.
+        streams.send(cx, Packet { to: KernelId(2), first: 7, ..acking(0, 0) });
+        assert_eq!(streams.admit(acking(2, 6)), Some(acking(2, 6)));
+    }
+}
