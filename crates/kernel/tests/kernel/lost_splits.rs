@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Code, Command, Remedy, Vat};
+use crank_kernel::{Code, Command, Era, Hash, KernelId, QuotaChanges, RULES, Remedy, Vat};
 use rand::RngExt;
 use serde_json::{Value, json};
 
@@ -302,4 +302,32 @@ fn a_pause_of_a_split_actor_is_refused_until_its_reopened_kernel_can_tell_the_br
         assert_eq!(cluster.direct(1 - away, command).refusal().code, Code::Unavailable);
         cluster.drain();
     }
+}
+
+#[test]
+fn no_command_numbers_a_frame_before_its_reopened_kernel_has_every_tally() {
+    let [(mut cluster, away, _), _] = shops(&[("seats".into(), 100)]);
+    run(&mut cluster, "split");
+    let (home, vat) = (1 - away, Vat { id: cluster.vat(&actor(SHOP)), name: SHOP.into() });
+    let wasm = crank_forge::app("probe");
+    let window =
+        QuotaChanges { window_messages: Some(1), vat_backlog: Some(1), ..Default::default() };
+    cluster.network.cut_off = Some(KernelId(away as u32));
+    cluster.lose(home, cluster.batch(home));
+    let streams = cluster.streams(home);
+    for command in [
+        Command::SetQuotas(window),
+        Command::LimitVat(vat.clone(), Some(1)),
+        Command::Pause(Vat { name: "misnamed".into(), ..vat.clone() }),
+        Command::Resume(vat),
+        Command::Install { module: wasm.to_vec().into() },
+        Command::Activate { module: Hash::of(&wasm) },
+        Command::AdoptRules { rules: RULES },
+        Command::Reopen { era: Era(2) },
+    ] {
+        cluster.direct(home, command);
+        assert_eq!(cluster.streams(home), streams);
+    }
+    cluster.network.cut_off = None;
+    cluster.drain();
 }
