@@ -63,7 +63,7 @@ impl State {
             let waiters =
                 BTreeSet::from_iter(self.fetches.handles()?.into_iter().map(|it| it.waiter));
             calls.retain(|id, pasts| {
-                pasts.keys().any(|it| waiters.contains(&Waiter::Task(*id, *it)))
+                pasts.keys().any(|it| waiters.contains(&Waiter::Task(*id, (*it).into())))
             });
         }
         let mut passed_on = BTreeSet::new();
@@ -148,9 +148,8 @@ impl State {
                     events.push(ended(handle));
                 }
                 Body::Reply(waiter, _) => events.push(ended(Handle { vat, waiter })),
-                Body::Wake(task, call) => {
-                    events.push((Handle { vat, waiter: Waiter::Task(task, call) }, timed_out))
-                }
+                Body::Wake(task, call) => events
+                    .push((Handle { vat, waiter: Waiter::Task(task, call.into()) }, timed_out)),
             }
         }
         for handle in self.fetches.handles()? {
@@ -163,6 +162,7 @@ impl State {
 
         while let Some((Handle { vat, waiter }, more)) = events.pop() {
             let (Waiter::Task(id, call) | Waiter::Receipt(id, call)) = waiter else { continue };
+            let call = call.id;
             // A task on another kernel may have the same number.
             let task = self.tasks.get(&id).filter(|task| task.start.lane.to == vat);
             let Some(task) = task.filter(|task| task.find_call(call).is_some()) else { continue };

@@ -14,7 +14,7 @@ use crate::dead_letters::{Culprits, DeadLetters};
 use crate::keys::Owner;
 use crate::lineage::Lineage;
 use crate::lost_work::FirstRun;
-use crate::message::Waiter;
+use crate::message::{Stamp, Waiter};
 use crate::rules::INCIDENT_ENTRY_BYTES;
 use crate::table::Table;
 use crate::usage::{Account, Origin, Usage};
@@ -137,6 +137,7 @@ pub struct Repair {
     pub invocation: Invocation,
     /// How it ended, once it has. A result of over 16 KiB is left empty.
     pub outcome: Option<Outcome>,
+    pub(crate) stamp: Stamp,
 }
 
 /// Which kind of incident one is.
@@ -220,7 +221,7 @@ impl Incidents {
     pub fn open_repairs(&self) -> impl Iterator<Item = (Waiter, VatId)> {
         self.dead_letters.range(..).chain(self.stalled.range(..)).flat_map(|(&number, incident)| {
             let open = (0..).zip(&incident.repairs).filter(|(_, repair)| repair.outcome.is_none());
-            open.map(move |(place, _)| (Waiter::Repair(number, place), incident.vat))
+            open.map(move |(place, it)| (Waiter::Repair(number, place, it.stamp), incident.vat))
         })
     }
 

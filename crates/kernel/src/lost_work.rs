@@ -276,7 +276,9 @@ impl State {
         self.mail.slots.owner(vat) == self.id
             && match waiter {
                 Waiter::Task(task, call) | Waiter::Receipt(task, call) => {
-                    self.tasks.get(&task).is_some_and(|task| task.find_call(call).is_some())
+                    let open =
+                        self.tasks.get(&task).and_then(|it| Some(it.calls[it.find_call(call.id)?]));
+                    open.is_some_and(|open| open.stamp == call.stamp)
                 }
                 Waiter::Client(key) => {
                     matches!(self.keys.find(key, self.head.time), Ok(Some(it)) if it.ended.is_none())

@@ -141,11 +141,37 @@ pub(crate) struct Handle {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Waiter {
     Client(KeyDigest),
-    Task(TaskId, CallId),
+    Task(TaskId, CallName),
     /// An incident, by its number, and which of its repairs.
-    Repair(u64, u32),
+    Repair(u64, u32, Stamp),
     /// A task that has an undo for a one-way message. Only its kernel hears how that has ended.
-    Receipt(TaskId, CallId),
+    Receipt(TaskId, CallName),
+}
+
+/// Which of a task's calls a reply is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CallName {
+    pub id: CallId,
+    pub stamp: Stamp,
+}
+
+/// Tells a call from one with the same numbers that lost batches have made, and whose reply may yet come.
+///
+/// It is part of the random seed of the batch that made the call. What no other kernel can answer has the default.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp([u8; 4]);
+
+impl Stamp {
+    pub fn of_batch(seed: u64) -> Self {
+        Self((seed as u32).to_le_bytes())
+    }
+}
+
+/// The name of a sleep, or of a call to the outside.
+impl From<CallId> for CallName {
+    fn from(id: CallId) -> Self {
+        Self { id, stamp: Stamp::default() }
+    }
 }
 
 impl Handle {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::incident::Kind;
 use crate::lineage::Lineage;
 use crate::logbook::Decision;
-use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Waiter};
+use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Waiter};
 use crate::obey::{Objection, require};
 use crate::state::State;
 use crate::work::Work;
@@ -92,8 +92,9 @@ impl State {
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
 
+        let stamp = Stamp::of_batch(work.seed);
         for (to, mut invocation) in vats.into_iter().zip(calls) {
-            let waiter = Waiter::Repair(number, incident.repairs.len() as u32);
+            let waiter = Waiter::Repair(number, incident.repairs.len() as u32, stamp);
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
             let start = Start::new(caller, invocation.envelope(), manner);
             let written_for = incident.module_for(kind, &invocation);
@@ -114,6 +115,7 @@ impl State {
                 principal: principal.into(),
                 invocation,
                 outcome: None,
+                stamp,
             });
         }
         self.incidents.set(kind, number, Some(incident));
@@ -121,9 +123,10 @@ impl State {
     }
 
     /// Notes how a repair has ended, unless its incident was closed meanwhile.
-    pub fn end_repair(&mut self, number: u64, place: u32, mut outcome: Outcome) {
+    pub fn end_repair(&mut self, number: u64, (place, stamp): (u32, Stamp), mut outcome: Outcome) {
         let Some((kind, mut incident)) = self.incidents.find(number) else { return };
-        let Some(repair) = incident.repairs.get_mut(place as usize) else { return };
+        let repair = incident.repairs.get_mut(place as usize).filter(|it| it.stamp == stamp);
+        let Some(repair) = repair else { return };
         if let Outcome::Returned(result) = &mut outcome {
             if kind == Kind::DeadLetter {
                 return self.incidents.set(kind, number, None);

@@ -8,7 +8,7 @@ use crate::Fault;
 use crate::crank::Crank;
 use crate::encoding::decode_own;
 use crate::id::TaskId;
-use crate::message::Body;
+use crate::message::{Body, CallName};
 use crate::task::{OpenCall, Phase, Task, Wait};
 use crate::upgrade::unconverted;
 
@@ -23,25 +23,25 @@ impl Crank<'_> {
             }
             if woken.wait == Wait::Sleep {
                 task.calls.remove(place);
-                return crank.resume(task, (call, Some(woken)), Ok(&[]));
+                return crank.resume(task, (woken.name(), Some(woken)), Ok(&[]));
             }
             (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
             let message = "no reply came in time; the call may still take effect";
             crank.resume(
                 task,
-                (call, Some(woken)),
+                (woken.name(), Some(woken)),
                 Err(Failure::new(FailureKind::Timeout, message)),
             )
         };
         // The reply may have come, or the task failed, while this waited in its lane.
-        self.with_task((id, call), Wait::is_awaited, step).map(drop)
+        self.with_task((id, call), |it| it.wait.is_awaited(), step).map(drop)
     }
 
     /// Runs the handler with the end of a call or sleep. If an alarm has brought that about, `woken` is the call as it was.
     pub fn resume(
         &mut self,
         task: &mut Task,
-        (call, woken): (CallId, Option<OpenCall>),
+        (ended @ CallName { id: call, .. }, woken): (CallName, Option<OpenCall>),
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
         let Phase::Waiting { module, actor: name, .. } = &task.phase else {
@@ -61,7 +61,7 @@ impl Crank<'_> {
         if let Some(failure) = unconverted(&run.end) {
             self.hold_back(actor, failure);
             task.early = early;
-            task.reopen(woken.unwrap_or(OpenCall::plain(call, Wait::Reply)));
+            task.reopen(woken.unwrap_or(OpenCall::plain(ended, Wait::Reply)));
             return Ok(());
         }
         if let Some(woken) = woken

@@ -12,7 +12,7 @@ use crank_abi::{CallId, Caller, Failure};
 
 use crate::chain::Link;
 use crate::crank::Crank;
-use crate::message::{Handle, Manner, Start, Verdict, Waiter};
+use crate::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
 use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::undo::Condition;
@@ -90,8 +90,9 @@ impl Crank<'_> {
             if undo.condition != Condition::None {
                 continue;
             }
-            task.calls.push(OpenCall::plain(id, Wait::LateReply));
-            let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
+            let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
+            task.calls.push(OpenCall::plain(name, Wait::LateReply));
+            let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
             let start = Start::new(Caller::Actor(actor), undo.envelope()?, Manner::Call(handle));
             let (written_for, origin) = (undo.written_for, task.origin.undoing());
             let lineage = task.lineage.undo(place);

@@ -168,7 +168,7 @@ impl TryFrom<Wanted> for Remedy {
 
 fn describe_incident(incident: &Incident) -> Members {
     let all = |calls: &[Invocation]| raw(Vec::from_iter(calls.iter().map(describe_call)));
-    let repair = |Repair { principal, invocation, outcome }: &Repair| {
+    let repair = |Repair { principal, invocation, outcome, .. }: &Repair| {
         Members::from([
             ("principal", raw(principal)),
             ("invocation", raw(describe_call(invocation))),
