@@ -64,7 +64,9 @@ fn a_repair_does_not_take_the_reply_to_a_lost_one() {
     cluster.drain();
     cluster.resolve(&incident, repair(&c, &[Sleep(5_000), Refuse]));
     cluster.drain();
-    [1_000, 5_000].into_iter().for_each(|ms| cluster.pass_time(ms));
+    cluster.pass_time(1_000);
+    assert_eq!(cluster.incidents(0)[0].repairs[0].outcome, None, "the repair is still under way");
+    cluster.pass_time(5_000);
     let outcome = &cluster.incidents(0)[0].repairs[0].outcome;
     assert!(matches!(outcome, Some(Outcome::Failed(_))), "it is said to have come to {outcome:?}");
 }
