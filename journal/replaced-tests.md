@@ -435,4 +435,14 @@ An independent check read the failed run's record, the documents and the code, a
 ## An ack that hid a fork
 
 The expected failure `kernel/lost_traces::a_message_is_listed_if_its_uncommitted_batches_had_the_ack_of_another` handed a kernel a batch that [no node cuts any more](bugs/uncommitted-ack-hides-a-fork.md). A story with nodes,
-in `sim/src/stories/forks.rs`, replaces it and demands more. No independent check has judged this yet.
+in `sim/src/stories/forks.rs`, replaces it and demands more.
+
+An independent check found it *as strict*. The old test demanded exact balances and any incident. The story demands exact balances, exactly one incident that names the payment, and histories that replay.
+It forces the same order with real leaders. The old batch cannot be cut any more: packets enter a batch only through `take_packet`, and those that a new leader has kept go through it again.
+
+## A vouch without a gap lists requests
+
+These demanded that a vouch which loses nothing lists nothing. No kernel can meet that and [list the requests that lost batches had answered](bugs/answered-without-a-gap.md), which matters more. No independent check has judged these two changes yet.
+
+- `kernel/lost_traces::a_reopening_of_every_kernel_that_loses_nothing_lists_nothing` now ends in `stalls_nothing`. The request must still succeed. It must have exactly one incident, which says `this goes on` and why, and the other kernels none.
+- The promise `incidents`, in the hard cases, now lets a kernel that was reopened list requests with those words, if they wait for no decision and have no hold. It now reads every page. The vouch at rest must still list nothing.

@@ -33,7 +33,7 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 - In a secure cluster, a replica of the control kernel [must reach a majority once](bugs/removed-node-poses-as-control-leader.md) before it hears a peer that has restarted.
 - A branch's [room for assets](bugs/recount-too-large.md) lasts for its actor's life. Changes to further assets go to the home.
 - Beside a flood of slow calls, a burst of its neighbours' calls [gets 429 sooner](bugs/overload-answers-nobody.md).
-- A vouch that finds a gap [lists most requests that were in flight](bugs/answered-request-runs-again.md), for an operator to compare.
+- A vouch, with or without a gap, [lists most requests that were in flight](bugs/answered-request-runs-again.md), for an operator to compare.
 
 ## Formats and protocols
 

@@ -6,6 +6,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Fixed, or shown to be no bug
 
 - [answered-request-runs-again](answered-request-runs-again.md): After a vouch, a request that its client had seen end took effect otherwise, with no incident.
+- [answered-without-a-gap](answered-without-a-gap.md): After a vouch that found no gap, a request ended otherwise than its client was told, with no incident.
 - [archive-open-to-all](archive-open-to-all.md): A secure node's archive folder was readable by all.
 - [archive-waits-for-control-plane](archive-waits-for-control-plane.md): Nothing was archived until the control plane had named the store.
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file made a node exit at every start.
@@ -160,6 +161,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [repeat-refused-for-load](repeat-refused-for-load.md): A repeat of a known key can get 429.
 - [repeats-exhaust-memory](repeats-exhaust-memory.md): Repeats of a key copied its whole result.
 - [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md): A replaced disk that was put back opened a kernel without its confirmed batches.
+- [reply-finds-another-call](reply-finds-another-call.md): After a vouch, a task took the reply to a lost task's call for its own.
 - [requests-pile-up-behind-dead-kernel](requests-pile-up-behind-dead-kernel.md): Requests that reached a dead kernel by way of another were never refused.
 - [restart-aborts](restart-aborts.md): A node that was starting itself again could abort instead.
 - [restore-half-deployed](restore-half-deployed.md): A restored cluster had half of a deploy.

@@ -17,27 +17,27 @@ The write-off asks the peers what lost batches did. But an answer to a client le
 
 Each of these goes on, and is listed once with the words `this goes on` (`kernel/src/doubt.rs`):
 
-- After a gap, a request that lost batches may have answered, as it ends with effects, is undone, or is forwarded.
+- A request that lost batches may have answered, as it ends with effects, is undone, or is forwarded.
 - A message that its peer had sent before the tally, if it calls the outside.
-- After a gap, a request in doubt that is passed on to another kernel, if a peer has been reopened too.
+- A request in doubt that is passed on to another kernel, if a peer has been reopened too.
 
 The search for what is in doubt also took a task on another kernel for one here with the same number. It now compares their vats. That was found by reading.
 
 ## Test
 
-`kernel/lost_traces` has a test for each of the three, and one for what must not be listed. All four were seen to fail without the fix. Three of them were then given a gap, which the fix did not need at first.
+`kernel/lost_traces` has a test for each of the three, and one for what must not be listed. All four were seen to fail without the fix.
 [Five tests were changed](../replaced-tests.md#requests-that-lost-batches-may-have-answered).
 
 ## What no fix can reach
 
-**A reopening that finds no gap.** In one past nothing was lost, and the requests in flight must end as usual, with nothing stalled: the promise `incidents` checks that under load. In another, lost batches answered one of them, and
-no surviving kernel heard from those batches. Every surviving byte is the same, so no kernel can list the second and spare the first. It takes the first to be true. The key of such a request gives its new answer.
+In one past lost batches answered a request, and in another they never touched it, or nothing was lost at all. Every surviving byte can be the same, so no kernel can list the first and spare the others. It lists them all,
+and each ends as usual.
 
-With a gap, batches are known to be lost, and the kernel errs the other way. A request that they never touched can then be listed, though it ends as usual.
+At first a reopening that found no gap listed none of them. An independent check judged that to be [a bug, which is fixed](answered-without-a-gap.md).
 
 ## Cost
 
-A vouch with a gap lists most requests that were ready to run, or whose replies were on their way. An operator compares and discards them. The record of eras has one more map, and a doubt has one more flag.
+A vouch lists most requests that were ready to run, or whose replies were on their way. An operator compares and discards them. The record of eras has one more map, and a doubt has one more flag.
 A message and an answer each cost a look at a map that is usually empty.
 
 ## Independent check

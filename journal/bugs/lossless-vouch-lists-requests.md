@@ -27,3 +27,8 @@ If there is no gap, and lost batches saw the other event and called the outside,
 ## Independent check
 
 The change was only read. It drops marks only where there is no gap, and a request in doubt is still listed if it calls the outside. Nothing was found beyond the cost above.
+
+## The change was undone
+
+A later check found that it [left wrong answers unlisted](answered-without-a-gap.md), which is worse. Such a listing stalls nothing: the request ends as it would have, and the incident says `this goes on`.
+So this is no bug. The test above is now `a_reopening_of_every_kernel_that_loses_nothing_stalls_nothing`.

@@ -21,3 +21,8 @@ Until then a pause or a resume of a vat with a split actor is refused as `unavai
 ## Cost
 
 Such an actor cannot be paused before its kernel runs again.
+
+## Independent check
+
+Every place that numbers a frame was read, and no other can be reached before the last tally. `kernel/lost_splits::no_command_numbers_a_frame_before_its_reopened_kernel_has_every_tally` now tries
+quotas, a vat's limit, a pause under another name, a resume, a deploy, new rules and a second reopening. It passed at once.

@@ -17,8 +17,14 @@ From the first frame that is known to differ, they count as listed already (`ker
 
 ## Test
 
-`kernel/lost_traces::a_message_that_never_left_is_not_listed_again_when_its_peer_loses_batches`. It was seen to fail without the fix. No independent check has tried to break the fix.
+`kernel/lost_traces::a_message_that_never_left_is_not_listed_again_when_its_peer_loses_batches`. It was seen to fail without the fix.
 
 ## Cost
 
 None. No format or message has changed.
+
+## Independent check
+
+The code was read for a fork in the middle of a parcel, for the two losses in either order, and for a third that takes the first reopening away. In each the message is listed once. Nothing new was run for this.
+
+A message that the peer has forgotten must be listed again. The operator may have found it in the peer's history and rightly discarded the first incident, and the peer's loss then takes its effects away.

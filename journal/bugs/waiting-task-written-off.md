@@ -20,7 +20,7 @@ The reopened kernel follows its queued messages, overdue alarms, open calls to t
 
 - A request of which a peer has a trace is written off as before (`kernel/src/write_off.rs`). Its tasks that only wait for actors are still spared, and what they send again is [not done twice](unacknowledged-call-runs-again.md).
 - Any other goes on. All that lost batches did with it on any kernel is gone with them.
-- It is also listed, once, if it may have been moved and then calls the outside, or goes on by an event that lost batches may have seen otherwise. Where there is no gap, that holds [only of tasks that use the outside](lossless-vouch-lists-requests.md).
+- It is also listed, once, if it may have been moved and then calls the outside, or goes on by an event that lost batches may have seen otherwise. That holds [without a gap too](answered-without-a-gap.md).
 
 ## Test
 

@@ -251,7 +251,8 @@ fn what_was_found(id: u32, recovery: &Recovery) -> String {
     }
     if gaps.is_empty() {
         return words
-            + "  No other kernel had heard from a lost batch, so no message is affected.\n";
+            + "  No other kernel had heard from a lost batch, so no message is affected.\n  \
+               Requests that were under way go on. Those that lost batches may have answered are listed: see `crank incidents list`.\n";
     }
     for Gap { peer, lost, orphaned, in_doubt } in gaps {
         words += &format!(

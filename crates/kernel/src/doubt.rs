@@ -6,7 +6,8 @@
 //! If a peer has a [trace](crate::evidence) of such a request from them, it is [written off](crate::write_off). Otherwise all
 //! that they did with it is gone, so it goes on. But their calls to the outside and their answers to clients leave no trace on
 //! any kernel. So the request is also listed, once, if it calls the outside, if it ends with effects though they may have answered
-//! it, or if it goes on by an event that they may have seen otherwise.
+//! it, or if it goes on by an event that they may have seen otherwise. That is so even without a gap, since batches may be
+//! lost that no peer has heard from.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,15 +58,7 @@ impl State {
     /// Marks what lost batches may have moved, and gives the requests of it that they may have passed on to a peer.
     pub fn doubt(&mut self, evidence: &Evidence) -> Result<BTreeSet<Account>, Fault> {
         let now = self.head.time;
-        let Reach { requests, mut calls } = self.reach(evidence, now)?;
-        if !self.eras.has_gaps() {
-            // Nothing may have been lost, so the order of events is doubted only where the outside has a part in it.
-            let waiters =
-                BTreeSet::from_iter(self.fetches.handles()?.into_iter().map(|it| it.waiter));
-            calls.retain(|id, pasts| {
-                pasts.keys().any(|it| waiters.contains(&Waiter::Task(*id, (*it).into())))
-            });
-        }
+        let Reach { requests, calls } = self.reach(evidence, now)?;
         let mut passed_on = BTreeSet::new();
         if let Some(until) = evidence.unnamed_until {
             passed_on.extend(self.reach(evidence, until.min(now))?.requests.into_keys());
@@ -74,7 +67,7 @@ impl State {
             if evidence.has_trace_of(account, &handles) {
                 passed_on.insert(account);
             }
-            let has_client = handles.iter().any(|it| self.may_answer_unseen(*it));
+            let has_client = handles.iter().any(|it| self.is_own_clients(*it));
             let doubt = self.eras.doubts.entry(account).or_default();
             doubt.is_passed_on |= passed_on.contains(&account);
             doubt.may_be_answered |= has_client;
@@ -98,7 +91,7 @@ impl State {
         let last = self.eras.unacknowledged[&peer];
         for (_, message) in messages.iter().filter(|(number, _)| *number <= last) {
             let Body::Start(start) = message.open()?.body else { continue };
-            let has_client = matches!(start.manner, Manner::Call(it) if self.may_answer_unseen(it));
+            let has_client = matches!(start.manner, Manner::Call(it) if self.is_own_clients(it));
             self.eras.doubts.entry(start.origin.account).or_default().may_be_answered |= has_client;
         }
         if self.mail.streams.received(peer) >= Some(last) {
@@ -115,11 +108,6 @@ impl State {
                 .list_message_in_doubt(&message)?;
         }
         Ok(())
-    }
-
-    /// Whether lost batches could have answered a client by this handle unseen. Without a gap that is taken not to be so.
-    fn may_answer_unseen(&self, handle: Handle) -> bool {
-        self.eras.has_gaps() && self.is_own_clients(handle)
     }
 
     fn is_own_clients(&self, handle: Handle) -> bool {

@@ -109,14 +109,9 @@ impl Eras {
         self.ask_at.is_some()
     }
 
-    /// Whether the last reopening has found that batches are lost. Without a gap there may be none.
-    pub fn has_gaps(&self) -> bool {
-        self.recoveries.last().is_some_and(|own| !own.gaps.is_empty())
-    }
-
-    /// Whether it has heard of a peer's reopening since one of its own that found a gap.
+    /// Whether it has heard of a peer's reopening since one of its own.
     pub fn has_lost_with_a_peer(&self) -> bool {
-        self.recoveries.iter().any(|own| !own.gaps.is_empty() && self.peer_reopened_in >= own.batch)
+        self.recoveries.iter().any(|own| self.peer_reopened_in >= own.batch)
     }
 
     /// Why no request can be taken, if none can.

@@ -9,7 +9,7 @@
 //!    may have been lost, and so may the news of its own losses.
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap).
 //! 3. It works out what the lost batches [may have gone on with](crate::doubt). If there is no gap anywhere, no kernel ever saw
-//!    them, and it goes on as if it had only been slow. Otherwise it [gives up](crate::write_off) what they may have passed on,
+//!    them, and all of it goes on. Otherwise it [gives up](crate::write_off) what they may have passed on,
 //!    a [roll call](crate::roll_call) finds the calls that are gone, and the peers list the [work that was cut in two](crate::lost_work).
 //!
 //! Only the reopened kernel changes its numbers, so any number of kernels can do this at once.
@@ -181,7 +181,7 @@ impl State {
         let passed_on = self.doubt(&evidence)?;
         if !has_gaps {
             self.eras.branched.clear();
-            return Ok(());
+            return self.list_outboxes_in_doubt(work);
         }
         for (peer, loss) in mem::take(&mut self.eras.missed) {
             let waiting = self.mail.queued_from(peer);

@@ -43,8 +43,9 @@ def close_books(stage):
         list(pool.map(lambda actor: client.finish(read(actor) | {"closing": True}), crowd.market.actors))
     crowd.read_tallies()
     for kernel in stage.groups:
-        for incidents in () if stage.has_gap else ("stalled", "parked"):
-            stage.record.observe("incidents", f"nothing is {incidents} on kernel {kernel}", {incidents: []}, client.ask("GET", f"/v1/kernels/{kernel}/{incidents}")["body"])
+        if not stage.has_gap:
+            stage.record.observe("incidents", f"nothing is stalled on kernel {kernel}", [], vouches.stalled_tasks(client, kernel))
+            stage.record.observe("incidents", f"nothing is parked on kernel {kernel}", {"parked": []}, client.ask("GET", f"/v1/kernels/{kernel}/parked")["body"])
         stage.record.add("logbook", kernel=kernel, logbook=client.ask("GET", f"/v1/kernels/{kernel}/logbook")["body"]["logbook"])
 
 

@@ -27,6 +27,17 @@ def _last_reopening(stage, kernel):
     return {"reported": bool(recoveries)} | (recoveries[-1] if recoveries else {})
 
 
+def stalled_tasks(client, kernel):
+    """All that a kernel lists as stalled, but for the requests that it says go on, if it was reopened."""
+    listed, query = [], ""
+    while page := client.ask("GET", f"/v1/kernels/{kernel}/stalled{query}")["body"]["stalled"]:
+        listed += page
+        query = f"?after={page[-1]['number']}"
+    was_reopened = client.ask("GET", f"/v1/kernels/{kernel}/recoveries")["body"]["recoveries"]
+    goes_on = lambda each: each["detail"].startswith("this goes on") and not each["request"] and not each["holds"]
+    return [each for each in listed if not (was_reopened and goes_on(each))]
+
+
 def vouch_without_a_gap(stage):
     """Two disks of a group are lost. One was down first, so the third holds every commit, and no rule may be broken."""
     cluster, (kernel, group) = stage.cluster, stage.cast()

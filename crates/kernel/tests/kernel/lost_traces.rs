@@ -45,8 +45,27 @@ fn a_request_that_lost_batches_had_answered_is_listed_as_it_takes_effect_again()
     cluster.assert_replays(1);
 }
 
+/// No other kernel has heard from the lost batches, as is always so where there is only one.
 #[test]
-fn a_reopening_of_every_kernel_that_loses_nothing_lists_nothing() {
+fn a_request_that_lost_batches_had_answered_is_listed_though_no_gap_is_found() {
+    for kernels in [1, 3] {
+        let mut cluster = Cluster::new(kernels, &["probe"], Calm, 0);
+        let a = cluster.id_on(0, "puppet", "p");
+        let ticket = cluster.begin(&a, &[Sleep(1_000), Add(1), Count]);
+        cluster.drain();
+        let survives = cluster.batch(0);
+        cluster.tell(&a, &[Add(100)]);
+        cluster.pass_time(1_000);
+        assert_eq!(cluster.wait(ticket).result::<Vec<String>>(), ["101"]);
+        cluster.lose(0, survives);
+        cluster.drain();
+        assert_eq!(cluster.count(&a), 1);
+        cluster.assert_go_on(0, 1, "another answer");
+    }
+}
+
+#[test]
+fn a_reopening_of_every_kernel_that_loses_nothing_stalls_nothing() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     let race = Step::Within(900, b.clone(), vec![Sleep(500)]);
     let ticket = cluster.begin(&a, &[race, Call(b, vec![Add(1)])]);
@@ -54,7 +73,8 @@ fn a_reopening_of_every_kernel_that_loses_nothing_lists_nothing() {
     cluster.time.0 += 1_000;
     (0..3).for_each(|kernel| cluster.lose(kernel, cluster.batch(kernel)));
     cluster.wait(ticket).bytes();
-    cluster.assert_no_incidents();
+    cluster.assert_go_on(0, 1, "may have seen otherwise");
+    assert_eq!([1, 2].map(|kernel| cluster.incidents(kernel)), [[], []]);
 }
 
 #[test]
