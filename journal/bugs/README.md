@@ -104,6 +104,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [lost-verdict-outlives-copy](lost-verdict-outlives-copy.md): A segment still counted as lost after a copy had turned up.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
+- [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
+- [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md): In Rust, an upgrade can narrow keys and strings that stand behind a value which checks itself.
 - [nested-keys-narrowed](nested-keys-narrowed.md): An upgrade could narrow keys and strings inside a tagged or flattened struct, or drop a variant that is a key.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
 - [news-of-a-loss-is-lost](news-of-a-loss-is-lost.md): After vouches for two kernels, a call took effect twice and nothing was listed.
@@ -133,6 +135,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [paused-node-applies-twice](paused-node-applies-twice.md): A trade that waited at a paused node settled twice.
 - [paused-through-a-vouch-unreadable](paused-through-a-vouch-unreadable.md): A split actor that was paused through a vouch could not be read.
 - [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md): A trade that waited behind other requests settled twice.
+- [plain-enum-variant-misread](plain-enum-variant-misread.md): In Rust, a variant of an untagged enum without `#[data]` can come back as another.
 - [pooled-home-overspends](pooled-home-overspends.md): After a vouch, a home in a pool spent what its branches had spent.
 - [prompt-command-overtaken](prompt-command-overtaken.md): A command that followed an answer at once was refused as overtaken.
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
@@ -283,9 +286,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
-- [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
-- [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md): In Rust, an upgrade can narrow keys and strings that stand behind a value which checks itself.
-- [plain-enum-variant-misread](plain-enum-variant-misread.md): In Rust, a variant of an untagged enum without `#[data]` can come back as another.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
 - [waking-request-keeps-the-reserve](waking-request-keeps-the-reserve.md): A request that keeps waking never gives the reserve up.

@@ -16,7 +16,7 @@ Every untagged `#[data]` enum now reads itself back (`sdk-macros/src/shape.rs`).
 could hold such an enum, so `Page<T> { items: Vec<T> }` can still be written with a `&str`. An enum with a lifetime is read back under the lifetime of its bytes. A borrowed result is checked as the argument of `ctx.call` is.
 
 An enum that gets serde's traits without `#[data]` cannot tell the SDK which variant it writes, any more than a hand-written `Serialize` can. The deploy still refuses one whose schema shows the mistake.
-One whose earlier variant is only narrower [is still misread](plain-enum-variant-misread.md).
+One whose earlier variant is only narrower [is now refused too](plain-enum-variant-misread.md).
 
 ## Test
 

@@ -11,10 +11,18 @@ Actors can send such a value, and it can be stored. An enum with both `tag` and 
 
 There serde takes each key before it knows what is wanted, and later turns neither kind into the other. The decoder gives all such keys as text, or all as numbers.
 
-## Still open
+## Fix
 
-To try each map both ways takes exponential time, and to refuse the type would refuse code that works for all other keys. A fix would have the decoder follow the type's schema. That was not tried.
+If an argument fits no reading, it is copied with each map's keys of the kind that the type's schema wants there, and decoded again (`sdk/src/cbor/decode/keys.rs`). Of a union, the first form that the value fits is followed.
+A new reading passes keys on as they were written, so that a flattened map with number keys can also stand beside such strings, in what is stored too.
+
+To try each map both ways would take exponential time, and to refuse the type would refuse code that works for all other keys.
 
 ## Test
 
-`a_client_can_send_number_keys_beside_string_keys_that_spell_numbers` is expected to fail.
+`a_client_can_send_number_keys_beside_string_keys_that_spell_numbers` was expected to fail before. It now calls the function that decodes arguments, and checks the value too.
+Its namesake in `quirks` and `so_it_can_if_the_number_keys_are_flattened` were not run without the fix.
+
+## Cost
+
+An argument that does not fit takes more fuel: one more reading, and the making of its schema.

@@ -11,11 +11,22 @@ That is a newtype with a `try_from`, which takes only three letters. A stored va
 
 The SDK learns the type of a key or a string by giving the decoder a wrong value in its place. To get there it must make up what comes first, and the `try_from` refuses that.
 
-## Still open
+## Fix
 
-No fix has been tried. No schema says what a `try_from` takes, so a better sample would only narrow the hole. Nor can the check refuse the change, since both versions have the same schema.
-A fix must learn these types as the schema is made, and not through the decoder.
+The SDK now notices when a type has refused a made-up value and the decoder has not got to the place that is tried. It then refuses the module, and asks for an example: `#[schemars(example = &"USD")]` (`sdk/src/schema.rs`).
+
+Ordinary types need none. A `#[data]` type with a `try_from` from a string or a number tries some usual values on itself (`schema/examples.rs`). Those are also tried as a map's keys, since a checked key hid the map's values in the same way.
+So did a `SocketAddr`, and the probe is now repeated with what it has learned. A member is tried before the others of its struct, so that they cannot hide it.
+
+To learn these types as the schema is made would need a change to `schemars`, which has no hook for the standard library's types.
+
+By reading, one case is left: in an untagged enum, another variant's complaint about the same place can pass for that of the variant that is hidden.
 
 ## Test
 
-`rust_types::narrower_keys_and_strings_are_seen_behind_a_value_that_checks_itself`, which is expected to fail.
+`rust_types::narrower_keys_and_strings_are_seen_behind_a_value_that_checks_itself` was expected to fail before, and has seven more places now.
+`a_type_that_hides_a_string_or_a_map_from_the_deploy_check_is_asked_for_an_example` was not run without the fix.
+
+## Cost
+
+A checked type that takes none of the usual values needs an example, if it hides a string or a map. The schemas of such types say more, so a module that is rebuilt may differ from its own earlier build.

@@ -31,4 +31,4 @@ Two of the tests' Rust modules grew by 5% and 10%.
 
 ## Independent check
 
-The trial value is refused too early if a value with a `try_from` must come first. That was reproduced, and [is open](narrowed-behind-a-checked-value.md). The rest of the probe and `flattened.rs` were only read, and nothing else was found.
+The trial value is refused too early if a value with a `try_from` must come first. That was reproduced, and [has been fixed](narrowed-behind-a-checked-value.md). The rest of the probe and `flattened.rs` were only read, and nothing else was found.

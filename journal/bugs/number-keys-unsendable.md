@@ -20,7 +20,7 @@ A value that cannot be read otherwise is read again, with each such key that spe
 
 ## Cost
 
-An argument that does not fit is decoded twice. One that has both number keys and string keys made of digits in such places is [still refused](mixed-keys-unsendable.md).
+An argument that does not fit is decoded twice. One that has both number keys and string keys made of digits in such places is [read by its schema](mixed-keys-unsendable.md).
 
 ## Independent check
 

@@ -11,10 +11,21 @@ By reading, the same happens in a call between actors, and the request is confir
 
 Both variants have the same bytes, so reading the value back shows no change. Only `#[data]` tells the SDK which variant was written. The deploy allows a narrower variant first, since that is how a client's values are told apart.
 
-## Still open
+## Fix
 
-No fix was tried. `#[data]` could mark the enum's schema, and the deploy could refuse an unmarked one whose variants overlap. That would also refuse such types of other crates, which an app would have to wrap.
+`#[data]` marks the variants in the schema of an untagged enum. As a module describes itself, the SDK refuses each unmarked one unless it can show that no earlier variant takes any value of a later one (`sdk/src/schema/overlap.rs`).
+The message says to put `#[data]` on the enum or to give it a `tag`. An enum such as a number or a string, or one record or a list of them, is still taken. The marks do not reach the manifest.
+
+A map's schema does not show the variants of its keys. So an untagged enum without `#[data]` is always refused as a key. The decoder's complaint about a wrong key names it.
+
+This trusts the schema. What no schema shows, such as an `alias` or a hand-written `Deserialize` that takes more than its schema says, is not seen.
 
 ## Test
 
-`schema::refusals::a_variant_of_an_enum_that_derives_serde_by_itself_comes_back_as_it_was_or_is_refused` is expected to fail.
+`schema::refusals::a_variant_of_an_enum_that_derives_serde_by_itself_comes_back_as_it_was_or_is_refused` was expected to fail before. `such_an_enum_is_refused_only_if_its_variants_may_have_a_value_in_common` was not run without the fix.
+The other tests' untagged enums now have `#[data]`, since some of them overlap. What they assert is unchanged.
+
+## Cost
+
+Such an enum of another crate needs a copy with `#[data]`. What is in doubt is refused, so some enums that were safe need `#[data]` too.
+With the two fixes that came with it, the tests' Rust modules grew by about 100 kB, and one by 170 kB.

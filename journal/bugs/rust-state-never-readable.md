@@ -32,7 +32,7 @@ With the new fuel, the estimate of a kernel's hottest vats missed its test's lim
 
 An untagged variant with the same shape as an earlier one passed the check, so a stored `Sell` came back as a `Buy` (run). `#[data]` now has such
 an enum say which variant it writes, and the copy must have the same ones. `an_untagged_variant_is_not_stored_if_it_would_be_read_as_another` was seen to fail
-before. An enum that derives serde's traits by itself [is not checked so](plain-enum-variant-misread.md). For arguments and results, see [untagged-variant-misread](untagged-variant-misread.md).
+before. An enum that derives serde's traits by itself [is refused if its variants overlap](plain-enum-variant-misread.md). For arguments and results, see [untagged-variant-misread](untagged-variant-misread.md).
 
 The build now refuses a 128-bit integer that is written out inside `tag` or `untagged` (`mistakes/never_readable.rs`). Behind an alias, in another
 type or under `flatten` a macro cannot see it, and the crank fails instead. For the samples, see [replaced-tests.md](../replaced-tests.md#the-samples-of-the-hottest-vats).

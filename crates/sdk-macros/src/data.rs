@@ -16,7 +16,10 @@ pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     shape::describe_flattened(&mut item);
     let mark =
         item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
-    quote!(#derives #mark #item #traits #refusals #shadowed)
+    // The schema of a generic type cannot count on a decoder.
+    let example = (mark.is_some() && item.generics.params.is_empty())
+        .then(|| quote!(#[schemars(transform = ::crankworks::__private::find_example::<Self>)]));
+    quote!(#derives #mark #example #item #traits #refusals #shadowed)
 }
 
 /// Whether an attribute has serde check a string or a number. Its schema must then differ from theirs, since it takes less.

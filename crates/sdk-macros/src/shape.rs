@@ -138,7 +138,9 @@ pub fn note_variants(item: &mut DeriveInput) -> TokenStream {
     };
     // Serde then derives the two functions that are called above, instead of the traits.
     let remote = name.to_string();
+    let mark = quote!(|it: &mut _| ::crankworks::__private::mark_variants(it, #remote));
     item.attrs.push(parse_quote!(#[serde(remote = #remote)]));
+    item.attrs.push(parse_quote!(#[schemars(transform = #mark)]));
     if !says(&item.attrs, "bound") {
         // It may hold itself, so the one that writes needs the same bounds as the trait.
         let parameters = item.generics.type_params().map(|it| &it.ident);

@@ -4,7 +4,7 @@ use crank_abi::{ActorType, Ask, FailureKind};
 use serde::Serialize;
 
 use crate::call::Call;
-use crate::encoding::{Data, check_parts, check_sendable, decode, with_untagged};
+use crate::encoding::{Data, check_parts, check_sendable, decode_sent, with_untagged};
 use crate::migration::Step;
 use crate::question::{Question, Tag};
 use crate::{Caller, Error, Result, crank, host};
@@ -76,7 +76,7 @@ pub struct Handle<'a> {
 
 /// Decodes a method's argument, or fails the crank.
 pub fn argument<T: Data>(bytes: &[u8]) -> T {
-    decode(bytes).unwrap_or_else(|error| {
+    decode_sent(bytes).unwrap_or_else(|error| {
         host::fail(FailureKind::BadArgument, format!("the argument does not fit: {error}"))
     })
 }

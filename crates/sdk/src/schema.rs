@@ -4,10 +4,14 @@
 //! The type's decoder knows better. So it is given a value with a fraction in the place of each key and each
 //! string, and its complaint says what it expects there. That sees through aliases and wrappers alike.
 //! An untagged enum drops the complaints of its variants, so those are overheard as they are made.
+//! What comes before such a place must be taken by the decoder, so it is made of [`examples`].
 //!
 //! A type that would not come back as it went is refused here, so its module can be neither deployed nor tested.
 
+mod examples;
 mod flattened;
+mod forms;
+mod overlap;
 #[cfg(test)]
 mod refusals;
 mod shadowed;
@@ -16,11 +20,14 @@ mod unreadable;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use schemars::JsonSchema;
+use schemars::{JsonSchema, Schema};
 use serde::de::Expected;
 use serde_json::{Value, json};
 
+pub use self::examples::{find_example, overhear_objection};
 pub use self::flattened::Flattened;
+pub use self::forms::Form;
+pub use self::overlap::mark_variants;
 use crate::encoding::{Data, decode, encode};
 
 /// The first bytes of CBOR's arrays and maps whose length is in the next four.
@@ -32,6 +39,10 @@ const DEPTH_MAX: u32 = 16;
 const FIELD: &str = "field identifier";
 /// A key that no enum has.
 const NO_VARIANT: &str = "(no variant)";
+/// Bytes that are no text.
+const NO_VALUE: [u8; 2] = [0x41, 0xff];
+/// What serde says before the name of an untagged enum that finds no variant.
+const UNMATCHED: &str = "data did not match any variant of untagged enum ";
 
 /// What an untagged enum's variants may expect in some place, other than a string or a key.
 const NO_STRINGS: [&str; 7] =
@@ -49,11 +60,13 @@ pub fn overhear(expected: &dyn Expected) {
     OVERHEARD.set(overheard);
 }
 
-/// Likewise notes the complaint that an integer is too wide, or that [`NO_VARIANT`] is none.
+/// Likewise notes the complaint that an integer is too wide, that [`NO_VARIANT`] is none, or that no variant fits.
 pub fn overhear_complaint(complaint: &str) {
     if complaint.ends_with(unreadable::UNSUPPORTED) {
         overhear(&unreadable::UNSUPPORTED);
-    } else if complaint.starts_with("unknown variant") && complaint.contains(NO_VARIANT) {
+    } else if complaint.starts_with("unknown variant") && complaint.contains(NO_VARIANT)
+        || complaint.starts_with(UNMATCHED)
+    {
         overhear(&complaint);
     }
 }
@@ -61,24 +74,51 @@ pub fn overhear_complaint(complaint: &str) {
 /// A type's JSON Schema, as text. Panics if the type is refused.
 pub fn schema<T: Data>() -> String {
     let complain = |bytes: &[u8]| decode::<T>(bytes).err().map(|error| error.to_string());
-    refine(schemars::schema_for!(T).to_value(), complain)
+    refine(checked(schemars::schema_for!(T)), complain)
 }
 
 /// The same as `schemars` gives it, for a type that has no decoder.
 pub fn plain_schema<T: JsonSchema>() -> String {
-    schemars::schema_for!(T).as_value().to_string()
+    checked(schemars::schema_for!(T)).0.to_string()
 }
 
-fn refine(mut root: Value, complain: fn(&[u8]) -> Option<String>) -> String {
-    let mut probe = Probe { root: &root, complain, seen: BTreeSet::new(), notes: Vec::new() };
-    probe.visit(String::new(), &Default::default(), &Default::default());
-    for (pointer, keyword, note) in probe.notes {
-        root.pointer_mut(&pointer).expect("it was just visited")[keyword] = note;
+/// The same for use in a crank, which must leave nothing behind.
+pub fn bare_schema<T: JsonSchema>() -> Value {
+    let root = schemars::schema_for!(T).to_value();
+    examples::forget();
+    overlap::forget();
+    root
+}
+
+/// A schema whose variants cannot be mixed up unnoticed, and what may be the keys of its maps.
+fn checked(schema: Schema) -> (Value, Vec<Value>) {
+    let (mut root, keys) = (schema.to_value(), examples::take_keys());
+    if let Some(refusal) = overlap::find(&mut root) {
+        panic!("{refusal}");
     }
+    (root, keys)
+}
+
+fn refine((mut root, keys): (Value, Vec<Value>), complain: fn(&[u8]) -> Option<String>) -> String {
+    // What is learned of one string may give the sample that leads to the next.
+    let hidden = loop {
+        let (seen, notes, hidden) = Default::default();
+        let mut probe = Probe { root: &root, keys: &keys, complain, seen, notes, hidden };
+        probe.visit(String::new(), &Default::default(), &Default::default());
+        let (notes, hidden, mut has_learned) = (probe.notes, probe.hidden.take(), false);
+        for (pointer, keyword, note) in notes {
+            let part = root.pointer_mut(&pointer).expect("it was just visited");
+            has_learned |= part.get(keyword).is_none();
+            part[keyword] = note;
+        }
+        if hidden.is_none() || !has_learned {
+            break hidden;
+        }
+    };
     let text = root.to_string();
     let may_be_wide = text.contains("int128") || text.contains("patternProperties");
     let too_wide = || may_be_wide.then(|| unreadable::find(&root, complain))?;
-    if let Some(refusal) = shadowed::find(&root).or_else(too_wide) {
+    if let Some(refusal) = shadowed::find(&root).or_else(too_wide).or(hidden) {
         panic!("{refusal}");
     }
     text
@@ -86,16 +126,37 @@ fn refine(mut root: Value, complain: fn(&[u8]) -> Option<String>) -> String {
 
 struct Probe<'a> {
     root: &'a Value,
+    /// What to try as the key of a map that does not take the usual one.
+    keys: &'a [Value],
     complain: fn(&[u8]) -> Option<String>,
     /// The parts of the schema that have been visited, by their JSON pointers.
     seen: BTreeSet<String>,
     /// The keywords to add, each with its part's pointer.
     notes: Vec<(String, &'static str, Value)>,
+    /// What to change, if the decoder did not get to some place.
+    hidden: Cell<Option<String>>,
 }
 
-/// Two starts of a value, which both end with one of some part. The first has no other members than tags. The second
+/// The bytes of a value that come before some part, and after it.
+#[derive(Clone, Default)]
+struct Path {
+    before: Vec<u8>,
+    after: Vec<u8>,
+}
+
+/// Two ways to the same part. The first has no other members than tags. The second
 /// has all that are required, since serde looks at nothing flattened without them, but its samples may be refused.
-type Paths = [Vec<u8>; 2];
+type Paths = [Path; 2];
+
+/// What a decoder made of a value.
+struct Attempt {
+    complaint: Option<String>,
+    overheard: BTreeSet<String>,
+    /// The names of the untagged enums that found no variant.
+    unmatched: BTreeSet<String>,
+    /// What a type said against a part that has the right shape.
+    objection: Option<String>,
+}
 
 impl Probe<'_> {
     /// `beside` has the members that are in the same object as those of this part: its tags, and all of them.
@@ -123,7 +184,7 @@ impl Probe<'_> {
             ["format", "const", "enum", "maxLength"].iter().any(|it| schema.get(it).is_some());
         if kinds(schema).iter().any(|kind| kind == "string")
             && !is_described
-            && let Some(expected) = self.expected(paths, &encode(&0.5), false)
+            && let Some(expected) = self.expected(&pointer, paths, &encode(&0.5), false)
         {
             self.notes.push((pointer.clone(), "format", expected.into()));
         }
@@ -132,7 +193,9 @@ impl Probe<'_> {
             self.visit_members(&pointer, schema, paths, &[tags, all]);
         }
 
-        let then = |more: &[&[u8]]| paths.clone().map(|path| [path, more.concat()].concat());
+        let then = |more: &[&[u8]]| {
+            paths.clone().map(|path| Path { before: [path.before, more.concat()].concat(), ..path })
+        };
         let mut earlier = Vec::new();
         for (place, item) in list(&schema["prefixItems"]).iter().enumerate() {
             let paths = then(&[&head(ARRAY, place + 1), &earlier]);
@@ -149,18 +212,21 @@ impl Probe<'_> {
                 .map(|(name, it)| (name, [encode(name), encode(it)].concat()))
                 .collect::<Vec<_>>()
         });
-        // The member that is tried comes last.
+        // The member that is tried comes after the tags, but before members that may be refused.
         let up_to = |key: &Value| {
             [0, 1].map(|which| {
                 let others = encoded[which].iter().filter(|(name, _)| key != *name);
                 let others: Vec<_> = others.map(|(_, bytes)| &bytes[..]).collect();
-                [&paths[which][..], &head(MAP, others.len() + 1), &others.concat(), &encode(key)]
-                    .concat()
+                let (head, mut sides) = (head(MAP, others.len() + 1), [Vec::new(), Vec::new()]);
+                sides[which] = others.concat();
+                let Path { before, after } = &paths[which];
+                let before = [&before[..], &head, &sides[0], &encode(key)].concat();
+                Path { before, after: [&sides[1][..], after].concat() }
             })
         };
         let has_rest = schema.get("additionalProperties").is_some_and(|rest| *rest != false);
         let mut key = json!("1");
-        let expected = || self.expected(&up_to(&json!(0.5)), &encode(&()), true);
+        let expected = || self.expected(pointer, &up_to(&json!(0.5)), &encode(&()), true);
         let variants = || up_to(&json!(NO_VARIANT)).iter().find_map(|path| self.variants(path));
         if (has_rest || schema.get("patternProperties").is_some())
             && let Some(keys) =
@@ -168,6 +234,19 @@ impl Probe<'_> {
         {
             key = unreadable::text(&keys);
             self.notes.push((pointer.into(), "x-keys", keys));
+        }
+        // Null is the wrong shape for most values, so an objection is the key's.
+        let is_taken = |key: &&Value| {
+            up_to(key).iter().all(|path| self.attempt(path, &encode(&())).objection.is_none())
+        };
+        if has_rest || schema.get("patternProperties").is_some() {
+            let taken = [&key].into_iter().chain(self.keys).find(is_taken).cloned();
+            key = taken.unwrap_or(key);
+            // An enum around the map minds a wrong map too. One that is its key minds only a wrong key.
+            let (all, around) = (self.unmatched(&up_to(&json!(0.5))), self.unmatched(paths));
+            if let Some(refusal) = all.difference(&around).find_map(|it| overlap::as_key(it)) {
+                panic!("{refusal}");
+            }
         }
         let mut visit = |part: String, key: &Value| {
             self.visit(format!("{pointer}/{part}"), &up_to(key), &Default::default());
@@ -181,29 +260,54 @@ impl Probe<'_> {
         visit("additionalProperties".into(), &key);
     }
 
-    /// The schema of the key with which a path ends, if that is to be a variant. `schemars` leaves out those with descriptions.
-    fn variants(&self, path: &[u8]) -> Option<Value> {
+    /// Gives the decoder a value with these bytes at the end of a path.
+    fn attempt(&self, path: &Path, part: &[u8]) -> Attempt {
         OVERHEARD.set(Some(BTreeSet::new()));
-        (self.complain)(&[path, &encode(&())].concat());
-        let overheard = OVERHEARD.take()?;
+        examples::take_objection();
+        let complaint = (self.complain)(&[&path.before, part, &path.after].concat());
+        let mut overheard = OVERHEARD.take().unwrap_or_default();
+        let names = overheard.iter().filter_map(|it| it.strip_prefix(UNMATCHED));
+        let unmatched = names.map(str::to_owned).collect();
+        overheard.retain(|it| !it.starts_with(UNMATCHED));
+        Attempt { complaint, overheard, unmatched, objection: examples::take_objection() }
+    }
+
+    /// The untagged enums that find no variant for a value that no type takes.
+    fn unmatched(&self, paths: &Paths) -> BTreeSet<String> {
+        paths.iter().flat_map(|path| self.attempt(path, &NO_VALUE).unmatched).collect()
+    }
+
+    /// The schema of the key with which a path ends, if that is to be a variant. `schemars` leaves out those with descriptions.
+    fn variants(&self, path: &Path) -> Option<Value> {
+        let overheard = self.attempt(path, &encode(&())).overheard;
         let lists = overheard.iter().filter_map(|it| it.split_once(NO_VARIANT));
         let names: Vec<_> = lists.flat_map(|it| it.1.split('`').skip(2).step_by(2)).collect();
         (!names.is_empty()).then(|| json!({"type": "string", "enum": names}))
     }
 
     /// What the decoder wants in place of the fraction in a value, if it says so and any string will not do.
-    fn expected(&self, paths: &Paths, end: &[u8], is_key: bool) -> Option<String> {
+    fn expected(&self, pointer: &str, paths: &Paths, end: &[u8], is_key: bool) -> Option<String> {
+        let mut obstacle = None;
         let mut trials = paths.iter().map(|path| {
-            OVERHEARD.set(Some(BTreeSet::new()));
-            let complaint = (self.complain)(&[path, end].concat());
-            let mut overheard = OVERHEARD.take().unwrap_or_default();
+            let Attempt { complaint, mut overheard, objection, .. } = self.attempt(path, end);
+            obstacle = objection.or(obstacle.take());
             // The keys of a flattened map are first read as names of fields.
             overheard.retain(|it| !(is_key && it == FIELD));
             let is_telling =
                 |it: &String| it.contains("floating") && !(is_key && it.contains(FIELD));
             (complaint.filter(is_telling), overheard)
         });
-        let (complaint, overheard) = trials.find(|it| it.0.is_some() || !it.1.is_empty())?;
+        let Some((complaint, overheard)) = trials.find(|it| it.0.is_some() || !it.1.is_empty())
+        else {
+            self.hidden.set(Some(format!(
+                "upgrades of `{}` could not be checked at `#{pointer}`, since a made-up value before it is refused \
+                 ({}): give the type or the field that says so an example that it takes, as in \
+                 `#[schemars(example = &\"USD\")]`. A map's key needs `#[crankworks::data]` and `try_from` for that",
+                self.root["title"].as_str().unwrap_or_default(),
+                obstacle?
+            )));
+            return None;
+        };
         // The names of an author's own types must make no difference.
         let is_plain =
             |it: &str| it == "a string" || it.starts_with("enum ") || it.ends_with(" identifier");
@@ -227,6 +331,9 @@ impl Probe<'_> {
     fn sample(&self, schema: &Value, depth: u32) -> Value {
         if depth == DEPTH_MAX {
             return Value::Null;
+        }
+        if let Some(example) = schema["examples"].get(0) {
+            return example.clone();
         }
         let target = reference(schema).and_then(|target| self.root.pointer(target));
         let variant = list(&schema["anyOf"]).last().or(schema["oneOf"].get(0));
@@ -294,77 +401,4 @@ fn list(value: &Value) -> &[Value] {
 }
 
 #[cfg(test)]
-#[allow(dead_code, reason = "only the schemas matter")]
-mod tests {
-    use std::collections::BTreeMap;
-    use std::net::SocketAddr;
-
-    use schemars::JsonSchema;
-    use serde::{Deserialize, Serialize};
-
-    use super::{plain_schema, schema};
-
-    #[derive(Serialize, Deserialize, JsonSchema, PartialEq, Eq, PartialOrd, Ord)]
-    struct Id(u16);
-
-    type ById = BTreeMap<Id, bool>;
-
-    #[derive(Serialize, Deserialize, JsonSchema)]
-    struct Tree {
-        below: Vec<Tree>,
-        marks: Option<ById>,
-    }
-
-    #[derive(Serialize, Deserialize, JsonSchema)]
-    enum Shape {
-        Empty,
-        Pair(String, ById),
-    }
-
-    #[derive(Serialize, Deserialize, JsonSchema)]
-    #[serde(tag = "kind")]
-    enum Tagged {
-        Peer { name: String, address: SocketAddr },
-    }
-
-    #[test]
-    fn the_range_of_a_maps_keys_is_found_wherever_the_map_is() {
-        for schema in [
-            schema::<ById>(),
-            schema::<Tree>(),
-            schema::<Vec<Shape>>(),
-            schema::<(Shape, u8, ById)>(),
-            schema::<BTreeMap<i64, BTreeMap<String, ById>>>(),
-        ] {
-            assert!(schema.contains(r#""x-keys":{"format":"uint16""#), "{schema}");
-        }
-    }
-
-    #[derive(Serialize, Deserialize, JsonSchema)]
-    #[serde(untagged)]
-    enum Untagged<T> {
-        Number(u64),
-        Record { name: String, inside: T },
-        Bare(T),
-    }
-
-    #[test]
-    fn keys_and_strings_are_seen_inside_an_untagged_enum() {
-        assert_ne!(
-            schema::<Untagged<BTreeMap<u16, u8>>>(),
-            schema::<Untagged<BTreeMap<u64, u8>>>()
-        );
-        assert_ne!(schema::<Untagged<SocketAddr>>(), schema::<Untagged<String>>());
-        type Plain = Untagged<(String, BTreeMap<String, String>)>;
-        assert_eq!(schema::<Plain>(), plain_schema::<Plain>());
-        assert_eq!(schema::<Untagged<String>>(), plain_schema::<Untagged<String>>());
-    }
-
-    #[test]
-    fn a_string_that_must_parse_is_told_from_any_other() {
-        assert_eq!(schema::<Tagged>().matches(r#""format":"socket address""#).count(), 1);
-        assert!(schema::<BTreeMap<SocketAddr, u8>>().contains("socket address"));
-        type Plain = (String, BTreeMap<String, String>);
-        assert_eq!(schema::<Plain>(), plain_schema::<Plain>());
-    }
-}
+mod tests;

@@ -16,7 +16,7 @@ mod tests;
 
 use std::fmt;
 
-pub use decode::decode;
+pub use decode::{decode, with_keys_of};
 pub use encode::encode_onto;
 pub use integers::Integers;
 
@@ -106,8 +106,12 @@ impl serde::ser::Error for Error {
 }
 
 impl serde::de::Error for Error {
+    #[cold]
+    #[inline(never)]
     fn custom<T: fmt::Display>(message: T) -> Self {
-        Self::new(message)
+        let error = Self::new(message);
+        crate::schema::overhear_objection(&error.0.message);
+        error
     }
 
     #[cold]

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Data, Encoded, decode, encode};
+use super::{Data, Encoded, decode, decode_sent, encode};
 
 trait Sample: Data + PartialEq + Debug {
     fn sample(rng: &mut Rng) -> Self;
@@ -226,11 +226,20 @@ fn such_a_map_can_be_sent_and_stored_if_it_is_flattened() {
     assert!(decode::<Fee>(&encode(&serde_json::json!({"0": 1}))).is_err());
 }
 
-/// This is the known issue `mixed-keys-unsendable`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the argument is refused")]
 fn a_client_can_send_number_keys_beside_string_keys_that_spell_numbers() {
     type Both = Internal<(BTreeMap<u64, bool>, BTreeMap<String, bool>)>;
     let json = serde_json::json!({"kind": "Struct", "inner": [{"7": true}, {"7": true}]});
-    decode::<Both>(&encode(&json)).expect("the argument is refused");
+    let inner = (BTreeMap::from([(7, true)]), BTreeMap::from([("7".to_owned(), true)]));
+    assert_eq!(decode_sent::<Both>(&encode(&json)).unwrap(), Internal::Struct { inner });
+    let json = serde_json::json!({"kind": "Struct", "inner": [{"x": true}, {"7": true}]});
+    assert!(decode_sent::<Both>(&encode(&json)).is_err());
+}
+
+#[test]
+fn so_it_can_if_the_number_keys_are_flattened() {
+    let lots = Lots { firm: Fee { cents: 1 }, by_price: BTreeMap::from([(70, false)]) };
+    let both = (lots, Internal::Struct { inner: BTreeMap::from([("007".to_owned(), 1_u8)]) });
+    assert_eq!(both, decode_sent(&encode(&serde_json::json!(both))).unwrap());
+    assert_eq!(both, decode(&Encoded::of(&both).checked("row")).unwrap());
 }

@@ -12,11 +12,12 @@ use super::schema;
 use crate::Data;
 
 macro_rules! data {
-    ($($item:item)*) => { $(#[derive(Serialize, Deserialize, JsonSchema)] $item)* };
+    ($($item:item)*) => { $(#[crate::data] $item)* };
 }
 
 data! {
     #[serde(untagged)]
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
     enum Either<A, B> { First(A), Second(B) }
     #[serde(tag = "kind")]
     enum Tagged<T> { Empty, Open { name: String, inside: T } }
@@ -141,17 +142,79 @@ fn so_is_a_map_whose_number_keys_would_be_read_as_the_places_of_an_earlier_struc
     );
 }
 
-/// This is the known issue `plain-enum-variant-misread`, so the test is expected to fail.
+#[derive(Serialize, Deserialize, JsonSchema, PartialEq, Eq, PartialOrd, Ord)]
+#[serde(untagged)]
+enum Plain<A, B> {
+    First(A),
+    Second(B),
+}
+
 #[test]
-#[should_panic(expected = "it came back as another variant")]
 fn a_variant_of_an_enum_that_derives_serde_by_itself_comes_back_as_it_was_or_is_refused() {
     use crate::encoding::{Encoded, decode};
-    type Note = Either<Side, String>;
+    type Note = Plain<Side, String>;
     let deploy_and_store = || {
         schema::<Note>();
         Encoded::of(&Note::Second("Buy".into())).checked("row")
     };
     let Ok(stored) = std::panic::catch_unwind(deploy_and_store) else { return };
     let read = decode::<Note>(&stored).unwrap();
-    assert!(matches!(read, Either::Second(_)), "it came back as another variant");
+    assert!(matches!(read, Plain::Second(_)), "it came back as another variant");
+}
+
+#[test]
+fn such_an_enum_is_refused_only_if_its_variants_may_have_a_value_in_common() {
+    check!(true, "put `#[crankworks::data]` on the enum",
+        Plain<Side, String>, Plain<u8, u64>, Plain<u64, i64>, Plain<IpAddr, String>,
+        Plain<Vec<u64>, Vec<String>>, Plain<(u8, u8), Vec<u8>>, Plain<Option<u8>, ()>,
+        Plain<Qty<Option<u64>>, Qty<Option<String>>>, Plain<Qty<u64>, BTreeMap<String, u64>>,
+        Plain<Side, BTreeMap<String, ()>>, Plain<u64, serde_json::Value>, Plain<Cancel, Vec<u64>>,
+        Either<bool, Plain<Side, String>>, Plain<Side, Either<bool, String>>,
+        BTreeMap<Plain<IpAddr, String>, u8>, Tagged<BTreeMap<Plain<u8, u64>, u8>>,
+        BTreeMap<u8, Option<Plain<u8, u64>>>, Flat<Option<Plain<Qty<Side>, Qty<String>>>>,
+    );
+    check!(false, "",
+        Plain<u64, String>, Plain<i64, f64>, Plain<String, Vec<String>>, Plain<Ipv4Addr, Ipv6Addr>,
+        Plain<Qty<u64>, Vec<Qty<u64>>>, Plain<Limit<u64>, Qty<u64>>, Plain<Strict, Limit<u64>>,
+        Plain<Qty<u64>, Qty<String>>, Plain<Tagged<u8>, Cancel>, Plain<Side, Qty<u8>>,
+        Plain<(u8, u8), (u8, String)>, Plain<bool, Either<Side, String>>, Option<Plain<(), u8>>,
+        BTreeMap<Either<IpAddr, String>, u8>, Plain<u8, BTreeMap<String, Option<f64>>>,
+        BTreeMap<String, Plain<u8, String>>, Plain<u8, BTreeMap<u64, serde_json::Value>>,
+        Flat<Option<Plain<Limit<u64>, Qty<u64>>>>, Flat<Option<Either<Qty<Side>, Qty<String>>>>,
+    );
+    assert!(!schema::<Either<Side, String>>().contains("x-noted"));
+}
+
+macro_rules! accounts {
+    ($($(#[$more:meta])* $name:ident)*) => {$(
+        #[crate::data]
+        #[derive(PartialEq, Eq, PartialOrd, Ord)]
+        #[serde(try_from = "String")]
+        $(#[$more])*
+        struct $name(String);
+
+        impl TryFrom<String> for $name {
+            type Error = &'static str;
+
+            fn try_from(id: String) -> Result<Self, Self::Error> {
+                if id.starts_with("acct_") { Ok(Self(id)) } else { Err("that is no account") }
+            }
+        }
+    )*};
+}
+
+accounts!(Account #[schemars(example = &"acct_1")] Shown);
+
+#[test]
+fn a_type_that_hides_a_string_or_a_map_from_the_deploy_check_is_asked_for_an_example() {
+    check!(true, "an example that it takes",
+        (Account, String), (Qty<Account>, BTreeMap<u64, u8>), BTreeMap<Account, String>,
+        Tagged<(Account, String)>,
+    );
+    check!(false, "",
+        Account, (Account, u64), (String, Account), BTreeMap<Account, u64>, Limit<Account>,
+        Tagged<Account>, Flat<Tagged<Account>>, (Shown, String), BTreeMap<Shown, String>,
+        (SocketAddrV6, SocketAddrV6, String),
+    );
+    assert!(schema::<BTreeMap<Shown, (Shown, SocketAddrV6)>>().contains("socket address"));
 }

@@ -180,6 +180,12 @@ pub fn text(schema: &Value) -> Value {
         "ipv6" | "IPv6 address" => "::",
         "socket address" | "IPv4 socket address" => "0.0.0.0:1",
         "IPv6 socket address" => "[::]:1",
+        "uuid" => "00000000-0000-4000-8000-000000000000",
+        "date" => "2000-01-01",
+        "date-time" => "2000-01-01T00:00:00Z",
+        "partial-date-time" => "2000-01-01T00:00:00",
+        "time" | "partial-time" => "00:00:00",
+        "uri" => "https://example.com/",
         _ => "1",
     })
 }

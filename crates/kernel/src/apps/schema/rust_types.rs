@@ -218,6 +218,7 @@ fn a_flattened_option_may_not_gain_a_field_that_it_needs() {
 }
 
 #[data]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 #[serde(try_from = "String")]
 struct Currency(String);
 
@@ -236,9 +237,7 @@ struct InCurrency<T> {
     rest: T,
 }
 
-/// This is the known issue `narrowed-behind-a-checked-value`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the check takes [true, true, true, true]")]
 fn narrower_keys_and_strings_are_seen_behind_a_value_that_checks_itself() {
     type Keyed<K> = Holder<BTreeMap<K, u8>>;
     let taken = [
@@ -248,4 +247,15 @@ fn narrower_keys_and_strings_are_seen_behind_a_value_that_checks_itself() {
         takes::<(Currency, String), (Currency, SocketAddr)>(),
     ];
     assert!(!taken.contains(&true), "the check takes {taken:?}");
+    let blind = blind!(
+        (Currency, Currency, T),
+        (SocketAddr, T),
+        BTreeMap<Currency, T>,
+        InCurrency<Flat<T>>,
+        Tagged<InCurrency<T>>,
+        Untagged<(Currency, T)>,
+        Flat<Option<InCurrency<T>>>,
+    );
+    let blind: Vec<_> = blind.into_iter().flatten().collect();
+    assert!(blind.is_empty(), "{}", blind.join("\n"));
 }

@@ -1,6 +1,7 @@
 //! Actors whose types are not what their spelling suggests.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use crankworks::{Answer, Context, Map};
@@ -147,6 +148,12 @@ struct Page<T> {
     items: Vec<T>,
 }
 
+#[crankworks::data]
+#[serde(tag = "kind")]
+enum Book {
+    Open { by_price: BTreeMap<u64, u8>, by_firm: BTreeMap<String, u8> },
+}
+
 fn order(side: String) -> Order<u64> {
     match side.as_str() {
         "buy" => Order::Buy { qty: Lot(5) },
@@ -249,6 +256,11 @@ impl Store {
     #[public]
     fn announce(ctx: Context<Self>, side: String) {
         ctx.emit("sides", &Page { items: vec![side.as_str()] });
+    }
+
+    #[public]
+    fn echo(book: Book) -> Book {
+        book
     }
 
     #[view]

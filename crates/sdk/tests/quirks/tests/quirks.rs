@@ -80,3 +80,12 @@ fn nor_if_it_is_in_a_generic_type_or_borrows_or_has_bounds_or_is_a_borrowed_resu
         assert_eq!(arrived, [(); 5].map(|()| [None, Some(false.into())]));
     });
 }
+
+#[test]
+fn a_client_can_send_number_keys_beside_string_keys_that_spell_numbers() {
+    let book = r#"{"kind": "Open", "by_price": {"7": 1}, "by_firm": {"007": 2}}"#;
+    let book: Value = book.parse().unwrap();
+    Simulation::new().seeds(1).run(|cluster| {
+        assert_eq!(cluster.call("store/s/echo", &book).unwrap(), book);
+    });
+}
