@@ -20,7 +20,7 @@ So did a `SocketAddr`, and the probe is now repeated with what it has learned. A
 
 To learn these types as the schema is made would need a change to `schemars`, which has no hook for the standard library's types.
 
-By reading, one case is left: in an untagged enum, another variant's complaint about the same place can pass for that of the variant that is hidden.
+One case [is left](narrowed-in-a-hidden-variant.md), in an untagged enum whose variants have the same shape.
 
 ## Test
 

@@ -218,3 +218,12 @@ fn a_type_that_hides_a_string_or_a_map_from_the_deploy_check_is_asked_for_an_exa
     );
     assert!(schema::<BTreeMap<Shown, (Shown, SocketAddrV6)>>().contains("socket address"));
 }
+
+/// This is the known issue `narrowed-in-a-hidden-variant`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the schemas are the same")]
+fn so_is_one_that_hides_them_in_a_variant_that_is_shaped_like_another() {
+    type Keyed<K> = Either<(Account, BTreeMap<K, bool>), (String, BTreeMap<u8, u8>)>;
+    let both = std::panic::catch_unwind(|| [schema::<Keyed<u64>>(), schema::<Keyed<u16>>()]);
+    assert!(!both.is_ok_and(|[wide, narrow]| wide == narrow), "the schemas are the same");
+}
