@@ -446,3 +446,12 @@ These demanded that a vouch which loses nothing lists nothing. No kernel can mee
 
 - `kernel/lost_traces::a_reopening_of_every_kernel_that_loses_nothing_lists_nothing` now ends in `stalls_nothing`. The request must still succeed. It must have exactly one incident, which says `this goes on` and why, and the other kernels none.
 - The promise `incidents`, in the hard cases, now lets a kernel that was reopened list requests with those words, if they wait for no decision and have no hold. It now reads every page. The vouch at rest must still list nothing.
+## The Rust SDK's schemas
+
+These verdicts are those of an independent check, which also ran the tests on the code before the fixes.
+
+| Change | Verdict |
+|---|---|
+| The types of `schema::refusals`, and `Untagged` in the schema's own tests, have `#[data]` in place of their derives | *As strict.* The cases and what is asserted are the same, and they pass on the earlier code too. Enums without `#[data]` have tests of their own, under a stricter rule |
+| The expected failure of `plain-enum-variant-misread` uses the new `Plain` | *As strict.* That is the old `Either` by another name, and the test fails without the fix |
+| The expected failure of `mixed-keys-unsendable` calls `decode_sent` | *Stricter.* That is what decodes arguments. It also checks the value, and that a key which is no number is refused |

@@ -106,6 +106,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
 - [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.
 - [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md): In Rust, an upgrade can narrow keys and strings that stand behind a value which checks itself.
+- [narrowed-in-a-hidden-variant](narrowed-in-a-hidden-variant.md): In Rust, an upgrade could narrow a key or a string in one of two like variants.
 - [nested-keys-narrowed](nested-keys-narrowed.md): An upgrade could narrow keys and strings inside a tagged or flattened struct, or drop a variant that is a key.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
 - [news-of-a-loss-is-lost](news-of-a-loss-is-lost.md): After vouches for two kernels, a call took effect twice and nothing was listed.
@@ -287,6 +288,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
-- [narrowed-in-a-hidden-variant](narrowed-in-a-hidden-variant.md): In Rust, an upgrade can narrow keys behind a checked value in one of two like variants.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
 - [waking-request-keeps-the-reserve](waking-request-keeps-the-reserve.md): A request that keeps waking never gives the reserve up.

@@ -20,13 +20,17 @@ So did a `SocketAddr`, and the probe is now repeated with what it has learned. A
 
 To learn these types as the schema is made would need a change to `schemars`, which has no hook for the standard library's types.
 
-One case [is left](narrowed-in-a-hidden-variant.md), in an untagged enum whose variants have the same shape.
+An untagged enum whose variants have the same shape needed [a further fix](narrowed-in-a-hidden-variant.md).
 
 ## Test
 
 `rust_types::narrower_keys_and_strings_are_seen_behind_a_value_that_checks_itself` was expected to fail before, and has seven more places now.
-`a_type_that_hides_a_string_or_a_map_from_the_deploy_check_is_asked_for_an_example` was not run without the fix.
+`a_type_that_hides_a_string_or_a_map_from_the_deploy_check_is_asked_for_an_example` was seen to fail without the fix.
 
 ## Cost
 
 A checked type that takes none of the usual values needs an example, if it hides a string or a map. The schemas of such types say more, so a module that is rebuilt may differ from its own earlier build.
+
+## Independent check
+
+Both tests fail on the code before the fix. Nine more narrowings passed the check, all in untagged enums: [they are fixed](narrowed-in-a-hidden-variant.md).

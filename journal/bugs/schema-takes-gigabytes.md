@@ -21,3 +21,8 @@ There is also a bound on the whole (`kernel/src/apps/schema/spread.rs`). The sam
 ## Cost
 
 A schema that needs over 131,072 parts copied is too intricate to compare, which is a change of results.
+
+## Independent check
+
+Seven pairs of schemas were compared in one process, each with 20,000 references that have a keyword beside them. They referred to 50 nested lists, to 200 kB as a constant, as a description and as a name at two depths,
+to 3,000 required names, and to an enum of 40,000 lists. Each pair was refused within 1.3 seconds by an unoptimized build, and the process never had more than 140 MiB.

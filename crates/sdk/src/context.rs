@@ -134,7 +134,7 @@ impl<A: Actor> Context<A> {
         if has_untagged {
             check_parts(argument);
         }
-        call
+        call.in_any_language()
     }
 
     /// Registers a call to be made should this handler fail.

@@ -3,17 +3,19 @@
 //! `schemars` gives a map the same schema whether its keys are `u16` or `u64`, and a `SocketAddr` that of any string.
 //! The type's decoder knows better. So it is given a value with a fraction in the place of each key and each
 //! string, and its complaint says what it expects there. That sees through aliases and wrappers alike.
-//! An untagged enum drops the complaints of its variants, so those are overheard as they are made.
+//! An untagged enum drops the complaints of its variants, so those are overheard as they are made, and told from those of its [`rivals`].
 //! What comes before such a place must be taken by the decoder, so it is made of [`examples`].
 //!
 //! A type that would not come back as it went is refused here, so its module can be neither deployed nor tested.
 
 mod examples;
+mod expected;
 mod flattened;
 mod forms;
 mod overlap;
 #[cfg(test)]
 mod refusals;
+mod rivals;
 mod shadowed;
 mod unreadable;
 
@@ -25,9 +27,11 @@ use serde::de::Expected;
 use serde_json::{Value, json};
 
 pub use self::examples::{find_example, overhear_objection};
+use self::expected::Place;
 pub use self::flattened::Flattened;
 pub use self::forms::Form;
 pub use self::overlap::mark_variants;
+use self::rivals::Rivals;
 use crate::encoding::{Data, decode, encode};
 
 /// The first bytes of CBOR's arrays and maps whose length is in the next four.
@@ -35,8 +39,8 @@ const ARRAY: u8 = 0x9a;
 const MAP: u8 = 0xba;
 /// Samples of types that hold themselves are cut off here.
 const DEPTH_MAX: u32 = 16;
-/// What serde expects where it reads the name of a field.
-const FIELD: &str = "field identifier";
+/// What is overheard when the decoder starts again in another way.
+pub const NEXT_READING: &str = "(next reading)";
 /// A key that no enum has.
 const NO_VARIANT: &str = "(no variant)";
 /// Bytes that are no text.
@@ -44,19 +48,15 @@ const NO_VALUE: [u8; 2] = [0x41, 0xff];
 /// What serde says before the name of an untagged enum that finds no variant.
 const UNMATCHED: &str = "data did not match any variant of untagged enum ";
 
-/// What an untagged enum's variants may expect in some place, other than a string or a key.
-const NO_STRINGS: [&str; 7] =
-    ["a boolean", "a map", "a sequence", "a tuple", "an array", "struct ", "unit"];
-
 thread_local! {
-    /// While a decoder is being tried: all that it has expected in place of a fraction.
-    static OVERHEARD: Cell<Option<BTreeSet<String>>> = const { Cell::new(None) };
+    /// While a decoder is being tried: all that it has expected in place of a fraction or of bytes, in order.
+    static OVERHEARD: Cell<Option<Vec<String>>> = const { Cell::new(None) };
 }
 
 /// Notes what a decoder expected in place of a fraction, if one is being tried.
 pub fn overhear(expected: &dyn Expected) {
     let mut overheard = OVERHEARD.take();
-    overheard.iter_mut().for_each(|all| _ = all.insert(expected.to_string()));
+    overheard.iter_mut().for_each(|all| all.push(expected.to_string()));
     OVERHEARD.set(overheard);
 }
 
@@ -104,7 +104,7 @@ fn refine((mut root, keys): (Value, Vec<Value>), complain: fn(&[u8]) -> Option<S
     let hidden = loop {
         let (seen, notes, hidden) = Default::default();
         let mut probe = Probe { root: &root, keys: &keys, complain, seen, notes, hidden };
-        probe.visit(String::new(), &Default::default(), &Default::default());
+        probe.visit(String::new(), &Default::default(), &Rivals::none(&root), &Default::default());
         let (notes, hidden, mut has_learned) = (probe.notes, probe.hidden.take(), false);
         for (pointer, keyword, note) in notes {
             let part = root.pointer_mut(&pointer).expect("it was just visited");
@@ -142,6 +142,8 @@ struct Probe<'a> {
 struct Path {
     before: Vec<u8>,
     after: Vec<u8>,
+    /// Whether it leads past an item of a tuple or a key of a map, which the type may refuse.
+    has_samples: bool,
 }
 
 /// Two ways to the same part. The first has no other members than tags. The second
@@ -151,16 +153,16 @@ type Paths = [Path; 2];
 /// What a decoder made of a value.
 struct Attempt {
     complaint: Option<String>,
-    overheard: BTreeSet<String>,
+    overheard: Vec<String>,
     /// The names of the untagged enums that found no variant.
     unmatched: BTreeSet<String>,
-    /// What a type said against a part that has the right shape.
-    objection: Option<String>,
+    /// What types said against parts that have the right shape.
+    objections: Vec<String>,
 }
 
-impl Probe<'_> {
+impl<'a> Probe<'a> {
     /// `beside` has the members that are in the same object as those of this part: its tags, and all of them.
-    fn visit(&mut self, pointer: String, paths: &Paths, beside: &[Value; 2]) {
+    fn visit(&mut self, pointer: String, paths: &Paths, rivals: &Rivals<'a>, beside: &[Value; 2]) {
         let Some(schema) = self.root.pointer(&pointer) else { return };
         if !self.seen.insert(pointer.clone()) {
             return;
@@ -170,27 +172,38 @@ impl Probe<'_> {
         let tags = merge(beside[0].clone(), tags.collect());
         let own = [tags.clone(), merge(beside[1].clone(), self.own_sample(schema, 0))];
         if let Some(target) = reference(schema) {
-            self.visit(target.into(), paths, &own);
+            self.visit(target.into(), paths, rivals, &own);
         }
         for union in ["anyOf", "oneOf", "allOf"] {
             for place in 0..list(&schema[union]).len() {
                 let others = list(&schema["allOf"]).iter().enumerate();
                 let others = others.filter(|it| (union, it.0) != ("allOf", place));
                 let all = others.map(|it| self.sample(it.1, 0)).fold(own[1].clone(), merge);
-                self.visit(format!("{pointer}/{union}/{place}"), paths, &[tags.clone(), all]);
+                let rivals = match union {
+                    "anyOf" => &rivals.of_variant(list(&schema[union]), place),
+                    _ => rivals,
+                };
+                self.visit(
+                    format!("{pointer}/{union}/{place}"),
+                    paths,
+                    rivals,
+                    &[tags.clone(), all],
+                );
             }
         }
         let is_described =
             ["format", "const", "enum", "maxLength"].iter().any(|it| schema.get(it).is_some());
+        let with = &|part: &[u8]| (paths.clone(), part.to_vec());
         if kinds(schema).iter().any(|kind| kind == "string")
             && !is_described
-            && let Some(expected) = self.expected(&pointer, paths, &encode(&0.5), false)
+            && let Some(expected) =
+                self.expected(&Place { pointer: &pointer, rivals, is_key: false, with })
         {
             self.notes.push((pointer.clone(), "format", expected.into()));
         }
         if kinds(schema).iter().any(|kind| kind == "object") {
             let all = merge(beside[1].clone(), self.sample(schema, 0));
-            self.visit_members(&pointer, schema, paths, &[tags, all]);
+            self.visit_members(&pointer, schema, paths, rivals, &[tags, all]);
         }
 
         let then = |more: &[&[u8]]| {
@@ -198,14 +211,31 @@ impl Probe<'_> {
         };
         let mut earlier = Vec::new();
         for (place, item) in list(&schema["prefixItems"]).iter().enumerate() {
-            let paths = then(&[&head(ARRAY, place + 1), &earlier]);
-            self.visit(format!("{pointer}/prefixItems/{place}"), &paths, &Default::default());
-            earlier.extend(encode(&self.sample(item, 0)));
+            let paths = past_samples(then(&[&head(ARRAY, place + 1), &earlier]), place > 0);
+            self.visit(
+                format!("{pointer}/prefixItems/{place}"),
+                &paths,
+                &rivals.of_item(place),
+                &Default::default(),
+            );
+            earlier.extend(encode(&self.taken_sample(item, &paths[1])));
         }
-        self.visit(format!("{pointer}/items"), &then(&[&head(ARRAY, 1)]), &Default::default());
+        self.visit(
+            format!("{pointer}/items"),
+            &then(&[&head(ARRAY, 1)]),
+            &rivals.of_item(0),
+            &Default::default(),
+        );
     }
 
-    fn visit_members(&mut self, pointer: &str, schema: &Value, paths: &Paths, beside: &[Value; 2]) {
+    fn visit_members(
+        &mut self,
+        pointer: &str,
+        schema: &Value,
+        paths: &Paths,
+        rivals: &Rivals<'a>,
+        beside: &[Value; 2],
+    ) {
         let encoded = beside.each_ref().map(|members| {
             let members = members.as_object().into_iter().flatten();
             members
@@ -213,34 +243,35 @@ impl Probe<'_> {
                 .collect::<Vec<_>>()
         });
         // The member that is tried comes after the tags, but before members that may be refused.
-        let up_to = |key: &Value| {
+        let with_key = |key: &[u8]| {
             [0, 1].map(|which| {
-                let others = encoded[which].iter().filter(|(name, _)| key != *name);
+                let others = encoded[which].iter().filter(|(name, _)| key != encode(name));
                 let others: Vec<_> = others.map(|(_, bytes)| &bytes[..]).collect();
                 let (head, mut sides) = (head(MAP, others.len() + 1), [Vec::new(), Vec::new()]);
                 sides[which] = others.concat();
-                let Path { before, after } = &paths[which];
-                let before = [&before[..], &head, &sides[0], &encode(key)].concat();
-                Path { before, after: [&sides[1][..], after].concat() }
+                let Path { before, after, has_samples } = &paths[which];
+                let before = [&before[..], &head, &sides[0], key].concat();
+                Path { before, after: [&sides[1][..], after].concat(), has_samples: *has_samples }
             })
         };
+        let up_to = |key: &Value| with_key(&encode(key));
         let has_rest = schema.get("additionalProperties").is_some_and(|rest| *rest != false);
-        let mut key = json!("1");
-        let expected = || self.expected(pointer, &up_to(&json!(0.5)), &encode(&()), true);
-        let variants = || up_to(&json!(NO_VARIANT)).iter().find_map(|path| self.variants(path));
+        let (mut key, mut others) = (json!("1"), self.keys);
+        let with = &|key: &[u8]| (with_key(key), encode(&()));
         if (has_rest || schema.get("patternProperties").is_some())
-            && let Some(keys) =
-                has_rest.then(variants).flatten().or_else(|| expected().map(|it| key_schema(&it)))
+            && let Some(keys) = self
+                .keys(&Place { pointer, rivals: &rivals.of_key(), is_key: true, with }, has_rest)
         {
             key = unreadable::text(&keys);
+            others = if keys["enum"].is_array() { &[] } else { others };
             self.notes.push((pointer.into(), "x-keys", keys));
         }
         // Null is the wrong shape for most values, so an objection is the key's.
         let is_taken = |key: &&Value| {
-            up_to(key).iter().all(|path| self.attempt(path, &encode(&())).objection.is_none())
+            up_to(key).iter().all(|path| self.attempt(path, &encode(&())).objections.is_empty())
         };
         if has_rest || schema.get("patternProperties").is_some() {
-            let taken = [&key].into_iter().chain(self.keys).find(is_taken).cloned();
+            let taken = [&key].into_iter().chain(others).find(is_taken).cloned();
             key = taken.unwrap_or(key);
             // An enum around the map minds a wrong map too. One that is its key minds only a wrong key.
             let (all, around) = (self.unmatched(&up_to(&json!(0.5))), self.unmatched(paths));
@@ -249,7 +280,9 @@ impl Probe<'_> {
             }
         }
         let mut visit = |part: String, key: &Value| {
-            self.visit(format!("{pointer}/{part}"), &up_to(key), &Default::default());
+            let rivals = rivals.of_member(key.as_str().unwrap_or_default());
+            let paths = past_samples(up_to(key), !part.starts_with("properties/"));
+            self.visit(format!("{pointer}/{part}"), &paths, &rivals, &Default::default());
         };
         let members = |keyword| schema[keyword].as_object().into_iter().flatten();
         let escape = |name: &str| name.replace('~', "~0").replace('/', "~1");
@@ -262,14 +295,14 @@ impl Probe<'_> {
 
     /// Gives the decoder a value with these bytes at the end of a path.
     fn attempt(&self, path: &Path, part: &[u8]) -> Attempt {
-        OVERHEARD.set(Some(BTreeSet::new()));
-        examples::take_objection();
+        OVERHEARD.set(Some(Vec::new()));
+        examples::take_objections();
         let complaint = (self.complain)(&[&path.before, part, &path.after].concat());
         let mut overheard = OVERHEARD.take().unwrap_or_default();
         let names = overheard.iter().filter_map(|it| it.strip_prefix(UNMATCHED));
         let unmatched = names.map(str::to_owned).collect();
         overheard.retain(|it| !it.starts_with(UNMATCHED));
-        Attempt { complaint, overheard, unmatched, objection: examples::take_objection() }
+        Attempt { complaint, overheard, unmatched, objections: examples::take_objections() }
     }
 
     /// The untagged enums that find no variant for a value that no type takes.
@@ -277,54 +310,13 @@ impl Probe<'_> {
         paths.iter().flat_map(|path| self.attempt(path, &NO_VALUE).unmatched).collect()
     }
 
-    /// The schema of the key with which a path ends, if that is to be a variant. `schemars` leaves out those with descriptions.
-    fn variants(&self, path: &Path) -> Option<Value> {
-        let overheard = self.attempt(path, &encode(&())).overheard;
-        let lists = overheard.iter().filter_map(|it| it.split_once(NO_VARIANT));
-        let names: Vec<_> = lists.flat_map(|it| it.1.split('`').skip(2).step_by(2)).collect();
-        (!names.is_empty()).then(|| json!({"type": "string", "enum": names}))
-    }
-
-    /// What the decoder wants in place of the fraction in a value, if it says so and any string will not do.
-    fn expected(&self, pointer: &str, paths: &Paths, end: &[u8], is_key: bool) -> Option<String> {
-        let mut obstacle = None;
-        let mut trials = paths.iter().map(|path| {
-            let Attempt { complaint, mut overheard, objection, .. } = self.attempt(path, end);
-            obstacle = objection.or(obstacle.take());
-            // The keys of a flattened map are first read as names of fields.
-            overheard.retain(|it| !(is_key && it == FIELD));
-            let is_telling =
-                |it: &String| it.contains("floating") && !(is_key && it.contains(FIELD));
-            (complaint.filter(is_telling), overheard)
-        });
-        let Some((complaint, overheard)) = trials.find(|it| it.0.is_some() || !it.1.is_empty())
-        else {
-            self.hidden.set(Some(format!(
-                "upgrades of `{}` could not be checked at `#{pointer}`, since a made-up value before it is refused \
-                 ({}): give the type or the field that says so an example that it takes, as in \
-                 `#[schemars(example = &\"USD\")]`. A map's key needs `#[crankworks::data]` and `try_from` for that",
-                self.root["title"].as_str().unwrap_or_default(),
-                obstacle?
-            )));
-            return None;
-        };
-        // The names of an author's own types must make no difference.
-        let is_plain =
-            |it: &str| it == "a string" || it.starts_with("enum ") || it.ends_with(" identifier");
-        if let Some(complaint) = complaint {
-            let (_, rest) = complaint.rsplit_once("expected ")?;
-            let expected = rest.split_once(", found").map_or(rest, |(expected, _)| expected);
-            return (!is_plain(expected)).then(|| expected.to_owned());
-        }
-        // Nothing says which variant has expected what, so all that may be meant is named.
-        (is_key || !overheard.contains("a string")).then_some(())?;
-        let is_number = |it: &str| key_schema(it)["type"] == "integer" || it.ends_with("size");
-        let meant = overheard.into_iter().filter(|it| {
-            !is_plain(it)
-                && (is_key || !is_number(it))
-                && !NO_STRINGS.iter().any(|other| it.contains(other))
-        });
-        meant.reduce(|all, next| format!("{all} or {next}"))
+    /// A sample that no variant objects to at the end of a path, if there is one.
+    fn taken_sample(&self, schema: &Value, path: &Path) -> Value {
+        let own = self.sample(schema, 0);
+        let is_free = Form::all(self.root, schema).iter().all(|it| it.constants().is_none());
+        let others = self.keys.iter().filter(|it| is_free && own.is_string() && it.is_string());
+        let is_taken = |it: &&Value| self.attempt(path, &encode(it)).objections.is_empty();
+        [&own].into_iter().chain(others).find(is_taken).unwrap_or(&own).clone()
     }
 
     /// A value that a schema probably takes.
@@ -365,22 +357,16 @@ impl Probe<'_> {
     }
 }
 
+fn past_samples(paths: Paths, has_more: bool) -> Paths {
+    paths.map(|path| Path { has_samples: path.has_samples || has_more, ..path })
+}
+
 /// The members of both, or else the later value.
 fn merge(one: Value, other: Value) -> Value {
     match (one, other) {
         (Value::Object(one), Value::Object(other)) => one.into_iter().chain(other).collect(),
         (one, Value::Null) => one,
         (_, other) => other,
-    }
-}
-
-fn key_schema(expected: &str) -> Value {
-    match expected.split_at_checked(1).filter(|(_, bits)| bits.parse::<u8>().is_ok()) {
-        Some(("u", bits)) => {
-            json!({"type": "integer", "format": format!("uint{bits}"), "minimum": 0})
-        }
-        Some(("i", bits)) => json!({"type": "integer", "format": format!("int{bits}")}),
-        _ => json!({"type": "string", "format": expected}),
     }
 }
 

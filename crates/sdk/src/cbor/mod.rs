@@ -16,6 +16,8 @@ mod tests;
 
 use std::fmt;
 
+use serde::de::{Expected, Unexpected};
+
 pub use decode::{decode, with_keys_of};
 pub use encode::encode_onto;
 pub use integers::Integers;
@@ -116,10 +118,19 @@ impl serde::de::Error for Error {
 
     #[cold]
     #[inline(never)]
-    fn invalid_type(found: serde::de::Unexpected<'_>, expected: &dyn serde::de::Expected) -> Self {
-        if let serde::de::Unexpected::Float(_) = found {
+    fn invalid_type(found: Unexpected<'_>, expected: &dyn Expected) -> Self {
+        if let Unexpected::Float(_) | Unexpected::Bytes(_) = found {
             crate::schema::overhear(expected);
         }
         Self::new(format_args!("invalid type: {found}, expected {expected}"))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn invalid_value(found: Unexpected<'_>, expected: &dyn Expected) -> Self {
+        let complaint = format!("invalid value: {found}, expected {expected}");
+        let Unexpected::Bytes(_) = found else { return Self::custom(complaint) };
+        crate::schema::overhear(expected);
+        Self::new(complaint)
     }
 }

@@ -3,7 +3,7 @@
 //! A decoder gets to a place only if it takes all that comes before. No schema says what a `try_from` takes, so
 //! some usual values are tried. If none will do and something is hidden by that, the author is asked for an example.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 
 use schemars::Schema;
 use serde::de::DeserializeOwned;
@@ -19,8 +19,8 @@ const OF_SHAPE: [&str; 5] =
 thread_local! {
     /// The examples of the checked types in the schema that is being made. A map's schema leaves out that of its keys.
     static KNOWN: RefCell<Vec<Value>> = const { RefCell::new(Vec::new()) };
-    /// While a decoder is being tried: what a type has said against a value that has the right shape.
-    static OBJECTION: Cell<Option<String>> = const { Cell::new(None) };
+    /// While a decoder is being tried: what types have said against values that have the right shape.
+    static OBJECTIONS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Hears from `#[data]` that this is the schema of a type with a `try_from`, and gives it an example if it needs one.
@@ -47,7 +47,8 @@ pub fn forget() {
 fn guesses() -> impl Iterator<Item = Value> {
     let numbers = [1, 0, 2, 10, 100, 1_000, 10_000, 1_000_000, -1].map(Value::from);
     let words = ["1", "USD", "a@example.com", "https://example.com/", "2000-01-01", "1.00", "a/a"];
-    let formats = ["uuid", "date-time"].map(|it| super::unreadable::text(&json!({"format": it})));
+    let formats = ["uuid", "date-time", "ip", "socket address"]
+        .map(|it| super::unreadable::text(&json!({"format": it})));
     let lengths = [1, 2, 3, 4, 5, 6, 8, 9, 10, 12, 16, 20, 32, 40, 64];
     let runs = lengths.into_iter().flat_map(|length| ["A", "a", "1"].map(|it| it.repeat(length)));
     numbers.into_iter().chain(words.map(Value::from)).chain(formats).chain(runs.map(Value::from))
@@ -59,12 +60,12 @@ pub fn overhear_objection(complaint: &str) {
     let is_short = complaint.starts_with("invalid length")
         && ["tuple", "struct", "array", "element"].iter().any(|it| complaint.contains(it));
     if overheard.is_some() && !is_short && !OF_SHAPE.iter().any(|it| complaint.starts_with(it)) {
-        OBJECTION.set(Some(complaint.into()));
+        OBJECTIONS.with_borrow_mut(|all| all.push(complaint.into()));
     }
     OVERHEARD.set(overheard);
 }
 
-/// The latest such complaint since this was last called.
-pub fn take_objection() -> Option<String> {
-    OBJECTION.take()
+/// Such complaints since this was last called.
+pub fn take_objections() -> Vec<String> {
+    OBJECTIONS.take()
 }

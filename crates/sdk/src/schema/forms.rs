@@ -59,6 +59,10 @@ impl<'a> Form<'a> {
         self.0.iter().find_map(|it| it["properties"].get(name))
     }
 
+    pub fn properties(&self) -> impl Iterator<Item = (&'a String, &'a Value)> {
+        self.0.iter().filter_map(|it| it["properties"].as_object()).flatten()
+    }
+
     /// The schemas of the members that it does not name, each with the pattern of their keys.
     pub fn others(&self) -> impl Iterator<Item = (&'a str, &'a Value)> {
         self.0.iter().flat_map(|it| {

@@ -2,6 +2,7 @@
 //!
 //! Such an enum does not say which variant it writes, so nothing could tell that a value comes back as another.
 //! Its variants must therefore be shown to be apart. Whatever is in doubt counts as a value in common.
+//! No schema shows an `alias`, so the names of fields and of variants keep nothing apart.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -108,7 +109,9 @@ impl Search<'_> {
     fn form_takes(&mut self, reader: &Form<'_>, writer: &Form<'_>, depth: u32) -> bool {
         let are = |read, written| reader.may_be(read) && writer.may_be(written);
         let share_a_constant = match (reader.constants(), writer.constants()) {
-            (Some(some), Some(others)) => some.iter().any(|it| others.contains(it)),
+            (Some(some), Some(others)) => {
+                some.iter().any(|it| it.is_string() || others.contains(it))
+            }
             _ => true,
         };
         let formats = [reader, writer].map(|it| it.get("format").as_str().unwrap_or_default());
@@ -135,19 +138,23 @@ impl Search<'_> {
         // A map may have any name for a key, or a number that stands for a field's place.
         let is_given = |name| {
             let read = reader.property(name).unwrap_or(&Value::Null);
-            let mut written =
-                writer.property(name).into_iter().chain(writer.others().map(|it| it.1));
+            let unknown = writer.properties().filter(|it| reader.property(it.0).is_none());
+            let others = unknown.map(|it| it.1).chain(writer.others().map(|it| it.1));
+            let mut written = writer.property(name).into_iter().chain(others);
             written.any(|it| self.takes_field(read, it, depth))
         };
+        let has_spare = reader.properties().any(|it| writer.required().all(|name| name != it.0));
         reader.required().all(is_given)
             && writer.required().all(|name| {
                 let written = writer.property(name).unwrap_or(&Value::Null);
                 match reader.property(name) {
                     Some(read) => self.takes_field(read, written, depth),
                     None if reader.others().next().is_none() => {
-                        *reader.get("additionalProperties") != false
+                        *reader.get("additionalProperties") != false || has_spare
                     }
-                    None => reader.others().any(|it| self.may_take(it.1, written, depth)),
+                    None => {
+                        has_spare || reader.others().any(|it| self.may_take(it.1, written, depth))
+                    }
                 }
             })
     }
@@ -171,10 +178,8 @@ impl Search<'_> {
 
     /// Serde reads `{"Buy": null}` as the variant `Buy`.
     fn takes_as_variant(&mut self, reader: &Form<'_>, writer: &Form<'_>, depth: u32) -> bool {
-        reader.constants().into_iter().flatten().filter_map(Value::as_str).any(|name| {
-            let mut written =
-                writer.property(name).into_iter().chain(writer.others().map(|it| it.1));
-            written.any(|it| self.may_take(&json!({"type": "null"}), it, depth))
-        })
+        let mut written = writer.properties().map(|it| it.1).chain(writer.others().map(|it| it.1));
+        reader.constants().is_some()
+            && written.any(|it| self.may_take(&json!({"type": "null"}), it, depth))
     }
 }

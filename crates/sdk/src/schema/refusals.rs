@@ -176,13 +176,44 @@ fn such_an_enum_is_refused_only_if_its_variants_may_have_a_value_in_common() {
     check!(false, "",
         Plain<u64, String>, Plain<i64, f64>, Plain<String, Vec<String>>, Plain<Ipv4Addr, Ipv6Addr>,
         Plain<Qty<u64>, Vec<Qty<u64>>>, Plain<Limit<u64>, Qty<u64>>, Plain<Strict, Limit<u64>>,
-        Plain<Qty<u64>, Qty<String>>, Plain<Tagged<u8>, Cancel>, Plain<Side, Qty<u8>>,
+        Plain<Qty<u64>, Qty<String>>, Plain<Side, Qty<u8>>,
         Plain<(u8, u8), (u8, String)>, Plain<bool, Either<Side, String>>, Option<Plain<(), u8>>,
         BTreeMap<Either<IpAddr, String>, u8>, Plain<u8, BTreeMap<String, Option<f64>>>,
         BTreeMap<String, Plain<u8, String>>, Plain<u8, BTreeMap<u64, serde_json::Value>>,
         Flat<Option<Plain<Limit<u64>, Qty<u64>>>>, Flat<Option<Either<Qty<Side>, Qty<String>>>>,
     );
     assert!(!schema::<Either<Side, String>>().contains("x-noted"));
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Loose<T> {
+    #[serde(flatten)]
+    rest: Option<T>,
+}
+
+data! {
+    struct Bought { #[serde(alias = "qty")] bought: u64 }
+    #[serde(tag = "kind")]
+    enum Catching { Close, #[serde(other)] Unknown }
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    enum Aliased { #[doc = "An offer."] #[serde(alias = "Buy")] Bid }
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    enum Lot { #[doc = "Not a hundred."] Odd }
+}
+
+#[test]
+fn names_do_not_keep_its_variants_apart_since_no_schema_shows_an_alias() {
+    use crate::encoding::{decode, encode};
+    let read = decode::<Plain<Bought, Qty<u64>>>(&encode(&Qty { qty: 1 }));
+    assert!(matches!(read, Ok(Plain::First(_))));
+    check!(true, "put `#[crankworks::data]` on the enum",
+        Plain<Bought, Qty<u64>>, Plain<Aliased, Side>, Plain<Catching, Cancel>,
+        Plain<Vec<Bought>, Vec<Qty<u64>>>, Plain<Tagged<u8>, Cancel>,
+    );
+    check!(false, "",
+        Plain<Bought, Qty<String>>, Either<Bought, Limit<String>>, Either<Tagged<u8>, Cancel>,
+        Loose<Tagged<u8>>, Loose<External<u8>>, Loose<Adjacent<u8>>, Option<Side>, Result<Side, Side>,
+    );
 }
 
 macro_rules! accounts {
@@ -219,11 +250,25 @@ fn a_type_that_hides_a_string_or_a_map_from_the_deploy_check_is_asked_for_an_exa
     assert!(schema::<BTreeMap<Shown, (Shown, SocketAddrV6)>>().contains("socket address"));
 }
 
-/// This is the known issue `narrowed-in-a-hidden-variant`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the schemas are the same")]
 fn so_is_one_that_hides_them_in_a_variant_that_is_shaped_like_another() {
     type Keyed<K> = Either<(Account, BTreeMap<K, bool>), (String, BTreeMap<u8, u8>)>;
     let both = std::panic::catch_unwind(|| [schema::<Keyed<u64>>(), schema::<Keyed<u16>>()]);
     assert!(!both.is_ok_and(|[wide, narrow]| wide == narrow), "the schemas are the same");
+}
+
+#[test]
+fn variants_of_one_shape_are_refused_only_if_one_may_be_hidden() {
+    check!(true, "an example that it takes",
+        Either<(Account, String, bool), (String, String, u8)>,
+        Either<BTreeMap<Account, Qty<String>>, BTreeMap<String, Limit<String>>>,
+    );
+    check!(true, "cannot be told apart", Either<BTreeMap<Lot, bool>, BTreeMap<Aliased, u8>>);
+    check!(false, "",
+        Either<(Shown, String), (String, String)>, Either<(IpAddr, String), (String, String)>,
+        Either<Account, String>, Either<Limit<Account>, Limit<String>>, Either<Limit<Account>, Vec<Limit<Account>>>,
+        Either<BTreeMap<Shown, Limit<String>>, BTreeMap<String, Qty<String>>>, Either<f64, Either<Shown, String>>,
+        Either<(Either<IpAddr, String>, String), u8>, Flat<Either<Limit<Account>, Qty<String>>>,
+        Either<BTreeMap<IpAddr, String>, Limit<String>>, Either<Vec<Account>, Qty<String>>,
+    );
 }

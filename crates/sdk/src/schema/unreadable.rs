@@ -19,7 +19,7 @@ pub fn find(root: &Value, complain: fn(&[u8]) -> Option<String>) -> Option<Strin
     let is_unreadable = |sample: &Sample| {
         OVERHEARD.set(Some(Default::default()));
         complain(&encode(sample));
-        OVERHEARD.take().is_some_and(|all| all.contains(UNSUPPORTED))
+        OVERHEARD.take().is_some_and(|all| all.iter().any(|it| it == UNSUPPORTED))
     };
     let samples = Search { root, open: Vec::new(), steps: 0 }.samples(root)?;
     let sample = samples.wide.into_iter().find(is_unreadable)?;
@@ -172,7 +172,7 @@ impl<'a> Search<'a> {
 
 /// A string that a schema probably takes.
 pub fn text(schema: &Value) -> Value {
-    if let Some(variant) = schema["enum"].get(0) {
+    if let Some(variant) = schema["enum"].get(0).or(schema["examples"].get(0)) {
         return variant.clone();
     }
     json!(match schema["format"].as_str().unwrap_or_default() {

@@ -259,3 +259,48 @@ fn narrower_keys_and_strings_are_seen_behind_a_value_that_checks_itself() {
     let blind: Vec<_> = blind.into_iter().flatten().collect();
     assert!(blind.is_empty(), "{}", blind.join("\n"));
 }
+
+#[data]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[serde(untagged)]
+enum Either<A, B> {
+    First(A),
+    Second(B),
+}
+
+#[test]
+fn another_variant_of_the_same_shape_does_not_stand_in_for_one_that_is_narrowed() {
+    type Keyed<K> = BTreeMap<K, u8>;
+    type Beside<T, Other> = Either<(T, bool), (Other, u8)>;
+    type Swapped<T, Other> = Either<(Other, u8), (T, bool)>;
+    // The last variant stops short of the place, so the complaints cannot be counted off.
+    type Third<T> = Either<(u8, T, bool), Either<(u8, String, u8), (bool, String)>>;
+    let taken = [
+        takes::<Beside<String, String>, Beside<SocketAddr, String>>(),
+        takes::<Beside<Keyed<u64>, Keyed<u16>>, Beside<Keyed<u16>, Keyed<u64>>>(),
+        takes::<Beside<Keyed<u64>, Keyed<u16>>, Swapped<Keyed<u16>, Keyed<u64>>>(),
+        takes::<
+            Beside<Keyed<String>, Keyed<SocketAddr>>,
+            Beside<Keyed<SocketAddr>, Keyed<SocketAddr>>,
+        >(),
+        takes::<Beside<Keyed<String>, Keyed<Side>>, Beside<Keyed<Side>, Keyed<Side>>>(),
+        takes::<Keyed<Either<Side, String>>, Keyed<Side>>(),
+        takes::<Either<f64, String>, Either<f64, SocketAddr>>(),
+        takes::<
+            Either<Flat<Holder<String>>, Holder<String>>,
+            Either<Flat<Holder<SocketAddr>>, Holder<String>>,
+        >(),
+        takes::<Third<String>, Third<SocketAddr>>(),
+    ];
+    assert!(!taken.contains(&true), "the check takes {taken:?}");
+    let taken = [
+        takes::<Beside<SocketAddr, String>, Beside<String, String>>(),
+        takes::<Beside<Keyed<u16>, Keyed<u8>>, Beside<Keyed<u64>, Keyed<u8>>>(),
+        takes::<Either<f64, SocketAddr>, Either<f64, String>>(),
+        takes::<String, Either<SocketAddr, String>>(),
+        takes::<String, Either<Side, Either<f64, String>>>(),
+        takes::<Third<SocketAddr>, Third<String>>(),
+        takes::<(Old, Third<SocketAddr>), (Wider, Third<SocketAddr>)>(),
+    ];
+    assert!(!taken.contains(&false), "the check takes {taken:?}");
+}

@@ -154,6 +154,12 @@ enum Book {
     Open { by_price: BTreeMap<u64, u8>, by_firm: BTreeMap<String, u8> },
 }
 
+#[crankworks::data]
+#[serde(tag = "kind")]
+enum TextBook {
+    Open { by_price: BTreeMap<String, u8>, by_firm: BTreeMap<String, u8> },
+}
+
 fn order(side: String) -> Order<u64> {
     match side.as_str() {
         "buy" => Order::Buy { qty: Lot(5) },
@@ -261,6 +267,17 @@ impl Store {
     #[public]
     fn echo(book: Book) -> Book {
         book
+    }
+
+    /// Gives a `Book` as TypeScript writes it, with every key as text.
+    fn book_as_text() -> TextBook {
+        let keyed = |count| BTreeMap::from([("7".to_owned(), count)]);
+        TextBook::Open { by_price: keyed(1), by_firm: keyed(2) }
+    }
+
+    #[public]
+    async fn fetch_book(ctx: Context<Self>) -> crankworks::Result<Book> {
+        ctx.call("store", "other", "book_as_text", &()).await
     }
 
     #[view]

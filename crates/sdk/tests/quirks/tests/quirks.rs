@@ -89,3 +89,12 @@ fn a_client_can_send_number_keys_beside_string_keys_that_spell_numbers() {
         assert_eq!(cluster.call("store/s/echo", &book).unwrap(), book);
     });
 }
+
+#[test]
+fn so_can_an_actor_in_another_language_in_its_reply() {
+    let book = r#"{"kind": "Open", "by_price": {"7": 1}, "by_firm": {"7": 2}}"#;
+    let book: Value = book.parse().unwrap();
+    Simulation::new().seeds(1).run(|cluster| {
+        assert_eq!(cluster.call("store/s/fetch_book", ()).unwrap(), book);
+    });
+}
