@@ -19,9 +19,12 @@ pub struct Place<'a> {
     pub pointer: &'a str,
     pub rivals: &'a Rivals<'a>,
     pub is_key: bool,
-    /// The ways to it, with some bytes in it.
-    pub with: &'a dyn Fn(&[u8]) -> (Paths, Vec<u8>),
+    /// Puts some bytes in it.
+    pub with: &'a dyn Fn(&[u8]) -> Trial,
 }
+
+/// The ways to a part of a value, and that part.
+type Trial = (Paths, Vec<u8>);
 
 impl Probe<'_> {
     /// The schema of a map's keys, unless any string will do.
