@@ -34,3 +34,10 @@ With a module that was a tenth larger, the reproduction found 239 MiB in a node.
 which an idle node does not do. The node's memory thread now has it do so every second (`allocator/src/fresh.rs`), and the reproduction finds 184 MiB.
 
 `a_process_that_falls_idle_gives_back_what_it_has_freed` in `allocator/tests/idle.rs` was seen to fail without that. It costs one wake-up a second. Nobody else has tried to break this.
+
+## It came back again
+
+With Tidewater's module grown from 1.38 to 1.55 MB, the reproduction found 211 MiB in a node, and 26 MiB in one with no app. The engine keeps its compiler's working memory for as long as it lives,
+so part of every compilation was never freed. Each module is now compiled by an engine of its own, which then ends, and the lasting engine takes the result (`sandbox/src/imports.rs`). The reproduction now finds NNN MiB.
+
+`the_compilers_working_memory_is_not_kept` in `sandbox/tests/kept.rs` was seen to fail without that, with 76 MB kept for one function. It costs one more copy of the compiled code while a module loads, and one `unsafe` call.

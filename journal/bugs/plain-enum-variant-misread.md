@@ -28,7 +28,7 @@ The other tests' untagged enums now have `#[data]`, since some of them overlap. 
 ## Cost
 
 Such an enum of another crate needs a copy with `#[data]`. What is in doubt is refused, so some enums that were safe need `#[data]` too, such as two records that differ only in the names of their fields.
-With the two fixes that came with it, the tests' Rust modules grew by about 100 kB, and one by 170 kB.
+With the two fixes that came with it, the tests' Rust modules grew by about 100 kB, and one by 170 kB. Tidewater's is now 1.55 MB, where it was 1.38.
 
 ## Independent check
 

@@ -26,3 +26,8 @@ A message that holds an untagged variant is decoded once and encoded twice more.
 ## What it left
 
 See [hidden-variant-misread](hidden-variant-misread.md).
+
+## Independent check
+
+Each place where the SDK encodes an app's value was read: typed and untyped calls, which timers, undos and forwards are made of, results, the root value, rows and migrations. Each reads an untagged variant back.
+Only events and requests to the outside do not, and no actor decodes those. An enum without `#[data]` is not noticed there, and [an alias hid one](plain-enum-variant-misread.md#independent-check) from the deploy. That was reproduced and fixed.

@@ -270,6 +270,7 @@ impl Store {
     }
 
     /// Gives a `Book` as TypeScript writes it, with every key as text.
+    #[internal]
     fn book_as_text() -> TextBook {
         let keyed = |count| BTreeMap::from([("7".to_owned(), count)]);
         TextBook::Open { by_price: keyed(1), by_firm: keyed(2) }
