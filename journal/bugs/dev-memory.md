@@ -38,6 +38,6 @@ which an idle node does not do. The node's memory thread now has it do so every 
 ## It came back again
 
 With Tidewater's module grown from 1.38 to 1.55 MB, the reproduction found 211 MiB in a node, and 26 MiB in one with no app. The engine keeps its compiler's working memory for as long as it lives,
-so part of every compilation was never freed. Each module is now compiled by an engine of its own, which then ends, and the lasting engine takes the result (`sandbox/src/imports.rs`). The reproduction now finds NNN MiB.
+so part of every compilation was never freed. Each module is now compiled by an engine of its own, which then ends, and the lasting engine takes the result (`sandbox/src/imports.rs`). The reproduction now finds 120 MiB.
 
-`the_compilers_working_memory_is_not_kept` in `sandbox/tests/kept.rs` was seen to fail without that, with 76 MB kept for one function. It costs one more copy of the compiled code while a module loads, and one `unsafe` call.
+`the_compilers_working_memory_is_not_kept` in `sandbox/tests/kept.rs` was seen to fail without that, with 9 MB kept for one function. It costs one more copy of the compiled code while a module loads, and one `unsafe` call.

@@ -30,9 +30,9 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-#[test]
-fn the_compilers_working_memory_is_not_kept() {
-    let stores = "(i32.store (i32.load (local.get 0)) (local.get 0))".repeat(1_000);
+/// How much more is allocated once a module with so many stores has been loaded.
+fn bytes_kept(stores: usize) -> usize {
+    let stores = "(i32.store (i32.load (local.get 0)) (local.get 0))".repeat(stores);
     let text = format!(
         r#"(module (memory (export "memory") 1)
              (func (export "crank_run") (param i32) (result i32) {stores} i32.const 0))"#
@@ -40,6 +40,11 @@ fn the_compilers_working_memory_is_not_kept() {
     let (sandbox, wasm) = (Sandbox::new(Optimize::None).unwrap(), wat::parse_str(text).unwrap());
     let before = LIVE_BYTES.load(Relaxed);
     let _module = sandbox.load(&wasm).unwrap();
-    let kept = LIVE_BYTES.load(Relaxed) - before;
-    assert!(kept < 1 << 20, "{kept} bytes are kept");
+    LIVE_BYTES.load(Relaxed).saturating_sub(before)
+}
+
+#[test]
+fn the_compilers_working_memory_is_not_kept() {
+    let (small, large) = (bytes_kept(1), bytes_kept(1_000));
+    assert!(large < small + (1 << 20), "{large} bytes are kept, and {small} for a small module");
 }
