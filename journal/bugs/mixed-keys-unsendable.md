@@ -30,4 +30,4 @@ An argument that does not fit takes more fuel: one more reading, and the making 
 ## Independent check
 
 The copy is made only after every reading has failed, so by reading it changes no argument that was taken before. A very large argument that does not fit may run out of fuel instead of being called bad. No code of the actor has run either way.
-TypeScript writes every key as text too, and the reply to a `ctx.call` was not copied. It now is, which takes one more word in each call. `so_can_an_actor_in_another_language_in_its_reply` in `quirks` was seen to fail without that.
+TypeScript writes every key as text too, and the reply to a `ctx.call` was not copied. It now is, which takes one more word in each call. `so_can_an_actor_in_another_language_in_its_reply` in `quirks` covers it. It was not run without the change, but `decode`, which alone read a reply, was seen to refuse such bytes.
