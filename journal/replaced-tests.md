@@ -446,6 +446,7 @@ These demanded that a vouch which loses nothing lists nothing. No kernel can mee
 
 - `kernel/lost_traces::a_reopening_of_every_kernel_that_loses_nothing_lists_nothing` now ends in `stalls_nothing`. The request must still succeed. It must have exactly one incident, which says `this goes on` and why, and the other kernels none.
 - The promise `incidents`, in the hard cases, now lets a kernel that was reopened list requests with those words, if they wait for no decision and have no hold. It now reads every page. The vouch at rest must still list nothing.
+
 ## The Rust SDK's schemas
 
 These verdicts are those of an independent check, which also ran the tests on the code before the fixes.
