@@ -27,3 +27,10 @@ Sending again after any silence was rejected: an overloaded leader is silent too
 ## Cost
 
 Peer protocol: `WhoLeads` and `Leading` carry the time of the question.
+
+## Independent check
+
+The test was run with ten other rhythms, from 50 ms down in every 100 to 750 ms in every 800, with cuts in one direction too, and with two shards. Every run passed the audit.
+
+Where the connection closes with each outage, no trade took over 1.7 s. Where messages vanish unannounced and the rhythm divides the door's pauses, a trade took 5 to 20 s: every try falls into an outage, and no question does.
+That was not changed. Over TCP a message cannot vanish while later ones arrive, unless the connection closes.

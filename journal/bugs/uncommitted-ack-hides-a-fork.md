@@ -34,3 +34,12 @@ With the fix, 500 seeds passed: 300 ordinary ones, 100 with sagas, and 100 with 
 
 No format or message changes. A packet that reaches a new leader before its first batch is released waits for that. If a peer sends several in that time, all but the last are sent again, which takes a commit on the
 receiver and a round trip. This was not measured. A log that an earlier version wrote may still end in such an ack.
+
+## Independent check
+
+A reply that comes by way of a third kernel has no such ack, and was indeed taken for another. That is [a bug of its own](reply-finds-another-call.md), and is fixed.
+
+By reading, no leader refuses a peer for good. One that gains or drops its kernel resigns, so every leader with a kernel learns what was sent before it. A reopened kernel moves its numbers on without a message,
+and then sends a bare packet on every stream, which tells its leader. `streams::tests::a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent` now tests both steps.
+
+With all this, 300 seeds passed, and so did ten tests with real processes around changes of leader and vouches. Eight reproductions of bugs in vouching stayed gone.
