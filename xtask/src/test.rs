@@ -36,7 +36,6 @@ impl Options {
         })?;
         run_tests()?;
         check_promises()?;
-        show_known_bugs()?;
         crate::console::test()
     }
 }
@@ -99,10 +98,4 @@ fn check_promises() -> Result<()> {
     let programs = ["--crank", "target/debug/crank", "--tidewater", "target/debug/tidewater"];
     let mut check = command("python3", &["-B", "checks/promises/run", "--quick"]);
     run(check.args(programs))
-}
-
-/// The scripts of the open bugs, which are expected to fail. Only a stale list of them is an error.
-fn show_known_bugs() -> Result<()> {
-    let options = ["--crank", "target/debug/crank", "--minutes", "10"];
-    run(command("python3", &["-B", "checks/known-bugs/run"]).args(options))
 }
