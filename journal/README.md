@@ -91,7 +91,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Segments that were given up](given-up-segments.md): history is what joins the checkpoint.
 - [Fuzzing](fuzzing.md): reaching what is behind a checksum.
 - [Breaking in](break-in.md): an independent attempt, what held and what did not.
-- [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes. [The early ones](replaced-tests-early.md) have a page of their own.
+- [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes. [The early ones](replaced-tests-early.md) and [those of the first fixes](replaced-tests-first-fixes.md) have pages of their own.
 - [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
 - [The first ten minutes](first-ten-minutes.md): two apps written from the docs alone, and every stumble.
 - [The first version](first-version.md): the figures that later work is measured against.

@@ -21,7 +21,7 @@ Refusal had been rejected, since one flood of notices would stop all trading. It
 ## Test
 
 That test, which was expected to fail until now. `calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some_are_closed` failed without the fix, and also takes the refusal through lost batches.
-Two older tests demanded that such a flood lose letters, and [were changed](../replaced-tests.md#dead-letters-from-many-senders).
+Two older tests demanded that such a flood lose letters, and [were changed](../replaced-tests-first-fixes.md#dead-letters-from-many-senders).
 
 ## Cost
 

@@ -36,4 +36,4 @@ Two messages have changed: `Referral` and `Verdict` each carry a position.
 ## Independent check
 
 By reading, a position that a replica was told cannot shut a kernel wrongly. It was committed, a loss is declared only after asking afresh, and any log from after a vouch is later.
-The simulator had left out some backups from before a demotion, and [now restores them](../replaced-tests.md#demoting-a-voter-that-is-away).
+The simulator had left out some backups from before a demotion, and [now restores them](../replaced-tests-first-fixes.md#demoting-a-voter-that-is-away).

@@ -35,7 +35,7 @@ an enum say which variant it writes, and the copy must have the same ones. `an_u
 before. An enum that derives serde's traits by itself [is refused if its variants overlap](plain-enum-variant-misread.md). For arguments and results, see [untagged-variant-misread](untagged-variant-misread.md).
 
 The build now refuses a 128-bit integer that is written out inside `tag` or `untagged` (`mistakes/never_readable.rs`). Behind an alias, in another
-type or under `flatten` a macro cannot see it, and the crank fails instead. For the samples, see [replaced-tests.md](../replaced-tests.md#the-samples-of-the-hottest-vats).
+type or under `flatten` a macro cannot see it, and the crank fails instead. For the samples, see [replaced-tests.md](../replaced-tests-first-fixes.md#the-samples-of-the-hottest-vats).
 
 ## What it left
 

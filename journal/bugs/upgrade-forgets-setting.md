@@ -25,4 +25,4 @@ An actor that a method has only read now takes room.
 
 ## Independent check
 
-See [first-value-forgotten](first-value-forgotten.md#independent-check). The changed test is [as strict](../replaced-tests.md#new-actors-the-end-of-events-and-the-guides-planted-bug).
+See [first-value-forgotten](first-value-forgotten.md#independent-check). The changed test is [as strict](../replaced-tests-first-fixes.md#new-actors-the-end-of-events-and-the-guides-planted-bug).
