@@ -168,6 +168,19 @@ These short runs shared one busy machine. The faults do not include upgrades, ro
 | 7705e80 | 3, 2661458672 | 3 | 52 | 27 | 120,935 | passed |
 | 7705e80 | 5, 937104437 | 3 | 56 | | 102,334 | passed |
 
+### After the review's fixes
+
+Two runs of a9dcc614, with `--secure --moves`, shared eight cores of a machine whose load reached 140. That left room for few faults. The first upgraded to a copy of
+the same module under another hash, and the second to `apps/tidewater/next`.
+
+| Group, seed | Minutes | Faults | Moves | Upgrades and rollbacks | Attempts | Trades confirmed | Alongside | Disk | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 3, 828370848 | 22 | 122 | 56 | 232 | 227,312 | 28,267 | 1,208,378 | 5.1 GB | **failed**: `tidewater load` |
+| 5, 2650556697 | 21 | 63 | 32 | 172 | 179,942 | 18,938 | 1,257,155 | 9.6 GB | **failed**: the same |
+
+Every other check held in both. The fault was the generator's: [it asked for unknown outcomes after their keys had expired](bugs/doubts-outlive-their-keys.md). So
+these runs say nothing of the generator's own final books.
+
 ## Runs on separate machines
 
 Twelve machines of one core held 12 kernels of 5 replicas, so each led a kernel, and a thirteenth ran `chaos record` for 600 s at

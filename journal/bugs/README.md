@@ -35,6 +35,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
+- [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.

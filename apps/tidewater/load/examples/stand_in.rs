@@ -6,10 +6,11 @@
 //! ```
 
 #[path = "../tests/checker/stand_in.rs"]
+#[expect(dead_code, reason = "only the tests look inside it")]
 mod stand_in;
 
 #[tokio::main]
 async fn main() {
-    println!("{}", stand_in::serve(None, false).await);
+    println!("{}", stand_in::serve(None, false).await.0);
     std::future::pending().await
 }

@@ -31,7 +31,7 @@ pub(crate) fn close(floor: &Floor, crew: &Crew, share: Share, progress: Progress
     if share.is_whole() { Ok(()) } else { check_shared_firms(floor, crew, share) }
 }
 
-/// Sends again, with the same key, each settlement whose outcome is unknown.
+/// Sends again, with the same key, each settlement whose outcome is still unknown.
 fn resolve_doubts(floor: &Floor, crew: &Crew) -> Result<()> {
     let in_doubt = std::mem::take(&mut *floor.in_doubt.lock());
     crew.alone(async |client| {

@@ -250,12 +250,12 @@ impl Load {
                 let mut traffic = traffic(worker as u32);
                 let times = std::iter::repeat_with(Instant::now);
                 let orders = times.take_while(|&now| now < end && !watch.is_stopped());
-                stream::iter(orders.filter_map(|now| {
+                let trading = stream::iter(orders.filter_map(|now| {
                     let time_s = (now - start).as_secs_f64() - f64::from(self.warmup);
                     Some((now, traffic.next(floor.market, time_s)?))
                 }))
-                .for_each_concurrent(in_flight, |order| place(client, worker, order))
-                .await
+                .for_each_concurrent(in_flight, |order| place(client, worker, order));
+                floor.resolve_doubts_during(client, trading).await
             })
         };
         let keep_pace = || {
@@ -267,10 +267,10 @@ impl Load {
                 crew.together(
                     receivers.into_iter().enumerate(),
                     async |client, (worker, mut due)| {
-                        stream::poll_fn(|context| due.poll_recv(context))
+                        let trading = stream::poll_fn(|context| due.poll_recv(context))
                             .take_while(|_| std::future::ready(!watch.is_stopped()))
-                            .for_each_concurrent(in_flight, |order| place(client, worker, order))
-                            .await
+                            .for_each_concurrent(in_flight, |order| place(client, worker, order));
+                        floor.resolve_doubts_during(client, trading).await
                     },
                 )
             })

@@ -1,20 +1,26 @@
 //! One request's life: entered in the books, sent, answered, checked.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crank_client::api::Outcome;
 use crank_client::{Answer, Attempts, Client, Error, Request};
+use futures_util::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::actors::{self, Settlement, Status, Trade};
 use crate::check::{Books, Chains, End, Findings, Mark, Offer, Verdict, require};
+use crate::crew::BULK_IN_FLIGHT;
 use crate::market::Market;
 use crate::traffic::Order;
 
 /// The latest settlements of a sample are sent again at the close, to see that keys are kept.
 const REPEATS_KEPT: usize = 1_000;
 const REPEAT_ONE_IN: u32 = 64;
+/// How often a worker looks for settlements in doubt.
+const DOUBTS_PAUSE: Duration = Duration::from_millis(50);
 
 /// All that the workers of a run share.
 pub(crate) struct Floor<'a> {
@@ -23,7 +29,7 @@ pub(crate) struct Floor<'a> {
     pub findings: Findings,
     chains: Chains,
     /// Settlements that were given up with their outcome unknown.
-    pub in_doubt: Mutex<Vec<Pending>>,
+    pub in_doubt: Mutex<VecDeque<Pending>>,
     pub to_repeat: Mutex<VecDeque<(Request, Answer)>>,
 }
 
@@ -134,6 +140,26 @@ impl<'a> Floor<'a> {
         Ending { fate, attempts, kernel }
     }
 
+    /// Runs `trading`, and meanwhile sends the settlements in doubt again. They cannot wait for the close,
+    /// since a long run outlasts the time for which the cluster keeps their keys.
+    pub async fn resolve_doubts_during(&self, client: &Client, trading: impl Future<Output = ()>) {
+        let is_trading = Cell::new(true);
+        let oldest = || is_trading.get().then(|| self.in_doubt.lock().pop_front())?;
+        let resolve = async {
+            while is_trading.get() {
+                tokio::time::sleep(DOUBTS_PAUSE).await;
+                let doubts = stream::iter(std::iter::from_fn(oldest));
+                let sent = doubts.map(|pending| self.settle(client, pending));
+                sent.buffer_unordered(BULK_IN_FLIGHT).count().await;
+            }
+        };
+        let trade = async {
+            trading.await;
+            is_trading.set(false);
+        };
+        future::join(trade, resolve).await;
+    }
+
     fn give_up(&self, pending: Pending, error: &Error) -> Fate {
         let fate = self.fate_of(&pending.request, error);
         match fate {
@@ -141,7 +167,7 @@ impl<'a> Floor<'a> {
                 self.judge(&pending.request, self.books.end(pending.offer, End::Refused));
             }
             Fate::Refused | Fate::Unknown => {
-                self.in_doubt.lock().push(Pending { doubted: true, ..pending });
+                self.in_doubt.lock().push_back(Pending { doubted: true, ..pending });
             }
             _ => {}
         }

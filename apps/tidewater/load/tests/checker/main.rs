@@ -5,7 +5,7 @@ mod stand_in;
 use std::thread;
 use std::time::Duration;
 
-use stand_in::Lie;
+use stand_in::{Lie, Shared};
 use tidewater::{Funding, Load, Reads, Report, Skew, Watch};
 use tokio::runtime::{Builder, Runtime};
 
@@ -14,8 +14,13 @@ const SETTLEMENTS: u64 = 3_000;
 
 /// A stand-in, and a small run against it.
 fn stage(lie: Option<Lie>, troubled: bool) -> (Runtime, Load) {
+    let (runtime, load, _) = stage_in_view(lie, troubled);
+    (runtime, load)
+}
+
+fn stage_in_view(lie: Option<Lie>, troubled: bool) -> (Runtime, Load, Shared) {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let url = runtime.block_on(stand_in::serve(lie, troubled));
+    let (url, stand_in) = runtime.block_on(stand_in::serve(lie, troubled));
     let load = Load {
         firms: 12,
         contracts: 100,
@@ -28,7 +33,7 @@ fn stage(lie: Option<Lie>, troubled: bool) -> (Runtime, Load) {
         quiet: true,
         ..Load::against(&url)
     };
-    (runtime, load)
+    (runtime, load, stand_in)
 }
 
 /// A run whose schedule is known, and is sent in its order however slow the machine.
@@ -37,10 +42,14 @@ fn paced(load: Load) -> Load {
 }
 
 fn run(load: &Load) -> Report {
+    run_until(load, |watch| watch.settled() >= SETTLEMENTS)
+}
+
+fn run_until(load: &Load, mut is_enough: impl FnMut(&Watch) -> bool) -> Report {
     let watch = Watch::default();
     thread::scope(|scope| {
         let running = scope.spawn(|| load.run_watched(&watch));
-        while watch.settled() < SETTLEMENTS && !running.is_finished() {
+        while !is_enough(&watch) && !running.is_finished() {
             thread::sleep(Duration::from_millis(2));
         }
         watch.stop();
@@ -106,6 +115,24 @@ fn what_was_given_up_as_unknown_is_resolved_at_the_close() {
     let too_short_for_a_retry = 3;
     let report = run(&Load { timeout_ms: too_short_for_a_retry, ..load });
     assert!(report.ok && report.refused > 0 && report.unknown > 0, "{report}");
+}
+
+/// At the close of a long run, the cluster would have forgotten the key.
+#[test]
+fn what_was_given_up_as_unknown_is_sent_again_while_trading_goes_on() {
+    for rate in [0.0, 3_000.0] {
+        let (_runtime, load, stand_in) = stage_in_view(None, true);
+        let too_short_for_a_retry = 3;
+        let load = Load { rate, timeout_ms: too_short_for_a_retry, ..load };
+        let (mut settled_by_then, mut has_gone_on) = (None, false);
+        let report = run_until(&load, |watch| {
+            // The watch counts nothing that settles at the close.
+            has_gone_on = stand_in.lock().has_seen_a_repeat()
+                && *settled_by_then.get_or_insert(watch.settled()) < watch.settled();
+            has_gone_on
+        });
+        assert!(report.ok && has_gone_on, "{report}");
+    }
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub struct StandIn {
     settlements: u64,
     /// The key that is refused for ever, although it was saved.
     disowned: Option<String>,
+    /// Whether any settlement has come again.
+    has_seen_a_repeat: bool,
 }
 
 #[derive(Deserialize)]
@@ -69,10 +71,10 @@ struct Line {
     key: Option<String>,
 }
 
-type Shared = Arc<Mutex<StandIn>>;
+pub type Shared = Arc<Mutex<StandIn>>;
 
-/// Serves on a free port until the runtime ends, and returns its URL.
-pub async fn serve(lie: Option<Lie>, troubled: bool) -> String {
+/// Serves on a free port until the runtime ends, and returns its URL and its state.
+pub async fn serve(lie: Option<Lie>, troubled: bool) -> (String, Shared) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let cluster = json!({"nodes": [{"id": 1, "url": url, "up": true}],
@@ -82,15 +84,16 @@ pub async fn serve(lie: Option<Lie>, troubled: bool) -> String {
     });
     let manifest = json!({"name": "tidewater", "version": "", "types": types});
     let apps = json!({"kernels": 1, "apps": [{"module": "", "manifest": manifest}]});
+    let shared = Arc::new(Mutex::new(StandIn { lie, troubled, ..StandIn::default() }));
     let router = Router::new()
         .route("/healthz", get(async || "ok"))
         .route("/v1/cluster", get(Json(cluster)))
         .route("/v1/apps", get(Json(apps)))
         .route("/v1/batch", post(batch))
-        .with_state(Arc::new(Mutex::new(StandIn { lie, troubled, ..StandIn::default() })));
+        .with_state(shared.clone());
     let listener = listener.tap_io(|socket| socket.set_nodelay(true).unwrap());
     tokio::spawn(async { axum::serve(listener, router).await });
-    url
+    (url, shared)
 }
 
 async fn batch(State(shared): State<Shared>, body: Body) -> Body {
@@ -114,6 +117,10 @@ fn problem(status: u16, outcome: &str) -> String {
 }
 
 impl StandIn {
+    pub fn has_seen_a_repeat(&self) -> bool {
+        self.has_seen_a_repeat
+    }
+
     fn answer(&mut self, line: Line) -> Option<String> {
         self.lines += 1;
         let trouble = if self.troubled { self.lines % 997 } else { u64::MAX };
@@ -171,6 +178,7 @@ impl StandIn {
 
     fn call(&mut self, key: &str, line: &Line) -> String {
         if let Some(first) = self.keys.get(key) {
+            self.has_seen_a_repeat |= line.method == "settle";
             return first.clone();
         }
         let text = |name: &str| line.args[name].as_str().unwrap().to_owned();
