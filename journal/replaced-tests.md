@@ -217,7 +217,8 @@ An independent check found both as strict. The swap test keeps its summary, and 
 transfer. `may_drop` changes nothing that the third version's tests assert: a row that should have been followed and is dropped still shows in the count of deposits.
 
 `nor_if_it_does_other_work_while_a_row_is_out_and_then_puts_that_back` went with [the fix that was undone](bugs/old-task-held-for-other-work.md). Its way is now among those that must be held back, keep their new field, and end after a `may_drop`.
-Nobody else has checked that change.
+An independent check found that this had dropped one demand, that the card is still frozen after it has been put back. That demand is restored, after the deploy with `may_drop`, and holds.
+The test no longer demands that the task ends unaided, which no kernel can give both to it and to a sweep. *Otherwise it is as strict.*
 
 ## The simulator waits for a damaged batch to be mended after a vouch too
 

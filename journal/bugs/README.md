@@ -42,6 +42,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
 - [evidence-lost-at-a-kill](evidence-lost-at-a-kill.md): A replica that was killed just after it halted lost its evidence.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
+- [failed-deposit-sends-an-undo](failed-deposit-sends-an-undo.md): In Rust, a deposit that failed could have an undo sent for a change that was never made.
 - [failed-deposit-stalls](failed-deposit-stalls.md): In Rust, a deposit that failed made its handler's later failure a stall.
 - [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
 - [false-books-are-added-up-free](false-books-are-added-up-free.md): A guest could have the kernel read long rows for next to no fuel.
@@ -87,6 +88,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.
 - [late-install-drops-next-module](late-install-drops-next-module.md): A late install dropped the module that waited for its release.
 - [late-letter-dropped-with-flood](late-letter-dropped-with-flood.md): A dead letter that came amid a flood from many senders was dropped.
+- [late-vouch-loses-requests](late-vouch-loses-requests.md): A vouch that arrived in a later outage gave up confirmed requests.
 - [leader-cut-off](leader-cut-off.md): A leader that only its followers could reach was of no use to other nodes.
 - [leaderless-export-passes](leaderless-export-passes.md): An export of a kernel without a leader passed, though it might lack answers.
 - [leaders-never-met](leaders-never-met.md): Trades hung while the link between two leaders was cut, if one of them was new.
@@ -118,6 +120,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-split-app-runs-wrongly](old-split-app-runs-wrongly.md): A split app that was built earlier was deployed, and ran a destroyed actor's timer.
 - [old-task-carries-a-value](old-task-carries-a-value.md): A row that an old task carried out of its map, or swapped, lost its new fields.
+- [old-task-copies-then-removes](old-task-copies-then-removes.md): An old task could still lose a row's new fields, if it copied the row first or found no room for its result.
 - [old-task-held-for-other-work](old-task-held-for-other-work.md): An old task that takes a row out, does other work and puts it back pauses its vat.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
 - [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
@@ -131,6 +134,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [overload-answers-nobody](overload-answers-nobody.md): An overloaded kernel ran every call too late, and answered none.
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [own-floor-never-falls](own-floor-never-falls.md): A voter waited for a demoted member, though the other voter had caught up.
+- [panic-loses-archive-orders](panic-loses-archive-orders.md): A panic made an archive forget orders that are given only once.
 - [pause-while-reopened-splits-replicas](pause-while-reopened-splits-replicas.md): A pause that came just after a vouch left state that no checkpoint held.
 - [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.
 - [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.
@@ -246,6 +250,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
 - [ts-walk-refuses-ordinary-code](ts-walk-refuses-ordinary-code.md): In TypeScript, the search for stale copies refused ordinary code.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
+- [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stopped a group of two voters for good.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
 - [typescript-cannot-read-rusts-split](typescript-cannot-read-rusts-split.md): After an upgrade from Rust to TypeScript, a split actor could not be read.

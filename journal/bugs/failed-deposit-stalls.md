@@ -23,3 +23,8 @@ To look at all the amounts first, as TypeScript does, was tried. It needs a map 
 ## Cost
 
 A deposit of several assets makes two more asks in both languages, since they must make the same ones.
+
+## Independent check
+
+Both libraries were read for a failure at each place, for an asset that is named twice and for an account that passes through zero. The amounts and the effect are right in each.
+But the writes that are taken back still counted in one place, and [that made money](failed-deposit-sends-an-undo.md).

@@ -32,5 +32,5 @@ The simulator's story `stray_vouch`, which was seen to fail without the fix, and
 
 The fix was read, and the reproduction was run again on a very busy machine, after the later changes to vouching. It is gone.
 
-A plain `POST /vouch`, which has no guard against a repeat, was later sent to three real nodes every 2.5 s for 150 s under load, while they were killed and paused. The kernel was reopened ten more times, and all 3,678 confirmed writes were still there.
-A repeat needs most voters, and so hears of each commit unless another disk has been lost since. It is a vouch like any other, though: one replica was left out, and halted. `crank vouch` sends `?as_listed=true`, whose repeat does nothing.
+A plain `POST /vouch`, which then had no guard against a repeat, was later sent to three real nodes every 2.5 s for 150 s under load, while they were killed and paused. The kernel was reopened ten more times, and all 3,678 confirmed writes were still there.
+A repeat needs most voters, and so hears of each commit unless another disk has been lost since. It is a vouch like any other, though: one replica was left out, and halted. With one more lost disk [it did lose a request](late-vouch-loses-requests.md), so it is now refused.

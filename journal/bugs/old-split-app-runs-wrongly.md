@@ -22,3 +22,7 @@ are gone, and with them the views that a guest ran at a branch.
 ## Cost
 
 Every app must be built again. The asks after `Kernels` have other numbers.
+
+## Independent check
+
+It was only read. A deploy, a restore from a checkpoint and a trial of a candidate all load a module through `Program::load`, which checks the number, and both libraries take it from the same constant. No fault was found.

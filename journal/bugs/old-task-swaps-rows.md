@@ -28,3 +28,8 @@ If `is_move` says no to many rows that one crank has changed in place, each is c
 ## What it left
 
 See [old-task-carries-a-value](old-task-carries-a-value.md).
+
+## Independent check
+
+It was only read, for a swap with and without an await, a ring of three rows, and a copy over an existing row whose source is removed later. Each is followed or held back, but for the last in
+[a task that never ends](old-task-copies-then-removes.md), which now is too.

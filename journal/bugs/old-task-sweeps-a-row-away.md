@@ -21,3 +21,7 @@ That attempt is undone. While a row is out, the task may again only read, remove
 ## Cost
 
 A task that does other work while a row with new fields is out pauses its vat again, even if it would put the row back. That is a change of results. No format has changed.
+
+## Independent check
+
+The same loop with the copy ahead of the removal [still lost the field](old-task-copies-then-removes.md), and so did a task whose result found no room. Both were reproduced and fixed.

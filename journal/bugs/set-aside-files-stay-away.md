@@ -29,3 +29,6 @@ Each start waits 0.6 s for each folder that was set aside and still has an error
 If the bad inode was the manifest's own, the segments still stayed away, since only those up to the kept checkpoint were tried again. A replica without peers then never loaded, though its whole history was intact.
 One that must load with no manifest and no other member now takes back each segment that contradicts none of its own, and the replay checks them all.
 `read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` was seen to fail without that. No format or message has changed.
+
+That change was read in turn, and nothing was run. A segment of another past that it takes back cannot be loaded after the true ones, since it does not join them. A manifest that is there but cannot be read still keeps the segments away,
+since it may yet be read and contradict them. That takes a second bad sector on a lone replica's disk, and deletes nothing.

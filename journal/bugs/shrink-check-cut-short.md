@@ -29,3 +29,5 @@ A group that shrinks to one and soon grows again keeps its former members' data 
 
 If the archive panicked in the order that begins the check, it forgot the check, and its replica did not. After a repair that replica would have said `catching_up`, and claimed no history, until a restart.
 The check now begins again after a panic. `scrub::a_check_outlasts_a_panic_in_the_order_that_begins_it` was seen to fail without that. An erasure, a recall and a restart during the check were read, and found sound.
+
+A panic that came sooner, as the archive opened, still [lost that order](panic-loses-archive-orders.md). That was reproduced and fixed.

@@ -39,4 +39,4 @@ Each was seen to fail without its rule. `lost_disks::a_vouch_gives_up_no_replica
 
 The simulator gives the plain order, so it was made to list every replica and vouch as listed, as the command does. All of 80 seeds with lost majorities, moves, absences and cuts passed.
 
-A plain `POST /vouch` is an order of its own each time that it is sent, and no client of ours sends it. It too gives up no listed replica. A caller that may repeat it should list first, and add `as_listed`.
+A late vouch still counted under a later list, and a plain `POST /vouch` under none. [Both are fixed](late-vouch-loses-requests.md).

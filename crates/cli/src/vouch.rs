@@ -72,7 +72,8 @@ impl Options {
         }
         let risk = kernels.iter().map(what_is_left).collect::<String>() + RISK;
         // The replicas keep the list, so that a later run gives up none that this one shows.
-        let listed = self.order_all(&kernels, list).await;
+        let id = rand::random::<u64>();
+        let listed = self.order_all(&kernels, |kernel| list(id, kernel)).await;
         if !self.accept_loss {
             let warning = listed.err().map(|error| format!("{UNLISTED} ({error})\n"));
             let warning = warning.unwrap_or_default();
@@ -81,7 +82,7 @@ impl Options {
         let missing: String = kernels.iter().map(who_has_gone).collect();
         ensure!(missing.is_empty(), "{risk}\n\n{missing}{CHANGED}");
         listed?;
-        self.order_all(&kernels, |_| "vouch?as_listed=true".to_owned()).await?;
+        self.order_all(&kernels, |_| format!("vouch?list={id}")).await?;
 
         self.wait_until_settled().await?;
         let reopened = self.describe().await?;
@@ -112,7 +113,7 @@ impl Options {
 
     /// Gives an order to every replica that can be reached. A vouch lapses unless it reaches the others soon,
     /// so none may wait for a node that is slow.
-    async fn order_all(&self, kernels: &[Kernel], order: fn(&Kernel) -> String) -> Result<()> {
+    async fn order_all(&self, kernels: &[Kernel], order: impl Fn(&Kernel) -> String) -> Result<()> {
         let give = async |kernel: &Kernel, node| {
             intervene(&self.remote, node, kernel.id, &order(kernel)).await
         };
@@ -171,9 +172,9 @@ fn sources(kernel: &Kernel) -> impl Iterator<Item = u64> {
     kernel.replicas.iter().filter(|it| it.committed.is_some()).map(|it| it.node)
 }
 
-fn list(kernel: &Kernel) -> String {
+fn list(id: u64, kernel: &Kernel) -> String {
     let nodes: Vec<_> = sources(kernel).map(|node| node.to_string()).collect();
-    format!("list?nodes={}", nodes.join(","))
+    format!("list?list={id}&nodes={}", nodes.join(","))
 }
 
 /// Nothing, unless an earlier run has shown a replica that would now be given up.

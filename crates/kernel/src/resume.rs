@@ -57,18 +57,19 @@ impl Crank<'_> {
             let replies = early.iter().map(|reply| decode_own(reply.read()?));
             Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
         };
-        let run = self.run(task, &program, actor, &name, cause)?;
-        if let Some(failure) = unconverted(&run.end) {
-            self.hold_back(actor, failure);
-            task.early = early;
-            task.reopen(woken.unwrap_or(OpenCall::plain(ended, Wait::Reply)));
-            return Ok(());
-        }
-        if let Some(woken) = woken
+        let mut run = self.run(task, &program, actor, &name, cause)?;
+        if let Some(woken) = woken.filter(|_| unconverted(&run.end).is_none())
             && let Some(due) = self.put_off(task, &run, Body::Wake(task.id, call))?
         {
             task.early = early;
             task.reopen(OpenCall { alarm: Some(due), ..woken });
+            return Ok(());
+        }
+        self.keep_taken_rows(task, &mut run)?;
+        if let Some(failure) = unconverted(&run.end) {
+            self.hold_back(actor, failure);
+            task.early = early;
+            task.reopen(woken.unwrap_or(OpenCall::plain(ended, Wait::Reply)));
             return Ok(());
         }
         self.conclude(task, run)

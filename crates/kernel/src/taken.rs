@@ -13,7 +13,8 @@
 //!
 //! A row that the task has read and taken out could go anywhere: to another map, the root value, a message or a result. The
 //! kernel does not try to follow it there. While such a row is *out*, the task may only read, remove and sleep. A crank that does
-//! more, ends the task or fails is held back, unless the migration lets the row's new fields go.
+//! more, ends the task or fails is held back, unless the migration lets the row's new fields go. So is the removal itself
+//! if the task has done more since it first read such a row, for the copy may have gone ahead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -43,6 +44,8 @@ pub(crate) struct Taken {
     /// Those of `rows` that are out.
     out: BTreeSet<RowName>,
     overwritten: Overwritten,
+    /// Whether it has done more than read, remove and sleep in a crank by whose end it had read such a row.
+    has_outlet: bool,
 }
 
 impl Taken {
@@ -52,11 +55,16 @@ impl Taken {
         self.bytes + names + self.overwritten.bytes()
     }
 
+    pub fn has_any_out(&self) -> bool {
+        !self.out.is_empty()
+    }
+
     /// Takes in a crank that is committed. Beyond its limit, a row is not kept, and then none is out.
     pub fn keep(&mut self, crank: Moves) {
         self.added.extend(crank.added);
         self.added.drain(..self.added.len().saturating_sub(ADDED_ROWS_MAX));
         self.read.extend(crank.read);
+        self.has_outlet |= crank.has_outlet && !self.read.is_empty();
         self.overwritten.keep(crank.overwritten);
         if crank.has_settled {
             self.out.clear();
@@ -207,7 +215,8 @@ impl Moves {
         let bytes = earlier.bytes + self.taken.values().flatten().map(weight).sum::<usize>();
         // Other code may have made a row anew, which would now be kept in the place of one that is out.
         let takes_again = self.taken.iter().any(|it| it.1.is_some() && earlier.out.contains(it.0));
-        if goes_on && !self.has_outlet && !takes_again && bytes < TAKEN_BYTES_MAX {
+        let may_wait = goes_on && !self.has_outlet && !takes_again && bytes < TAKEN_BYTES_MAX;
+        if may_wait && (!earlier.has_outlet || self.out.is_empty()) {
             return Ok(());
         }
         let before = earlier.out.iter().filter(|row| !matches!(self.taken.get(row), Some(None)));
@@ -216,8 +225,10 @@ impl Moves {
         for (row, whole) in before.chain(now) {
             lens.check_drop(Some(row.map()), whole.read()?, Doubt::Removal, fuel)?;
         }
-        self.out.clear();
-        self.has_settled = true;
+        if !may_wait {
+            self.out.clear();
+            self.has_settled = true;
+        }
         Ok(())
     }
 

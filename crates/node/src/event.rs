@@ -78,10 +78,10 @@ pub enum Intervention {
     /// As a drill, flip a bit in its memory of the log.
     Flip(Flip),
     /// Note that the operator is being shown these nodes' replicas as those that a vouch goes on from.
-    /// Until the kernel next has a leader, no vouch gives one of them up.
-    List(Vec<NodeId>),
-    /// Vouch, unless it has had a leader or restarted since the list. So a late or repeated one does nothing.
-    VouchAsListed,
+    /// Until the kernel next has a leader, no vouch gives one of them up. The number names this list.
+    List(u64, Vec<NodeId>),
+    /// Vouch, unless it has had a leader, a restart or another list since the list of this number. So a late or repeated one does nothing.
+    VouchAsListed(u64),
 }
 
 /// Which bit a drill flips.

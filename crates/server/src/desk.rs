@@ -154,7 +154,7 @@ impl Desk {
             Intervention::Repair if replica.is_some_and(|it| it.left_out) => Response::LeftOut,
             _ => {
                 tracing::warn!(%kernel, "an operator intervenes: {intervention:?}");
-                if matches!(intervention, Intervention::Vouch | Intervention::VouchAsListed) {
+                if matches!(intervention, Intervention::Vouch | Intervention::VouchAsListed(_)) {
                     let removed = self.control.map().since(Version::default()).removed().collect();
                     self.inbox.report(kernel, Event::Removed(removed));
                 }

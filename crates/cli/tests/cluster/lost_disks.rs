@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use crank_client::Method;
 use crank_client::api::{Outcome, Replica, ReplicaState};
 use crank_harness::Cluster;
 use serde_json::{Value, json};
@@ -116,6 +117,10 @@ fn a_vouch_gives_up_no_replica_that_an_earlier_run_has_shown() {
         (replica(cluster, 0, 1)?.listed == [1, 2, 3]).then_some(())
     };
     cluster.wait_for("all three to be listed", is_shown).unwrap();
+
+    // Nothing would tell this from an order of an earlier outage.
+    let plain = cluster.http(1, (Method::POST, "/v1/nodes/1/kernels/0/vouch"), &[], "").unwrap();
+    assert!(problem(&plain, 400, Outcome::Refused).detail.contains("crank vouch"));
 
     cluster.kill(&[3]).unwrap();
     let refused = cluster.crank().args(line).arg("--accept-loss").output().unwrap();

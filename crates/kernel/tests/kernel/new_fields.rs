@@ -1,7 +1,8 @@
 //! A task from before an upgrade never parts a value from the fields that it cannot see, unless the migration allows it.
 //! The versions are in `purses/src/cards.rs`.
 
-use crank_kernel::{Command, Hash};
+use crank_kernel::{Command, Hash, QuotaChanges};
+use probe_actors::Step;
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
@@ -73,6 +74,9 @@ fn an_old_task_that_would_leave_a_new_field_behind_is_held_back_until_the_migrat
         }
         cluster.deploy(&build(LENIENT, 0)).unwrap();
         cluster.wait(task).bytes();
+        if way == "ask and put back" {
+            assert_eq!(frozen(&cluster), ["holder 0"], "{way}");
+        }
         cluster.assert_no_incidents();
         cluster.assert_replays(1);
     }
@@ -125,11 +129,52 @@ fn nor_if_it_changes_rows_where_they_are_or_removes_what_it_has_not_read() {
 
 #[test]
 fn an_old_task_that_never_ends_is_held_back_before_a_changed_copy_takes_a_rows_place() {
-    let (mut cluster, task) = stage("sweep", 2);
+    for way in ["sweep", "slow sweep"] {
+        let (mut cluster, task) = stage(way, 2);
+        cluster.call(PURSE, "freeze", &(1, true)).bytes();
+        (0..3).for_each(|_| wake(&mut cluster));
+        assert_eq!(frozen(&cluster), ["holder 0"], "{way}: the new field is lost");
+        assert_held_back(&cluster, task, way);
+    }
+}
+
+#[test]
+fn an_old_task_with_a_row_out_waits_for_room_like_any_other() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..100_000).for_each(|_| cluster.step());
+    cluster.deploy(&build(OLD, 0)).unwrap();
+    cluster.call(PURSE, "issue", &2).bytes();
+    let task = cluster.start(PURSE, "handle", &"put back and grow");
+    (0..360).for_each(|_| _ = cluster.start(PURSE, "handle", &"grow"));
+    cluster.drain();
+    cluster.deploy(&build(STRICT, 0)).unwrap();
     cluster.call(PURSE, "freeze", &(1, true)).bytes();
-    (0..3).for_each(|_| wake(&mut cluster));
-    assert_eq!(frozen(&cluster), ["holder 0"], "the new field is lost");
-    assert_held_back(&cluster, task, "sweep");
+    wake(&mut cluster);
+    cluster.pass_time(20_000);
+    assert!(frozen(&cluster).is_empty(), "there is room");
+    assert!(cluster.standing(0).paused.is_empty(), "its vat is paused");
+    (0..4).for_each(|_| wake(&mut cluster));
+    cluster.fate(task).bytes();
+    assert_eq!(frozen(&cluster), ["holder 0"]);
+}
+
+/// A reply cannot be put off, and the crank that would put the row back is not kept.
+#[test]
+fn an_old_task_does_not_drop_a_row_for_want_of_room_for_its_result() {
+    let (mut cluster, task) = stage("put back and say much", 2);
+    cluster.deploy(&crank_forge::app("probe")).unwrap();
+    cluster.call(PURSE, "freeze", &(1, true)).bytes();
+    wake(&mut cluster);
+    let quota = |bytes| QuotaChanges { result_bytes: Some(bytes), ..Default::default() };
+    cluster.direct(0, Command::SetQuotas(quota(100)));
+    cluster.tell("hog", &[Step::Fill(0, 1, 1000), Step::Get(0)]);
+    cluster.pass_time(10_000);
+    assert_held_back(&cluster, task, "no room");
+    cluster.direct(0, Command::SetQuotas(quota(1 << 20)));
+    cluster.deploy(&build(LENIENT, 0)).unwrap();
+    cluster.wait(task).bytes();
+    assert_eq!(frozen(&cluster), ["holder 0"]);
 }
 
 #[test]

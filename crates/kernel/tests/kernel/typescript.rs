@@ -300,6 +300,25 @@ fn the_undo_of_a_change_that_is_refused_is_never_sent() {
     }
 }
 
+/// The second change waits for rights, and the crank that makes it fails. So its undo must not be sent.
+#[test]
+fn a_deposit_that_has_failed_is_not_taken_for_the_change_that_an_undo_is_for() {
+    for module in [crank_forge::app("shops"), typescript()] {
+        for amount in [100, 200, 290] {
+            let mut shops = Shops::new(Weather::Calm, 1, 600);
+            shops.cluster.deploy(&module).unwrap();
+            shops.split();
+            // So the branches draw rights from the home.
+            (0..3).for_each(|at| _ = shops.call_at(at, "change", &order(&[("stock", -1)])).bytes());
+            let steps = ["apply", "undo", "overflow", "undo", "apply"];
+            shops.cluster.call("shop/a", "regret", &(order(&[("stock", -amount)]), steps));
+            shops.cluster.drain();
+            let left = stock(&shops.cluster)["amounts"]["stock"].as_i64().unwrap();
+            assert!(left <= 597, "there are {left}, after changes of {amount}");
+        }
+    }
+}
+
 /// It has more assets than TypeScript has the fuel to merge in one crank.
 #[test]
 fn an_upgrade_changes_the_language_of_a_shop_that_is_split() {

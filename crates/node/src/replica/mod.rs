@@ -307,9 +307,9 @@ impl Replica {
 
     pub fn intervene(&mut self, cx: &mut Context, intervention: Intervention) {
         match intervention {
-            Intervention::List(nodes) => self.sources.list(nodes),
-            Intervention::VouchAsListed if self.sources.listed().is_empty() => {}
-            Intervention::Vouch | Intervention::VouchAsListed => self.vouch(cx),
+            Intervention::List(id, nodes) => self.sources.list(id, nodes),
+            Intervention::VouchAsListed(id) if !self.sources.stands(id) => {}
+            Intervention::Vouch | Intervention::VouchAsListed(_) => self.vouch(cx),
             _ if self.is_retired() => {}
             Intervention::Repair => self.repair(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),

@@ -9,13 +9,19 @@ use crate::{Instant, NodeId, Wanted};
 pub struct Sources {
     /// Those that the operator was last shown, since the kernel had a leader.
     listed: Vec<NodeId>,
+    /// The number that the operator gave that list.
+    id: u64,
     /// When each peer last testified to something that a vouch would keep, unless it has hung up since.
     heard: BTreeMap<NodeId, Instant>,
 }
 
 impl Sources {
-    pub fn list(&mut self, nodes: Vec<NodeId>) {
-        self.listed = nodes;
+    pub fn list(&mut self, id: u64, nodes: Vec<NodeId>) {
+        (self.id, self.listed) = (id, nodes);
+    }
+
+    pub fn stands(&self, id: u64) -> bool {
+        self.id == id && !self.listed.is_empty()
     }
 
     pub fn listed(&self) -> &[NodeId] {

@@ -143,20 +143,57 @@ fn a_lone_replica_finds_a_bit_that_flipped_before_it_reached_the_disk() {
     }
 }
 
-#[test]
-fn a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder() {
-    let mut group = Group::of(&NODES[..2], Limits::default());
-    let logged = group.disks[&NODES[0]].entries.len();
-    group.cut = Some([NODES[0], NODES[1]]);
-    group.ask(NODES[0], call(|request| request.key = Key::Text("flipped".into())));
-    group.wait_until("it is saved", |group| group.disks[&NODES[0]].entries.len() > logged);
+/// Flips some bits of the last entry on the first node's disk, and starts that node again.
+fn restart_with_flips(group: &mut Group, bits: u8) {
     let entry = group.disks.get_mut(&NODES[0]).unwrap().entries.last_mut().unwrap();
     let mut bytes = entry.batch.to_vec();
-    bytes[30] ^= 16;
+    bytes[30] ^= bits;
     entry.batch = bytes.into();
     group.boot(NODES[0]);
-    group.cut = None;
-    group.wait_until("both serve", |group| {
-        NODES[..2].iter().all(|&node| group.status(node).state == ReplicaState::Serving)
-    });
+}
+
+#[test]
+fn a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder() {
+    // No search finds two bits.
+    for (bits, peer_restarts) in [(16, false), (17, false), (17, true)] {
+        let mut group = Group::of(&NODES[..2], Limits::default());
+        log_a_call(&mut group, "confirmed");
+        let sound = group.tail(NODES[0]).unwrap();
+        let logged = group.disks[&NODES[0]].entries.len();
+        group.cut = Some([NODES[0], NODES[1]]);
+        group.ask(NODES[0], call(|request| request.key = Key::Text("flipped".into())));
+        group.wait_until("it is saved", |group| group.disks[&NODES[0]].entries.len() > logged);
+        restart_with_flips(&mut group, bits);
+        if peer_restarts {
+            group.boot(NODES[1]);
+        }
+        group.cut = None;
+        let both_serve = |group: &Group| {
+            NODES[..2].iter().all(|&node| group.status(node).state == ReplicaState::Serving)
+        };
+        group.wait_until("both serve", both_serve);
+        NODES[..2].iter().for_each(|&node| group.boot(node));
+        group.wait_until("both serve again", both_serve);
+        assert!(NODES[..2].iter().all(|&node| group.tail(node).unwrap().starts_with(&sound)));
+    }
+}
+
+#[test]
+fn a_confirmed_batch_with_two_flipped_bits_is_not_dropped_while_its_other_holder_is_silent_or_blank()
+ {
+    for is_wiped in [false, true] {
+        let mut group = Group::of(&NODES[..2], Limits::default());
+        log_a_call(&mut group, "confirmed");
+        let logged = group.disks[&NODES[0]].entries.len();
+        if is_wiped {
+            group.disks.remove(&NODES[1]);
+            group.boot(NODES[1]);
+        } else {
+            group.cut = Some([NODES[0], NODES[1]]);
+        }
+        restart_with_flips(&mut group, 17);
+        group.pass(std::time::Duration::from_secs(60));
+        assert!(!group.remarks.iter().any(|(_, remark)| matches!(remark, Remark::LogDamaged)));
+        assert_eq!(group.disks[&NODES[0]].entries.len(), logged);
+    }
 }

@@ -32,9 +32,19 @@ struct Details {
     /// For `list`: numbers, with commas between them.
     #[serde(default)]
     nodes: String,
-    /// For `vouch`: it counts only while a list stands.
-    #[serde(default)]
-    as_listed: bool,
+    /// The number of a list. A `vouch` counts only while that one stands.
+    list: Option<u64>,
+}
+
+impl Details {
+    fn list(&self) -> Result<u64, ApiError> {
+        self.list.ok_or_else(|| {
+            ApiError::bad_request(
+                "a vouch must name its list, so that it cannot count in a later outage: use `crank vouch`, \
+                 or send `list?nodes=1,2&list=N` with a new number, and then `vouch?list=N`",
+            )
+        })
+    }
 }
 
 /// Of the description of a cluster.
@@ -71,7 +81,7 @@ pub fn routes() -> Vec<Route> {
             .named("intervene", "Act on one replica")
             .parameter(json!({"name": "order", "in": "path", "required": true, "schema": orders}))
             .query("nodes", text())
-            .query("as_listed", json!({"type": "boolean"}))
+            .query("list", number())
             .answers("Its node has taken the order.", replica),
     ]
 }
@@ -134,10 +144,9 @@ async fn intervene(
             let nodes = details.nodes.split_terminator(',').map(|it| it.parse().map(NodeId));
             let malformed =
                 |_| ApiError::bad_request("nodes are numbers, with commas between them");
-            Intervention::List(nodes.collect::<Result<_, _>>().map_err(malformed)?)
+            Intervention::List(details.list()?, nodes.collect::<Result<_, _>>().map_err(malformed)?)
         }
-        "vouch" if details.as_listed => Intervention::VouchAsListed,
-        "vouch" => Intervention::Vouch,
+        "vouch" => Intervention::VouchAsListed(details.list()?),
         "diverge" => Intervention::Diverge,
         "panic" => Intervention::Panic,
         _ => {
@@ -147,10 +156,8 @@ async fn intervene(
         }
     };
     // The log that a kernel goes on from may name voters that the map has forgotten.
-    let is_of_vouch = matches!(
-        intervention,
-        Intervention::List(_) | Intervention::Vouch | Intervention::VouchAsListed
-    );
+    let is_of_vouch =
+        matches!(intervention, Intervention::List(..) | Intervention::VouchAsListed(_));
     let may_be_former = is_of_vouch && {
         let map = door.control.map();
         map.group(kernel).is_some() && map.nodes().any(|(id, _)| id == node)

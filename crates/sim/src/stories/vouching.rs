@@ -12,6 +12,8 @@ use super::{Node, PATIENCE, Stage, call, links, world};
 use crate::shape::ms;
 use crate::{App, Death, Disk, Optimize, Shape};
 
+mod late;
+
 const KERNEL: KernelId = KernelId(0);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -64,15 +66,15 @@ impl Stage {
     }
 
     /// Lists the replicas that run, as `crank vouch` does before it vouches.
-    fn list(&mut self) {
+    fn list(&mut self, id: u64) {
         let runs = |&node: &NodeId| self.world.status(node, KERNEL).is_some();
         let nodes = self.world.shape.node_ids().filter(runs).collect();
-        self.world.intervene_at_all(KERNEL, &Intervention::List(nodes));
+        self.world.intervene_at_all(KERNEL, &Intervention::List(id, nodes));
     }
 
-    fn vouch_as_listed(&mut self) {
+    fn vouch_as_listed(&mut self, id: u64) {
         self.world.judge.adjourned = true;
-        self.world.intervene_at_all(KERNEL, &Intervention::VouchAsListed);
+        self.world.intervene_at_all(KERNEL, &Intervention::VouchAsListed(id));
     }
 
     fn vouch_without(&mut self, removed: &[NodeId]) {
@@ -185,14 +187,14 @@ fn a_vouch_gives_up_no_replica_that_was_listed_however_long_it_has_been_silent()
     for is_killed in [false, true] {
         let (mut stage, survivor) = (Stage::with_checkpoints(3), NODES[2]);
         stage.wipe_majority();
-        stage.list();
+        stage.list(1);
         stage.wait(ms(100));
         match is_killed {
             true => stage.world.stop(survivor, Death::Killed),
             false => stage.world.pause(survivor, false),
         }
         stage.wait(ms(30_000));
-        stage.vouch_as_listed();
+        stage.vouch_as_listed(1);
         stage.wait(ms(30_000));
         assert!(stage.world.leader(KERNEL).is_none(), "it went on: {}", stage.status());
         if is_killed {
@@ -201,28 +203,10 @@ fn a_vouch_gives_up_no_replica_that_was_listed_however_long_it_has_been_silent()
             stage.world.resume(survivor)
         }
         stage.wait(ms(10_000));
-        stage.list();
-        stage.vouch_as_listed();
+        stage.list(2);
+        stage.vouch_as_listed(2);
         stage.assert_all_recover();
     }
-}
-
-/// The same order arrives again, when the kernel has been reopened and has then lost its majority.
-#[test]
-fn a_vouch_that_is_repeated_in_a_later_outage_does_nothing() {
-    let mut stage = Stage::with_checkpoints(3);
-    stage.wipe_majority();
-    stage.list();
-    stage.vouch_as_listed();
-    stage.wait(ms(10_000));
-    stage.open_firm();
-    stage.world.stop(NODES[2], Death::Killed);
-    stage.world.stop(NODES[1], Death::Killed);
-    stage.world.start(NODES[1]);
-    stage.wait(ms(3_000));
-    stage.vouch_as_listed();
-    stage.wait(ms(10_000));
-    assert!(stage.world.leader(KERNEL).is_none(), "it went on: {}", stage.status());
 }
 
 /// Node 3 has every batch but is slow to run them, so it has heard of later checkpoints than its own.

@@ -144,11 +144,12 @@ impl Archive {
         } else {
             !former.is_empty()
         };
-        if members.is_empty() && had_peers {
-            self.begin_check()?;
-        }
+        let is_left_alone = members.is_empty() && had_peers;
         self.peers = [members, former.clone()].concat();
         (self.former, self.knows_peers) = (former, true);
+        if is_left_alone {
+            self.begin_check()?;
+        }
         if matches!(self.phase, Phase::Keeping(_)) {
             self.begin_mending();
         }

@@ -39,7 +39,7 @@ mod remark;
 mod rereading;
 mod serving;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -111,8 +111,8 @@ pub struct Archive {
     shared: Option<Arc<dyn Store>>,
     /// Whether `kept` and `history` have been read from the store.
     opened: bool,
-    /// The orders that wait for that.
-    put_off: Vec<Order>,
+    /// The orders that wait for that, or for their turn.
+    orders: VecDeque<Order>,
     /// The folders that the disk failed to list when it was last asked.
     unlisted: BTreeSet<&'static str>,
     /// Whether it was erased and has had no `Load` since, so that nothing is on its way here.
@@ -191,7 +191,7 @@ impl Archive {
             knows_peers: false,
             shared: None,
             opened: false,
-            put_off: Vec::new(),
+            orders: VecDeque::new(),
             unlisted: BTreeSet::new(),
             erased: false,
             halt: None,
@@ -217,18 +217,13 @@ impl Archive {
 
     /// Carries out one order. It blocks for as long as the store does.
     pub fn handle(&mut self, order: Order) -> Result<Handled> {
-        let mut orders = std::mem::take(&mut self.put_off);
-        orders.push(order);
-        let mut can_open = true;
-        for order in orders {
-            can_open = can_open && (self.opened || self.open()?);
-            // Until it knows its history, it may not write, delete or deny anything. Some orders will come again.
-            match order {
-                order if can_open => self.obey(order)?,
-                Order::Tick | Order::Peer(..) | Order::Stored { .. } => {}
-                order => self.put_off.push(order),
-            }
+        self.orders.push_back(order);
+        // Until it knows its history, it may not write, delete or deny anything.
+        while !self.orders.is_empty() && (self.opened || self.open()?) {
+            let order = self.orders.pop_front().expect("there is one");
+            self.obey(order)?;
         }
+        self.orders.retain(|order| !comes_again(order));
         self.report_history();
         Ok(std::mem::take(&mut self.handled))
     }
@@ -267,19 +262,25 @@ impl Archive {
         Ok(())
     }
 
-    /// Forgets what it has read and what it was doing, as a restart of the process would. A check of the history
-    /// begins again, even if the disk has no note of it yet, since its replica waits for that.
+    /// Goes on after a panic, at which its replica drops its kernel. All that the replica says only once, or waits to hear, still stands.
     pub fn restart(&mut self) {
+        let is_for_kernel =
+            |it: &Order| matches!(it, Order::Load { .. } | Order::Seal { .. } | Order::Keep(_));
+        self.orders.retain(|order| !comes_again(order) && !is_for_kernel(order));
+        self.handled.reports.retain(|it| matches!(it, Report::Erased | Report::Preserved(_)));
+        self.forget();
+    }
+
+    /// Forgets what it has read and what it was doing, but not what it was told. A check of the history begins again.
+    fn forget(&mut self) {
         let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
-        let blank = Self {
-            knows_peers: self.knows_peers,
-            checked: self.checked.and(Some(BatchIndex(0))),
-            reported_checked: self.reported_checked,
-            ..blank
-        };
-        let Self { peers, former, shared, attesting, .. } = std::mem::replace(self, blank);
-        (self.peers, self.former) = (peers, former);
-        (self.shared, self.attesting) = (shared, attesting);
+        let old = std::mem::replace(self, blank);
+        (self.peers, self.former, self.knows_peers) = (old.peers, old.former, old.knows_peers);
+        (self.shared, self.attesting) = (old.shared, old.attesting);
+        (self.orders, self.handled) = (old.orders, old.handled);
+        (self.halt, self.evidence) = (old.halt, old.evidence);
+        self.checked = old.checked.and(Some(BatchIndex(0)));
+        self.reported_checked = old.reported_checked;
     }
 
     /// Ahead of the order's other reports, so that a replica never knows of a checkpoint without
@@ -372,6 +373,10 @@ impl Archive {
     fn remark(&mut self, remark: Remark) {
         self.handled.remarks.push(remark);
     }
+}
+
+fn comes_again(order: &Order) -> bool {
+    matches!(order, Order::Tick | Order::Peer(..) | Order::Stored { .. })
 }
 
 impl Handled {

@@ -5,7 +5,7 @@
 //! [next start](crate::sweep) moves that folder aside.
 
 use crank_kernel::BatchIndex;
-use crank_node::archive::Report;
+use crank_node::archive::{Order, Report};
 
 use super::checking::UNCHECKED;
 use super::joining::GIVEN_UP;
@@ -57,6 +57,8 @@ impl Archive {
 
     /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
     pub(super) fn erase(&mut self) -> Result {
+        // Its replica waits for the end, so a panic must leave the order standing.
+        self.orders.push_front(Order::Erase);
         self.end_halt()?;
         self.end_check()?;
         self.delete_all(MANIFEST, &[PIECES, landmark::FOLDER, landmark::PIECES])?;
@@ -64,9 +66,9 @@ impl Archive {
         if self.save_unconfirmed()? {
             self.delete_all(STORED, &[segment::FOLDER])?;
         }
-        let handled = std::mem::take(&mut self.handled);
-        self.restart();
-        (self.handled, self.erased) = (handled, true);
+        self.orders.pop_front();
+        self.forget();
+        self.erased = true;
         self.report(Report::Erased);
         Ok(())
     }

@@ -4,6 +4,7 @@ mod flips;
 mod given_up;
 mod group;
 mod halts;
+mod panics;
 mod read_errors;
 mod script;
 mod scrub;
@@ -16,8 +17,7 @@ use bytes::Bytes;
 use crank_kernel::BatchIndex;
 use crank_node::NodeId;
 use crank_node::archive::Order;
-use crank_storage::checkpoint::Manifest;
-use crank_storage::{Inventory, Reader, Store};
+use crank_storage::{Inventory, Reader, Store, checkpoint::Manifest};
 
 use group::{Group, KERNEL, SCRIPT};
 

@@ -41,6 +41,11 @@ pub mod old {
             self.cards.insert(&0, &card);
         }
 
+        #[internal]
+        async fn nap(ctx: Context<Self>) {
+            ctx.sleep(Duration::from_secs(10)).await;
+        }
+
         /// Waits, and then does something with the first card.
         #[public]
         async fn handle(ctx: Context<Self>, way: String) -> Result<Option<Card>> {
@@ -86,6 +91,33 @@ pub mod old {
                     }
                     ctx.sleep(Duration::from_secs(100)).await;
                 },
+                "slow sweep" => loop {
+                    if let Some(card) = ctx.read(|it| it.cards.get(&0))? {
+                        ctx.with(|it| it.archive.insert(&0, &card))?;
+                        ctx.yield_now().await;
+                        ctx.with(|it| it.cards.remove(&0))?;
+                    }
+                    ctx.sleep(Duration::from_secs(100)).await;
+                },
+                "grow" | "put back and grow" => {
+                    if way != "grow" {
+                        let card = take()?;
+                        ctx.sleep(Duration::from_secs(10)).await;
+                        put(0, card)?;
+                    }
+                    let hoard = std::hint::black_box(vec![1_u8; 2_000_000]);
+                    ctx.sleep(Duration::from_secs(100)).await;
+                    std::hint::black_box(hoard);
+                }
+                "put back and say much" => {
+                    let later = async {
+                        ctx.yield_now().await;
+                        take()
+                    };
+                    let (_, card) = crankworks::join(other.nap(), later).await;
+                    put(0, card?)?;
+                    return Ok(Some(Card { holder: "x".repeat(1000), coins: 0 }));
+                }
                 "call and remove" => {
                     other.receive(get(0)?).await?;
                     ctx.with(|it| it.cards.remove(&0))?;
@@ -198,7 +230,7 @@ macro_rules! version {
 
             #[crankworks::actor(
                 migrations(FrozenCards, FrozenPurse),
-                retired(issue, receive, handle)
+                retired(issue, receive, nap, handle)
             )]
             impl Purse {
                 /// Freezes or thaws so many cards.

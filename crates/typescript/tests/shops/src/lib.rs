@@ -119,6 +119,7 @@ impl Shop {
                     poll_fn(|waker| Poll::Ready(_ = hold.as_mut().poll(waker))).await;
                 }
                 "end" => return Ok(()),
+                "overflow" => _ = ctx.escrow().deposit([("spare", 1), ("stock", u64::MAX / 2)]),
                 "undo" => {
                     let changes = changes.into_iter().map(|(asset, it)| (asset, -it)).collect();
                     ctx.undo(ctx.me().change(Order { changes, ..order.clone() }));

@@ -83,7 +83,11 @@ export class Shop {
       else if (step === "ask") void ctx.escrow.hold(changes);
       else if (step === "end") return;
       else if (step === "undo") ctx.undo(ctx.me(Shop).change({ ...order, changes: order.changes.map(([asset, change]) => [asset, -change]) }));
-      else await ctx.sleep(0);
+      else if (step === "overflow") {
+        try {
+          ctx.escrow.deposit({ spare: 1n, stock: 9223372036854775807n });
+        } catch {}
+      } else await ctx.sleep(0);
     }
     throw new Failure("no, after all");
   }
