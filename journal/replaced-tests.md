@@ -150,7 +150,7 @@ By reading, the first three *demand less in one case:* most voters restart toget
 
 These tests in `kernel/quotas` demanded the loss that [was the bug](bugs/letter-dropped-with-its-senders.md).
 
-An independent check found the first change as strict as it can be, and the other two weaker. The second had dropped the requests that wake at once, for which the bound no longer holds. That case is back with its old numbers, as the expected failure of
+An independent check found the first change as strict as it can be, and the other two weaker. The second had dropped the requests that wake at once, for which the bound no longer holds. That case is back with its old numbers, as the first test of
 [messages-under-way-have-no-bound](bugs/messages-under-way-have-no-bound.md). After the third, nothing demanded that a whole method is refused on another kernel, so `calls_to_many_actors..` now does.
 
 | Change | Why |

@@ -285,6 +285,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [vouch-reuses-node-number](vouch-reuses-node-number.md): After a vouch for the control kernel, a node's number was given out again.
 - [vouch-settles-unpaid](vouch-settles-unpaid.md): After a vouch, a trade on a kernel that had lost nothing was settled and never paid.
 - [vouch-splits-brain](vouch-splits-brain.md): A vouch gave a kernel two leaders, and the empty one won.
+- [waking-request-keeps-the-reserve](waking-request-keeps-the-reserve.md): A request that keeps waking never gives the reserve up.
 - [what-if-says-same](what-if-says-same.md): `what-if` found no difference in a candidate that broke the recorded calls.
 - [wiped-founder-begins-again](wiped-founder-begins-again.md): A founder that was wiped began its kernel again, without a word.
 - [wiped-seed-believes-removed-node](wiped-seed-believes-removed-node.md): A seed with an empty disk took its map from a removed node.
@@ -295,4 +296,3 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
-- [waking-request-keeps-the-reserve](waking-request-keeps-the-reserve.md): A request that keeps waking never gives the reserve up.

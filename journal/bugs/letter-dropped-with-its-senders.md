@@ -28,7 +28,7 @@ Three older tests demanded that letters be dropped or that a whole method be ref
 ## Cost
 
 Availability: calls that have left 64 MiB of letters by way of one actor are refused until an operator acts, where they used to go on and lose their letters. Memory: a kernel keeps the letters of all messages that were
-under way when their requests were stopped. Those [have no bound](messages-under-way-have-no-bound.md).
+under way when their requests were stopped. Those [are bounded only in part](messages-under-way-have-no-bound.md).
 Undos and repairs are not stopped, or an operator could not retry the letters that fill the room.
 
 The failure of a call whose caller has ended is listed too, but has no message and names no request, so nobody can be refused for it. Beyond 12 MiB for one vat those are still only counted. Nothing of them could have been retried.
@@ -37,7 +37,7 @@ Format and protocol: the limits that a kernel tells its peers name whom to refus
 
 ## Independent check
 
-Two holes were reproduced: [retried-letter-escapes-the-stop](retried-letter-escapes-the-stop.md), which is fixed, and [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md), which is open.
+Two holes were reproduced: [retried-letter-escapes-the-stop](retried-letter-escapes-the-stop.md), which is fixed, and [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md), which is fixed in part.
 
 By reading, the stop reaches only the calls of one principal and method that have left more than their share of letters, and spares the escrow's own messages and timers.
 The failures that are only counted are no lost data: they hold no message and left no effect, and a replay gives each of them.

@@ -36,6 +36,6 @@ A Tidewater trade failed on a firm's kernel that 1,400 growing requests of the s
 64 KiB now have 192 MiB of room that larger ones cannot take (`quotas::a_trade_settles_on_a_kernel_that_other_requests_of_its_principal_have_filled`, which failed first).
 
 Savina's Fibonacci of 25 ran on 1, 16 and 64 kernels. The counts were read: each changes only as its table does, and the kernel's tests compare them with a restored kernel's, after
-reopenings too. A flood of one-way messages is not counted here at all, which is [an open bug](messages-under-way-have-no-bound.md).
+reopenings too. A flood of one-way messages is not counted here, but [has a bound of its own, with a gap](messages-under-way-have-no-bound.md).
 
 A request could still fail midway for other requests of its own principal: see [own-flood-fails-a-request](own-flood-fails-a-request.md).

@@ -25,4 +25,4 @@ If that timer is cancelled, or a reply overtakes that timeout, nobody else gets 
 
 ## Independent check
 
-The fix brought [a new bug](waking-request-keeps-the-reserve.md), which was reproduced and is open. The fix stays, since the old bug needed only two timers, and the new one needs a request that keeps waking.
+The fix brought [a new bug](waking-request-keeps-the-reserve.md), which was reproduced and is fixed.

@@ -19,15 +19,15 @@ use crate::rules::{
     ADMITTED_LETTER_BYTES_MAX, LETTER_BYTES_MAX, TARGET_LETTER_BYTES, UNHEARD_BYTES_MAX,
 };
 use crate::table::Table;
-use crate::usage::{Account, Calls, Usage};
+use crate::usage::{Account, Calls, Usage, change_sum};
 use crate::{Fault, Incident};
 
-/// Whose letters are over some limit.
+/// Whose letters, or waiting messages, are over some limit.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Culprits {
-    methods: Vec<Calls>,
+    pub methods: Vec<Calls>,
     /// Calls of one method of one actor.
-    targets: Vec<Account>,
+    pub targets: Vec<Account>,
 }
 
 impl Culprits {
@@ -97,24 +97,16 @@ impl DeadLetters {
             self.tallies.remove(&letter.vat);
             self.tallies.extend((sign > 0).then_some((letter.vat, letter.number)));
         } else if letter.invocation.is_none() {
-            change(&mut self.unheard, letter.vat, bytes);
+            change_sum(&mut self.unheard, letter.vat, bytes);
         } else {
             let target = letter.origin.account.target();
-            let (before, after) = change(&mut self.targets, target, bytes);
+            let (before, after) = change_sum(&mut self.targets, target, bytes);
             self.spread.remove(target.into(), before.min(TARGET_LETTER_BYTES));
             self.spread.add(target.into(), after.min(TARGET_LETTER_BYTES));
             self.heavy.remove(&target);
             self.heavy.extend((after >= ADMITTED_LETTER_BYTES_MAX / 2).then_some(target));
         }
     }
-}
-
-/// Returns the sum before and after.
-fn change<K: Ord + Copy>(sums: &mut BTreeMap<K, u64>, key: K, bytes: i64) -> (u64, u64) {
-    let before = sums.remove(&key).unwrap_or(0);
-    let after = before.strict_add_signed(bytes);
-    sums.extend((after > 0).then_some((key, after)));
-    (before, after)
 }
 
 impl Deref for DeadLetters {

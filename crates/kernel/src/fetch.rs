@@ -21,7 +21,7 @@ use crate::state::State;
 use crate::stored::Stored;
 use crate::table::Table;
 use crate::task::{Phase, Task};
-use crate::usage::{Origin, Usage};
+use crate::usage::{Account, Origin, Usage};
 use crate::work::Work;
 use crate::{BatchIndex, DeliveryId, Fault, Source};
 
@@ -193,7 +193,8 @@ impl State {
         let Some(call) = self.fetches.open.remove(&fetched.key) else { return Ok(()) };
         self.fetches.weight -= weight(&call);
         let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
-        let verdict = Verdict::Returned { result: &fetched.answer, effects: fetched.effects };
+        let (effects, account) = (fetched.effects, Account::default());
+        let verdict = Verdict::Returned { result: &fetched.answer, effects, account };
         let letter =
             Letter { source: Source::Delivery(fetch.delivery), body: Body::Reply(waiter, verdict) };
         let lane = Lane { to: vat, from: Sender::Clock };

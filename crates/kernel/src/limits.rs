@@ -1,8 +1,9 @@
 //! The limits of one kernel that only its peers can keep.
 //!
 //! A kernel must take in every message, so it cannot refuse the results that others send it, nor the work that ends in
-//! its dead letters. It tells them on their streams whenever these limits change, and again after either has lost batches.
+//! its queues or its dead letters. It tells them on their streams whenever these limits change, and again after either has lost batches.
 
+use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::Register;
@@ -22,6 +23,8 @@ pub(crate) struct Limits {
     /// The calls that have left too many dead letters on it, and those that have left far too many.
     refused: Culprits,
     stopped: Culprits,
+    /// The calls whose waiting messages are too many, and those whose are far too many.
+    backlogged: [Culprits; 2],
 }
 
 pub(crate) struct PeerLimits {
@@ -59,7 +62,7 @@ impl State {
         let quota = self.mail.quotas().result_bytes;
         let result_bytes = (quota != self.limits.first_result_bytes).then_some(quota);
         let [refused, stopped] = self.incidents.culprits();
-        let limits = Limits { result_bytes, refused, stopped };
+        let limits = Limits { result_bytes, refused, stopped, backlogged: self.mail.culprits() };
         if limits != *self.limits.told {
             for peer in self.peers() {
                 self.mail.streams.send(peer, Frame::Limits(Box::new(limits.clone())));
@@ -76,8 +79,12 @@ impl State {
         }
     }
 
-    /// Why a new request that would leave work behind must be refused, if calls like it have left too many dead letters.
-    pub fn refusal_for_letters(&self, account: Account) -> Option<Problem> {
+    /// Why a new request that would leave work behind must be refused, if calls like it have left too many messages.
+    pub fn refusal_for_messages(&self, account: Account) -> Option<Problem> {
+        if self.all_limits().any(|(_, limits)| limits.backlogged[0].contains(account)) {
+            let detail = "too many messages of requests like this one wait; try again shortly";
+            return Some(Problem::new(Code::Overloaded, detail));
+        }
         let (kernel, _) = self.all_limits().find(|(_, limits)| limits.refused.contains(account))?;
         let detail = format!(
             "this principal's calls of this method have left too many dead letters on kernel {kernel}; \
@@ -89,6 +96,17 @@ impl State {
     /// Whether a request that was admitted must send nothing that could become a further dead letter.
     pub fn is_stopped_for_letters(&self, account: Account) -> bool {
         self.all_limits().any(|(_, limits)| limits.stopped.contains(account))
+    }
+
+    /// Whether it should wait before it sends to these vats. A peer's word holds only for that peer's vats, since it may have died.
+    pub fn is_stopped_for_backlog(
+        &self,
+        account: Account,
+        mut receivers: impl Iterator<Item = VatId>,
+    ) -> bool {
+        let stops = |limits: &Limits| limits.backlogged[1].contains(account);
+        let heard = |vat| self.limits.heard.get(&self.mail.slots.owner(vat));
+        receivers.any(|vat| stops(&self.limits.told) || heard(vat).is_some_and(stops))
     }
 
     fn all_limits(&self) -> impl Iterator<Item = (&KernelId, &Limits)> {

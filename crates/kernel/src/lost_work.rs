@@ -336,7 +336,9 @@ impl Crank<'_> {
                 self.state.incidents.set(Kind::Stalled, number, Some(first));
             }
             Some(result) if is_same => {
-                self.reply(handle_of(start), Verdict::Returned { result, effects: true })?;
+                let verdict =
+                    Verdict::Returned { result, effects: true, account: start.origin.account };
+                self.reply(handle_of(start), verdict)?;
                 self.state.incidents.set(Kind::Stalled, number, None);
             }
             _ => {

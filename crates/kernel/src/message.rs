@@ -13,7 +13,7 @@ use crate::keys::Claim;
 use crate::lineage::Lineage;
 use crate::slots::Slots;
 use crate::stored::Stored;
-use crate::usage::Origin;
+use crate::usage::{Account, Origin};
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time};
 
 /// Names the FIFO from one sender to one vat.
@@ -188,6 +188,8 @@ pub(crate) enum Verdict<'a> {
         result: &'a [u8],
         /// Whether anything changed. A caller that fails after calls without effects fails cleanly.
         effects: bool,
+        /// Whom it counts against while it waits.
+        account: Account,
     },
     Failed(Failure),
     Stalled(Failure),

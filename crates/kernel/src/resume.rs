@@ -9,6 +9,7 @@ use crate::crank::Crank;
 use crate::encoding::decode_own;
 use crate::id::TaskId;
 use crate::message::{Body, CallName};
+use crate::room::Waker;
 use crate::task::{OpenCall, Phase, Task, Wait};
 use crate::upgrade::unconverted;
 
@@ -59,7 +60,8 @@ impl Crank<'_> {
         };
         let mut run = self.run(task, &program, actor, &name, cause)?;
         if let Some(woken) = woken.filter(|_| unconverted(&run.end).is_none())
-            && let Some(due) = self.put_off(task, &run, Body::Wake(task.id, call))?
+            && let Some(due) =
+                self.put_off(task, &run, (Waker::Call(task.id, call), Body::Wake(task.id, call)))?
         {
             task.early = early;
             task.reopen(OpenCall { alarm: Some(due), ..woken });

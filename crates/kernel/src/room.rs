@@ -6,7 +6,7 @@
 //!
 //! Requests that are put off can hold all the room between them. So one at a time is [favoured](Favour) with some more.
 
-use crank_abi::{Address, Failure, FailureKind, TimerId};
+use crank_abi::{Address, CallId, Failure, FailureKind, TimerId};
 use crank_sandbox::Image;
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +15,11 @@ use crate::alarms::timer_usage;
 use crate::chain::Link;
 use crate::commit::Run;
 use crate::crank::Crank;
+use crate::effects::Effects;
 use crate::encoding::encode;
+use crate::id::TaskId;
 use crate::message::{Body, Manner, Start};
-use crate::rules::{FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS};
+use crate::rules::{FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS};
 use crate::task::{Due, Task, open_start};
 use crate::usage::{Account, Origin};
 use crate::{Alarm, Fault, Time};
@@ -25,25 +27,53 @@ use crate::{Alarm, Fault, Time};
 /// Why there is no room for what a run would leave behind.
 pub(crate) struct Shortage {
     pub failure: Failure,
-    /// Whether there may be room later.
-    pub may_pass: bool,
+    pub prospect: Prospect,
+}
+
+/// Whether a run that has failed may find room later.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Prospect {
+    None,
+    Later,
+    /// Its request is the favoured one, and the reserve is spent too.
+    Doubtful,
 }
 
 /// The request that may use the reserve. It keeps it until it has no task, but only for so long, since it may itself
-/// be waiting for one that is put off. If it is put off itself for half of that time, it fails, and so gives way.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+/// be waiting for one that is put off.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Favour {
     account: Account,
-    term: Term,
+    since: Time,
+    /// Its first crank that has found the reserve spent, and when. That one fails after half a term, and so gives way.
+    /// The request keeps the favour meanwhile, even if it has no task.
+    waiting: Option<(Waker, Time)>,
+    /// Whether another request has been denied the reserve meanwhile.
+    is_wanted: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-enum Term {
-    #[default]
-    None,
-    RunsSince(Time),
-    /// A timer that is put off has no task, but must keep the favour, or no timer would ever give way.
-    PutOffSince(Time),
+/// What begins a crank that can be put off. It is the same at every try.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Waker {
+    Timer(TimerId),
+    Call(TaskId, CallId),
+}
+
+impl Favour {
+    fn end(&self) -> u64 {
+        self.waiting.map_or(self.since, |(_, since)| since).0 + FAVOUR_MS
+    }
+
+    /// Whether its request must wait for another term. Each of the others that are put off first has a try, even a late one.
+    fn is_barred(&self, now: Time) -> bool {
+        self.is_wanted && now.0 < self.end() + 2 * PUT_OFF_MS.end()
+    }
+}
+
+impl Task {
+    fn is_awaited_undo(&self) -> bool {
+        self.origin.is_undo && self.handle.is_some()
+    }
 }
 
 impl Crank<'_> {
@@ -60,23 +90,38 @@ impl Crank<'_> {
 
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();
         let of_tasks = || grows.then(|| self.shortage_for_tasks(task.origin, new, own)).flatten();
-        let shortage = of_letters.or_else(of_tasks)?;
-        // The escrow's one-way messages and timers must not fail, and add next to nothing.
-        let is_escrows =
+        of_letters.or_else(of_tasks).filter(|_| !self.is_escrows(task))
+    }
+
+    /// The escrow's one-way messages and timers must not fail, and add next to nothing.
+    fn is_escrows(&self, task: &Task) -> bool {
+        let is_between_parts =
             |start| self.state.is_between_parts(Start { manner: Manner::OneWay, ..start });
-        let is_spared = task.handle.is_none() && open_start(&task.start).is_ok_and(is_escrows);
-        (!is_spared).then_some(shortage)
+        task.handle.is_none() && open_start(&task.start).is_ok_and(is_between_parts)
     }
 
     /// Undos and repairs are let through, or an operator could not retry the very letters that fill the room. But their
     /// timers and one-way messages are not, since those can go on for ever with nobody waiting for them.
     fn shortage_for_letters(&self, task: &Task) -> Option<Shortage> {
-        let is_awaited_undo = task.origin.is_undo && task.handle.is_some();
-        let is_stopped = !is_awaited_undo && self.state.is_stopped_for_letters(task.origin.account);
+        let is_stopped =
+            !task.is_awaited_undo() && self.state.is_stopped_for_letters(task.origin.account);
         is_stopped.then(|| {
             let message = "requests like this one have left far too many dead letters, and may send \
                            nothing more until an operator has retried or discarded some";
-            Shortage { failure: Failure::new(FailureKind::Violation, message), may_pass: true }
+            Shortage { failure: Failure::new(FailureKind::Violation, message), prospect: Prospect::Later }
+        })
+    }
+
+    /// Why a run that has ended well should wait for messages to be delivered. None fails for that, since a paused actor or
+    /// a kernel that is down must cost only time. A short reply and an undo do not even wait.
+    fn shortage_for_messages(&self, task: &Task) -> Option<Failure> {
+        let Effects { messages, answer, forwarded_to, .. } = &self.work.effects;
+        let caller = task.handle.filter(|_| answer.len() > FAILURE_BYTES_MAX).map(|it| it.vat);
+        let receivers = messages.iter().map(|it| it.lane.to).chain(*forwarded_to).chain(caller);
+        let is_stopped = self.state.is_stopped_for_backlog(task.origin.account, receivers);
+        (is_stopped && !task.is_awaited_undo() && !self.is_escrows(task)).then(|| {
+            let message = "far too many messages of requests like this one wait to be delivered";
+            Failure::new(FailureKind::Violation, message)
         })
     }
 
@@ -84,40 +129,49 @@ impl Crank<'_> {
         let (held, kernels) = (self.state.held_for(origin), self.state.mail.slots.kernels);
         let objection = |reserve| held.objection(origin, (new, own), kernels, reserve);
         let failure = objection(0)?;
-        let is_too_large = objection(u64::MAX).is_some();
-        if is_too_large || !self.favours(origin.account) {
-            return Some(Shortage { failure, may_pass: !is_too_large });
+        if objection(u64::MAX).is_some() {
+            return Some(Shortage { failure, prospect: Prospect::None });
         }
-        let (term, now) = (self.state.head.favour.term, self.state.head.time);
-        let may_pass =
-            !matches!(term, Term::PutOffSince(since) if since.0 + FAVOUR_MS / 2 <= now.0);
-        objection(FAVOUR_BYTES).map(|failure| Shortage { failure, may_pass })
+        if !self.favours(origin.account) {
+            return Some(Shortage { failure, prospect: Prospect::Later });
+        }
+        objection(FAVOUR_BYTES).map(|failure| Shortage { failure, prospect: Prospect::Doubtful })
     }
 
     /// Whether a request is the favoured one. It becomes that if no other is.
     fn favours(&mut self, account: Account) -> bool {
-        let (favour, now) = (self.state.head.favour, self.state.head.time);
-        let has_ended = || self.state.tasks.usage().held(favour.account).request == 0;
-        let is_free = match favour.term {
-            Term::None => true,
-            Term::RunsSince(_) if favour.account != account && has_ended() => true,
-            Term::RunsSince(since) | Term::PutOffSince(since) => since.0 + FAVOUR_MS <= now.0,
+        let now = self.state.head.time;
+        let has_ended = |account| self.state.tasks.usage().held(account).request == 0;
+        let favour = match self.state.head.favour {
+            Some(it) if it.account != account && it.waiting.is_none() && has_ended(it.account) => {
+                None
+            }
+            Some(it) if now.0 < it.end() => Some(it),
+            Some(it) if it.account == account && it.is_barred(now) => return false,
+            _ => None,
         };
-        if is_free {
-            self.state.head.favour = Favour { account, term: Term::RunsSince(now) };
-        }
-        self.state.head.favour.account == account
+        let mut favour =
+            favour.unwrap_or(Favour { account, since: now, waiting: None, is_wanted: false });
+        favour.is_wanted |= favour.account != account;
+        self.state.head.favour = Some(favour);
+        favour.account == account
     }
 
-    /// Begins or ends the wait of the favoured request, if it is this one.
-    fn note_wait(&mut self, account: Account, is_put_off: bool) {
-        let (favour, now) = (self.state.head.favour, self.state.head.time);
-        self.state.head.favour.term = match favour.term {
-            _ if favour.account != account => return,
-            Term::RunsSince(_) if is_put_off => Term::PutOffSince(now),
-            Term::PutOffSince(_) if !is_put_off => Term::RunsSince(now),
-            _ => return,
+    /// Begins or ends the favoured request's wait for the reserve, and says whether this crank has waited long enough.
+    fn must_give_way(&mut self, waker: Waker, prospect: Prospect) -> bool {
+        let (Some(favour), now) = (self.state.head.favour, self.state.head.time) else {
+            return false;
         };
+        let lacks_reserve = prospect == Prospect::Doubtful;
+        let waiting = match favour.waiting {
+            None if lacks_reserve => Some((waker, now)),
+            Some((it, since)) if it == waker => {
+                (lacks_reserve && now.0 < since.0 + FAVOUR_MS / 2).then_some((it, since))
+            }
+            _ => return false,
+        };
+        self.state.head.favour = Some(Favour { waiting, ..favour });
+        lacks_reserve && waiting.is_none()
     }
 
     /// Takes a run back if it may find room later, and sets an alarm that begins it again.
@@ -125,13 +179,15 @@ impl Crank<'_> {
         &mut self,
         task: &Task,
         run: &Run<'_>,
-        again: Body<'_>,
+        (waker, again): (Waker, Body<'_>),
     ) -> Result<Option<Due>, Fault> {
+        if self.must_give_way(waker, run.prospect) {
+            return Ok(None);
+        }
         let failure = match &run.end {
-            Ok(_) => self.shortage_for_answer(task)?,
-            Err(failure) => run.may_find_room.then(|| failure.clone()),
+            Ok(_) => self.shortage_for_answer(task)?.or_else(|| self.shortage_for_messages(task)),
+            Err(failure) => (run.prospect != Prospect::None).then(|| failure.clone()),
         };
-        self.note_wait(task.origin.account, run.may_find_room);
         let Some(failure) = failure else { return Ok(None) };
         self.roll_back();
         // The more there can be of them, the less often each is tried.

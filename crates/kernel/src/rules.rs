@@ -111,6 +111,10 @@ pub(crate) const RECENT_ENTRY_BYTES: u64 = 64;
 pub(crate) const ADMITTED_LETTER_BYTES_MAX: u64 = 128 << 20;
 pub(crate) const LETTER_BYTES_MAX: u64 = 512 << 20;
 pub(crate) const TARGET_LETTER_BYTES: u64 = 16 << 20;
+/// The room for the messages that wait on a kernel: what calls may fill before they are refused, and before those that were admitted
+/// are put off. Towards their method, the calls to one actor count for at most the second number.
+pub(crate) const BACKLOG_BYTES_MAX: [u64; 2] = [512 << 20, 1024 << 20];
+pub(crate) const TARGET_BACKLOG_BYTES: u64 = 16 << 20;
 /// How much a kernel lists of the failed calls of one vat whose callers had ended.
 pub(crate) const UNHEARD_BYTES_MAX: u64 = 12 << 20;
 /// What an incident, or a call in one, weighs besides its bytes.

@@ -206,9 +206,7 @@ fn calls_to_many_actors_that_leave_too_many_dead_letters_have_their_method_refus
     }
 }
 
-/// This is the known issue `messages-under-way-have-no-bound`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "letters of a megabyte are kept")]
 fn the_letters_of_requests_that_wake_together_are_bounded() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
@@ -330,9 +328,7 @@ fn timers_for_which_even_the_reserve_has_no_room_give_way_too() {
     assert_eq!(failures, [0, 0, 1]);
 }
 
-/// This is the known issue `waking-request-keeps-the-reserve`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "it has kept the reserve")]
 fn a_timer_gives_way_though_its_request_wakes_every_ten_minutes() {
     let mut cluster = with_timers_of(700);
     let begin = vec![After(2 * DAY_MS, vec![LargeTimers(45, MB)]), Sleep(2 * DAY_MS)];
@@ -341,6 +337,24 @@ fn a_timer_gives_way_though_its_request_wakes_every_ten_minutes() {
     (0..2).for_each(|_| cluster.pass_time(DAY_MS));
     (0..12).for_each(|_| cluster.pass_time(600_000));
     assert_eq!(dead_letters(&cluster).len(), 1, "it has kept the reserve for two hours");
+}
+
+#[test]
+fn a_request_that_grows_just_as_its_hour_ends_does_not_get_the_reserve_again_before_others() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut cluster = with_timers_of(700);
+    let hours = (0..3).flat_map(|_| [Hoard(MB / 2), Sleep(HOUR_MS)]);
+    let script: Vec<_> = [Sleep(2 * DAY_MS)].into_iter().chain(hours).collect();
+    let holder = cluster.begin("hog", &script);
+    let other = cluster.begin("hog", &[Sleep(2 * DAY_MS + 60_000), LargeTimers(1, MB)]);
+    cluster.drain();
+    (0..2).for_each(|_| cluster.pass_time(DAY_MS));
+    // The other request is tried just before the hour ends, and the holder just after.
+    [HOUR_MS - 400, 400, 600_000].into_iter().for_each(|ms| cluster.pass_time(ms));
+    assert!(!cluster.fate(other).is_open(), "the holder has the reserve for another hour");
+    cluster.fate(other).bytes();
+    (0..4).for_each(|_| cluster.pass_time(HOUR_MS));
+    cluster.fate(holder).bytes();
 }
 
 #[test]

@@ -109,6 +109,8 @@ pub enum Step {
     Recurse,
     /// Assign a new map to the field of the rows.
     ReplaceRows,
+    /// Send a puppet a message of about so many bytes, which does nothing.
+    LargeSend(String, usize),
 }
 
 /// Follows scripts.
@@ -230,6 +232,11 @@ impl Puppet {
             }
             Step::LargeLetter(bytes) => {
                 ctx.me().perform(vec![Step::Refuse, Step::Emit("x".repeat(bytes))]).send();
+            }
+            Step::LargeSend(id, bytes) => {
+                ctx.actor::<Puppet>(&id)
+                    .perform(vec![Step::Put(0, "x".repeat(bytes)), Step::Remove(0)])
+                    .send();
             }
             Step::Emit(topic) => {
                 ctx.emit(&topic, &ctx.now_ms());

@@ -1,0 +1,131 @@
+//! When too many messages wait on a kernel, those who add to them are refused or put off. Nobody fails for it.
+
+use crank_kernel::{Command, Request};
+use probe_actors::Step::*;
+
+use crate::cluster::{Cluster, Ticket, encode};
+use crate::network::Weather::Calm;
+
+const MB: usize = 1_000_000;
+const DAY_MS: u64 = 86_400_000;
+
+fn cluster(kernels: u32) -> Cluster {
+    let mut cluster = Cluster::new(kernels, &["probe", "tidewater"], Calm, 0);
+    // A long log has a kernel compared with a restored one less often.
+    (0..100_000).for_each(|_| cluster.step());
+    cluster
+}
+
+fn count_open(cluster: &Cluster, tickets: &[Ticket]) -> usize {
+    tickets.iter().filter(|ticket| cluster.fate(**ticket).is_open()).count()
+}
+
+/// 600 requests on kernel 0, which each send a megabyte to a paused actor on kernel 1.
+struct Flood {
+    tickets: Vec<Ticket>,
+    receivers: Vec<String>,
+}
+
+impl Flood {
+    /// Returns about a day later, when all have woken.
+    fn begin(cluster: &mut Cluster) -> Self {
+        let ids = |kernel| {
+            (0..600).map(|it| cluster.id_on(kernel, "puppet", &format!("p{it}-"))).collect()
+        };
+        let [senders, receivers]: [Vec<_>; 2] = [0, 1].map(ids);
+        let script =
+            |it: usize| [Sleep(DAY_MS + 50 * it as u64), LargeSend(receivers[it].clone(), MB)];
+        let tickets: Vec<_> = (0..600).map(|it| cluster.begin(&senders[it], &script(it))).collect();
+        cluster.drain();
+        receivers.iter().for_each(|id| cluster.pull(&format!("puppet/{id}"), Command::Pause));
+        cluster.time.0 += DAY_MS - 20_000;
+        (0..1100).for_each(|_| cluster.pass_time(50));
+        let open = count_open(cluster, &tickets);
+        assert!((50..100).contains(&open), "{open} have not sent");
+        Self { tickets, receivers }
+    }
+}
+
+#[test]
+fn senders_wait_while_another_kernel_has_too_many_of_their_messages_and_then_all_end_well() {
+    let mut cluster = cluster(2);
+    let [buyer, seller] = [0, 1].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "other"));
+    // These are of the flood's principal and method, and go on while it is stopped.
+    let add = || Call(far.clone(), vec![Add(1)]);
+    let wait = Call(near.clone(), vec![Sleep(2 * DAY_MS)]);
+    let at_a_reply = cluster.begin(&near, &[add(), wait, add()]);
+    let undo = Undo(far.clone(), vec![Sleep(1), Call(near.clone(), vec![]), Add(-1)]);
+    let undone = cluster.begin(&near, &[undo, add(), Sleep(2 * DAY_MS), Refuse]);
+    // This one needs nothing of kernel 1, which may have died since it told of the flood.
+    let elsewhere = cluster.begin(&near, &[Sleep(2 * DAY_MS), LargeSend(near.clone(), MB)]);
+    let Flood { tickets, receivers } = Flood::begin(&mut cluster);
+
+    (0..2).for_each(|_| cluster.pass_time(DAY_MS));
+    cluster.fate(at_a_reply).bytes();
+    cluster.fate(undone).failure();
+    cluster.fate(elsewhere).bytes();
+    assert_eq!(cluster.count(&far), 2);
+    assert!(count_open(&cluster, &tickets) >= 50);
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
+    assert!(cluster.perform(&near, &[Sleep(1)]).is_overloaded());
+    let script = encode(&[Sleep(1), LargeSend(far, MB)].as_slice());
+    let request = cluster.request(&format!("puppet/{near}"), "perform", script);
+    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+
+    receivers.iter().for_each(|id| cluster.pull(&format!("puppet/{id}"), Command::Resume));
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    tickets.into_iter().for_each(|ticket| _ = cluster.fate(ticket).bytes());
+    cluster.assert_no_incidents();
+}
+
+#[test]
+fn a_stop_ends_when_the_kernel_that_told_it_has_lost_those_batches() {
+    let mut cluster = cluster(2);
+    let near = cluster.id_on(0, "puppet", "other");
+    let before = cluster.members[1].log.len();
+    let Flood { tickets, .. } = Flood::begin(&mut cluster);
+    cluster.lose(1, before);
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    assert_eq!(count_open(&cluster, &tickets), 0);
+    cluster.tell(&near, &[Sleep(1)]);
+}
+
+#[test]
+fn large_replies_after_a_sleep_wait_too_and_no_message_becomes_a_dead_letter() {
+    let mut cluster = cluster(1);
+    cluster.tell("store", &[Fill(0, 1, MB)]);
+    let script = [Call("store".into(), vec![Sleep(DAY_MS), Get(0), Add(1)]), Refuse];
+    (0..600).for_each(|_| _ = cluster.begin("reader", &script));
+    let pay = Send("payee".into(), vec![Add(1)]);
+    cluster.tell("reader", &[After(DAY_MS / 2, vec![Send("relay".into(), vec![pay; 2])])]);
+    cluster.drain();
+    cluster.pull("puppet/relay", Command::Pause);
+    cluster.pass_time(DAY_MS / 2);
+    cluster.pull("puppet/reader", Command::Pause);
+    cluster.pass_time(DAY_MS);
+    let replied = cluster.count("store");
+    assert!((500..550).contains(&replied), "{replied} replies of a megabyte wait");
+    cluster.tell("bystander", &[Sleep(1), LargeSend("store".into(), MB)]);
+
+    cluster.pull("puppet/relay", Command::Resume);
+    cluster.drain();
+    assert_eq!(cluster.count("payee"), 2);
+}
+
+/// This is the known issue `messages-under-way-have-no-bound`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "messages of a megabyte wait")]
+fn the_messages_that_requests_send_at_a_reply_are_bounded() {
+    let mut cluster = cluster(1);
+    let script = [Call("clock".into(), vec![Sleep(DAY_MS)]), LargeSend("store".into(), MB)];
+    let tickets: Vec<_> = (0..600).map(|it| cluster.begin(&format!("s{it}"), &script)).collect();
+    cluster.drain();
+    cluster.pull("puppet/store", Command::Pause);
+    cluster.pass_time(DAY_MS);
+    let sent = tickets.len() - count_open(&cluster, &tickets);
+    assert!(sent < 550, "{sent} messages of a megabyte wait");
+}
