@@ -115,6 +115,7 @@ they still get a task that is written off with its hold. The third is *stricter*
 |---|---|
 | `lost_tasks::a_task_that_waits_for_the_outside_outlives_a_loss` was expected to fail, and demanded no incident. `lost_nothing::a_task_that_waits_for_the_outside_goes_on_and_is_listed_whatever_lost_batches_did` replaces it | [No kernel can meet that demand](bugs/waiting-task-written-off.md#what-no-fix-can-reach) and also list a task that lost batches ran on. The new test demands the usual answer, and exactly one incident, in both pasts |
 | `lost_books::write_off_a_hold` has the peer lose a batch too | It relied on the bug to have an untouched task written off. Its tests demand the same as before |
+| Later, `write_off_a_hold` also makes the peer's history unreadable | The search of that history now spares its task. Its tests' assertions are unchanged. No independent check has read this |
 | The simulator's `check_legs` skipped a whole seed if any incident was for messages too old to be listed | It now excuses only a trade with a message that was cut in two, on that stream, and that had left by the last number which the incident names. With the room for recent messages cut to 24 KiB, 22 of 200 seeds had such an incident. One failed, since the judge's first form [went by the reopening's batch](bugs/first-lost-batch-believed.md); it now asks whether the cause survives, and 160 seeds pass, that one included |
 
 ## Requests that lost batches may have answered

@@ -61,7 +61,7 @@ impl State {
         let Reach { requests, calls } = self.reach(evidence, now)?;
         let mut passed_on = BTreeSet::new();
         if let Some(until) = evidence.unnamed_until {
-            passed_on.extend(self.reach(evidence, until.min(now))?.requests.into_keys());
+            passed_on.extend(self.requests_in_reach(evidence, until.min(now))?.into_keys());
         }
         for (account, handles) in requests {
             if evidence.has_trace_of(account, &handles) {
@@ -112,6 +112,15 @@ impl State {
 
     fn is_own_clients(&self, handle: Handle) -> bool {
         matches!(handle.waiter, Waiter::Client(_)) && self.mail.slots.owner(handle.vat) == self.id
+    }
+
+    /// The requests that lost batches may have moved by some time, each with the calls of it that they may have answered.
+    pub fn requests_in_reach(
+        &self,
+        evidence: &Evidence,
+        until: Time,
+    ) -> Result<BTreeMap<Account, Vec<Handle>>, Fault> {
+        Ok(self.reach(evidence, until)?.requests)
     }
 
     fn reach(&self, evidence: &Evidence, until: Time) -> Result<Reach, Fault> {

@@ -1,7 +1,8 @@
 //! What the peers of a reopened kernel can say of its lost batches, from their [recent](crate::recent) messages.
 //!
 //! They name the requests for which those batches sent something, and the calls whose replies those batches may have had.
-//! That tells the work that may be done twice from the work that only happened to be in flight.
+//! That tells the work that may be done twice from the work that only happened to be in flight. What a peer has
+//! forgotten is [looked for in its history](crate::search).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,14 +11,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::encode;
 use crate::message::{Body, Handle, Message};
+use crate::parcel::Frame;
 use crate::recent::Way;
 use crate::roll_call::handle_in;
+use crate::search::Unnamed;
 use crate::state::State;
 use crate::usage::Account;
-use crate::{Fault, KernelId, StreamPosition, Time};
+use crate::{BatchIndex, Era, Fault, KernelId, StreamPosition, Time};
 
-/// The most entries of each list of a testimony, which must fit into one packet.
-const ENTRIES_MAX: usize = 6000;
+/// The most entries of each list of a testimony or a search, which must fit into one packet.
+pub(crate) const ENTRIES_MAX: usize = 6000;
 
 /// A short hash of a request or of a call. Two that collide only cast suspicion on each other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +35,11 @@ pub(crate) struct Testimony {
     sent: Vec<(Sign, u64)>,
     /// The number of the last frame that is missing from `sent`, and a time by which that had left.
     missing: (u64, Time),
+    /// The number of the last frame that only its own lost batches had.
+    skipped: u64,
+    /// By number, what its own frames were for that only the lost batches took in. The reopened kernel's history then has that
+    /// in their place, should the peer lose them too.
+    pub lost: Vec<(u64, Option<Sign>)>,
     /// The calls whose handles were in its own frames. Nothing if it cannot name them all.
     answered: Option<Vec<Sign>>,
 }
@@ -43,6 +51,13 @@ pub(crate) struct Evidence {
     answered: BTreeSet<Sign>,
     /// Any call may have been answered.
     pub lacks_answers: bool,
+    /// The era of the last surviving batch.
+    pub era: Era,
+    /// By peer, the frames that only its history can name, and a time by which they had left.
+    pub unnamed: BTreeMap<KernelId, (Unnamed, Time)>,
+    /// What those histories are being searched for, and what they have been.
+    pub suspects: BTreeSet<Sign>,
+    pub searched: BTreeSet<Sign>,
     /// Until this time, lost batches may have sent what nobody can name.
     pub unnamed_until: Option<Time>,
     /// The messages of surviving batches that never left, and under whose numbers a peer has others.
@@ -53,23 +68,59 @@ impl Sign {
     fn of(value: &impl Serialize) -> Self {
         Self(xxh3_64(encode(&mut Vec::new(), value)) >> 8)
     }
+
+    /// Of the request that a frame is for, or of the call that it answers.
+    pub fn of_frame(frame: &Frame) -> Result<Option<Self>, Fault> {
+        let Some(message) = frame.message() else { return Ok(None) };
+        Ok(match message.open()?.body {
+            Body::Start(start) => Some(Self::of(&start.origin.account)),
+            Body::Reply(waiter, _) => Some(Self::of(&Handle { vat: message.lane.to, waiter })),
+            Body::Wake(..) => None,
+        })
+    }
+
+    fn all_of(account: Account, handles: &[Handle]) -> impl Iterator<Item = Self> {
+        [Self::of(&account)].into_iter().chain(handles.iter().map(Self::of))
+    }
 }
 
 impl Evidence {
-    /// Adds the testimony of a peer whose frames from this number on are from lost batches.
-    pub fn add(&mut self, testimony: Testimony, first_orphan: u64) {
-        let Testimony { sent, missing, answered, .. } = testimony;
+    /// Adds the testimony of a peer whose frames from `first_orphan` on are from lost batches. `own` are the surviving batches'
+    /// frames after `acked`, and no batch before `since` has made one.
+    pub fn add(
+        &mut self,
+        (peer, testimony): (KernelId, Testimony),
+        (acked, since, own): (u64, BatchIndex, &[(u64, Frame)]),
+        first_orphan: u64,
+    ) {
+        let Testimony { sent, missing: (last, until), skipped, answered, .. } = testimony;
         self.sent.extend(sent.into_iter().filter(|it| it.1 >= first_orphan).map(|it| it.0));
-        let until = (missing.0 >= first_orphan).then_some(missing.1);
-        self.unnamed_until = self.unnamed_until.max(until);
+        if last >= first_orphan {
+            // What only the peer has lost need not be found.
+            let after = if skipped < first_orphan { acked.max(skipped) } else { acked };
+            let own = own.iter().take(ENTRIES_MAX).map(|it| (it.0, it.1.checksum())).collect();
+            let unnamed = Unnamed { after, last, own, era: self.era, since };
+            let known = self.unnamed.entry(peer).or_insert((unnamed, until));
+            (known.0.last, known.1) = (known.0.last.max(last), known.1.max(until));
+        }
         self.lacks_answers |= answered.is_none();
         self.answered.extend(answered.into_iter().flatten());
     }
 
     /// Whether a peer has a message that lost batches sent for a request, or their reply to one of these calls.
     pub fn has_trace_of(&self, account: Account, handles: &[Handle]) -> bool {
-        let mut signs = [Sign::of(&account)].into_iter().chain(handles.iter().map(Sign::of));
-        signs.any(|sign| self.sent.contains(&sign))
+        Sign::all_of(account, handles).any(|sign| self.sent.contains(&sign))
+    }
+
+    /// Takes what a peer's history has of the suspects, or else that it lacks some of the frames.
+    pub fn add_finding(&mut self, peer: KernelId, found: Option<BTreeSet<Sign>>) {
+        match found {
+            Some(found) => self.sent.extend(found),
+            None => {
+                let until = self.unnamed.remove(&peer).map(|it| it.1);
+                self.unnamed_until = self.unnamed_until.max(until);
+            }
+        }
     }
 
     /// Whether a peer may have given lost batches the reply to a call, or the call itself.
@@ -88,12 +139,7 @@ impl State {
             if *number <= theirs.sent && checksums.len() < ENTRIES_MAX {
                 checksums.insert(*number, frame.checksum());
             }
-            let Some(message) = frame.message() else { continue };
-            let sign = match message.open()?.body {
-                Body::Start(start) => Sign::of(&start.origin.account),
-                Body::Reply(waiter, _) => Sign::of(&Handle { vat: message.lane.to, waiter }),
-                Body::Wake(..) => continue,
-            };
+            let Some(sign) = Sign::of_frame(frame)? else { continue };
             if sent.len() < ENTRIES_MAX {
                 sent.entry(sign).or_insert(*number);
             } else if !sent.contains_key(&sign) && *number > missing.0 {
@@ -109,6 +155,27 @@ impl State {
         let is_whole = answered.len() <= ENTRIES_MAX
             && streams.recent.last_forgotten(peer, Way::Out) <= theirs.received;
         let (sent, answered) = (sent.into_iter().collect(), is_whole.then_some(answered));
-        Ok(Testimony { checksums, sent, missing, answered })
+        let (skipped, mut lost) = (streams.recent.last_skipped(peer), Vec::new());
+        let frames = streams.recent.frames(peer, Way::Out, theirs.received)?;
+        for (number, frame) in frames.iter().rev().take(ENTRIES_MAX) {
+            lost.push((*number, Sign::of_frame(frame)?));
+        }
+        Ok(Testimony { checksums, sent, missing, skipped, lost, answered })
+    }
+
+    /// Chooses what the histories are to be searched for next, and says whether there is anything.
+    pub fn choose_suspects(&mut self) -> Result<bool, Fault> {
+        let evidence = &mut self.eras.evidence;
+        evidence.searched.append(&mut evidence.suspects);
+        // Alarms that fall due from now on would keep the search from ending.
+        evidence.unnamed.values_mut().for_each(|it| it.1 = it.1.min(self.head.time));
+        let evidence = &self.eras.evidence;
+        let Some(until) = evidence.unnamed.values().map(|it| it.1).max() else { return Ok(false) };
+        let requests = self.requests_in_reach(evidence, until)?;
+        let untraced = requests.iter().filter(|it| !evidence.has_trace_of(*it.0, it.1));
+        let signs = untraced.flat_map(|it| Sign::all_of(*it.0, it.1));
+        let suspects = signs.filter(|it| !evidence.searched.contains(it)).take(3 * ENTRIES_MAX);
+        self.eras.evidence.suspects = suspects.collect();
+        Ok(!self.eras.evidence.suspects.is_empty())
     }
 }

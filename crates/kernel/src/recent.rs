@@ -131,6 +131,10 @@ impl Recent {
         self.tails[peer.0 as usize][way as usize].marks.forgotten
     }
 
+    pub fn last_skipped(&self, peer: KernelId) -> u64 {
+        self.tails[peer.0 as usize][Way::In as usize].marks.skipped
+    }
+
     /// How far a peer had come at most, when it sent the last frame that is forgotten.
     pub fn progress_of(&self, peer: KernelId) -> &Progress {
         &self.tails[peer.0 as usize][Way::In as usize].marks.progress

@@ -7,7 +7,8 @@
 //! 1. It asks every peer for a [`Tally`] of their two streams. From then on the peer ignores the packets
 //!    of earlier eras, so the tally stays true. The peer also names its releases, whose announcements
 //!    may have been lost, and so may the news of its own losses.
-//! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap).
+//! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap). If a peer has forgotten some of
+//!    that, it has the peer's history [searched](crate::search).
 //! 3. It works out what the lost batches [may have gone on with](crate::doubt). If there is no gap anywhere, no kernel ever saw
 //!    them, and all of it goes on. Otherwise it [gives up](crate::write_off) what they may have passed on,
 //!    a [roll call](crate::roll_call) finds the calls that are gone, and the peers list the [work that was cut in two](crate::lost_work).
@@ -17,6 +18,7 @@
 use std::mem;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::{append, decode};
 use crate::era::{Era, Recovery, Tally};
@@ -24,6 +26,7 @@ use crate::lost_splits::BRANCHED_MAX;
 use crate::lost_work::Loss;
 use crate::parcel::Frame;
 use crate::recent::Way;
+use crate::search::Finding;
 use crate::state::State;
 use crate::work::Work;
 use crate::{ActorId, Attempt, Fault, KernelId, Packet, Release, StreamPosition, Time};
@@ -54,7 +57,10 @@ impl State {
             work.packets.extend(self.mail.flush(time)?);
             let (awaited, gaps) = Default::default();
             self.eras.recoveries.push(Recovery { batch, time, awaited, gaps, written_off: 0 });
+            self.eras.evidence.era = self.eras.own;
         }
+        // The tallies may show more frames that must be searched.
+        (self.eras.evidence.suspects, self.eras.evidence.searched) = Default::default();
         // A reply to a task that is lost must not find a new task of the same number.
         self.head.number += u64::from(era.0 - self.eras.own.0) * NUMBERS_PER_ERA;
         (self.eras.own, self.eras.ask_at) = (era, Some(time));
@@ -102,6 +108,15 @@ impl State {
             news.limits.into_iter().for_each(|limits| self.limits.hear(peer, limits));
             let messages = news.messages.into_iter().filter(|_| listens).map(|(_, it)| it);
             self.hear_roll_call((peer, messages.collect(), news.rolls), at, work)?;
+        } else if packet.is_search() {
+            if let Some((question, found)) = decode::<Finding>(&packet.messages)
+                && self.search_of(peer).is_some_and(|it| xxh3_64(&it.messages) == question)
+                && self.eras.recovery().awaited.contains(&peer)
+            {
+                self.eras.evidence.add_finding(peer, found);
+                self.eras.recovery().awaited.retain(|&awaited| awaited != peer);
+                self.resume_if_reconciled(at, work)?;
+            }
         } else if packet.probe {
             let Some((theirs, after)) = decode::<Question>(&packet.messages) else { return Ok(()) };
             let mut tally = Vec::new();
@@ -114,6 +129,7 @@ impl State {
             decode::<Account>(&packet.messages)
             && era == self.eras.own
             && self.eras.is_reconciling()
+            && self.eras.evidence.suspects.is_empty()
             && self.eras.recovery().awaited.contains(&peer)
             && tally.is_possible()
         {
@@ -151,7 +167,9 @@ impl State {
         }
         self.eras.ask_at = Some(Time(self.head.time.0.saturating_add(ASK_AGAIN_MS)));
         let awaited = self.eras.recovery().awaited.clone().into_iter();
-        awaited.map(|peer| self.question(peer, None)).collect()
+        awaited
+            .map(|peer| self.search_of(peer).unwrap_or_else(|| self.question(peer, None)))
+            .collect()
     }
 
     /// Marks packets as being of this era and batch.
@@ -165,19 +183,25 @@ impl State {
         if !self.eras.recovery().awaited.is_empty() {
             return Ok(());
         }
+        let batch = self.eras.recovery().batch;
+        // A peer that has lost batches too may have answered in those.
+        self.eras.evidence.lacks_answers |= self.eras.peer_reopened_in >= batch;
+        if self.choose_suspects()? {
+            self.eras.recovery().awaited = self.eras.evidence.unnamed.keys().copied().collect();
+            self.eras.ask_at = Some(self.head.time);
+            return Ok(());
+        }
         self.eras.ask_at = None;
         self.mail.streams.announce();
         self.follow_pending();
-        let (batch, mut losses) = (self.eras.recovery().batch, mem::take(&mut self.eras.losses));
+        let mut losses = mem::take(&mut self.eras.losses);
         let gaps = &mut self.eras.recovery().gaps;
         // Acting on a message again repeats nothing, unless a peer saw the first time.
         let was_seen = gaps.iter().any(|gap| gap.orphaned > 0);
         gaps.iter_mut().for_each(|gap| gap.in_doubt *= u64::from(was_seen));
         gaps.retain(|gap| (gap.lost, gap.orphaned, gap.in_doubt) != (0, 0, 0));
         let has_gaps = !gaps.is_empty();
-        let mut evidence = mem::take(&mut self.eras.evidence);
-        // A peer that has lost batches too may have answered in those.
-        evidence.lacks_answers |= self.eras.peer_reopened_in >= batch;
+        let evidence = mem::take(&mut self.eras.evidence);
         let passed_on = self.doubt(&evidence)?;
         if !has_gaps {
             self.eras.branched.clear();
@@ -219,6 +243,20 @@ impl State {
         let mut question = Vec::new();
         append(&mut question, &(self.mail.streams.position_with(peer), after));
         Packet { probe: true, messages: question.into(), ..self.tally_packet(peer) }
+    }
+
+    /// The question to a peer's history, while there is one.
+    fn search_of(&self, peer: KernelId) -> Option<Packet> {
+        let evidence = &self.eras.evidence;
+        let (unnamed, _) = evidence.unnamed.get(&peer).filter(|_| !evidence.suspects.is_empty())?;
+        let mut question = Vec::new();
+        append(&mut question, &(self.eras.own, unnamed, &evidence.suspects));
+        Some(Packet {
+            probe: true,
+            resend: true,
+            messages: question.into(),
+            ..self.tally_packet(peer)
+        })
     }
 
     fn tally(&self, peer: KernelId, theirs: StreamPosition) -> Result<Tally, Fault> {

@@ -214,7 +214,11 @@ impl Reader {
             .map_err(|_| ReadError::Damaged(span.name(), Damage::new("there is no intact copy")))
     }
 
-    fn holding(&self, batch: BatchIndex, kept: BatchIndex) -> Result<Option<Segment>, ReadError> {
+    pub(crate) fn holding(
+        &self,
+        batch: BatchIndex,
+        kept: BatchIndex,
+    ) -> Result<Option<Segment>, ReadError> {
         let holds = |span: &Span| span.contains(batch);
         let mut span = self.spans(kept)?.1.into_iter().find(holds);
         if span.is_none()

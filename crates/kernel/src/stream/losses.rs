@@ -48,7 +48,8 @@ impl Streams {
         let mut unconfirmed = Vec::from_iter(unconfirmed.filter(|it| it.0 <= theirs.forgotten));
         unconfirmed.reverse();
         let first_suspect = unconfirmed.first().map_or(first_orphan, |it| it.0);
-        evidence.add(theirs.testimony, first_orphan);
+        let since = BatchIndex(self.batch_after(peer, acked + 1)?.0 - 1);
+        evidence.add((peer, theirs.testimony), (acked, since, &ours), first_orphan);
         let lost = theirs.acked.saturating_sub(received);
         if lost > 0 {
             self.recent.skip(peer, theirs.acked);

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use crank_abi::{VatId, VatRule, Vats};
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, Command, Event, Finished, Hash, Input, Kernel, KernelId, Key,
-    Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox, Settings,
-    StreamPosition, Time,
+    Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox, Search,
+    Settings, StreamPosition, Time,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -64,6 +64,8 @@ pub struct Member {
     pub kernel: Kernel,
     /// Every batch that it ran, and what came out.
     pub log: Vec<(Batch, Outputs)>,
+    /// Whether a search finds none of those.
+    pub lacks_history: bool,
     inbox: Vec<(Ticket, Input)>,
     /// For each peer, its last ack, and for how many batches it has owed another.
     silence: BTreeMap<KernelId, (u64, u64)>,
@@ -89,6 +91,15 @@ pub struct Cluster {
 }
 
 impl Member {
+    /// Answers a question to its history.
+    fn search(&self, question: Packet) -> Packet {
+        let mut search = Search::asked_by(&question).unwrap();
+        search.read(None, self.log.iter().filter(|_| !self.lacks_history).map(|it| it.0.clone()));
+        let (era, batch) = (self.kernel.pressure().era, self.kernel.batch());
+        Packet { from: question.to, to: question.from, era, batch, ack: 0, ..question }
+            .with_finding(search.finding())
+    }
+
     /// Fails if the kernel holds anything that its records do not. A large or old one is checked less often.
     fn check_restore(&mut self, id: KernelId, settings: &Settings) {
         if self.unchecked > 0 {
@@ -114,6 +125,7 @@ impl Cluster {
         let member = |id| Member {
             kernel: Kernel::new(KernelId(id), settings.clone(), SANDBOX.clone()),
             log: Vec::new(),
+            lacks_history: false,
             inbox: Vec::new(),
             silence: BTreeMap::new(),
             unchecked: 0,
@@ -343,8 +355,9 @@ impl Cluster {
             self.attempts.insert((id, attempt), ticket);
             inputs.push(input);
         }
-        let packets = self.network.collect(id, self.steps, self.weather, &mut self.random);
-        let asked_again = packets.iter().filter(|packet| packet.resend);
+        let mut packets = self.network.collect(id, self.steps, self.weather, &mut self.random);
+        let searches = Vec::from_iter(packets.extract_if(.., |it| it.is_search() && it.probe));
+        let asked_again = packets.iter().filter(|packet| packet.resend && !packet.is_tally());
         let mut resends: BTreeMap<_, _> =
             asked_again.map(|packet| (packet.from, packet.ack)).collect();
         inputs.extend(packets.into_iter().map(Input::Packet));
@@ -360,6 +373,7 @@ impl Cluster {
 
         outputs.notices.into_iter().for_each(|notice| self.hear(id, notice));
         outputs.packets.into_iter().for_each(|packet| self.transmit(packet));
+        searches.into_iter().for_each(|it| self.transmit(self.members[index].search(it)));
         resends.extend(self.overdue(index));
         for (to, after) in resends {
             let Answer::Resend(packets) = self.query(index, &Query::Resend { to, after }) else {

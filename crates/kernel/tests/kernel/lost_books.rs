@@ -176,7 +176,7 @@ fn no_home_that_has_forgotten_its_split_shows_a_wrong_total_however_many_there_a
 }
 
 /// Has a task at the home or at a branch written off while it holds 90 of 100 seats. Its sleep is overdue, and the
-/// only peer has itself lost what the lost batches had sent.
+/// only peer has itself lost what the lost batches had sent, and its history cannot be read.
 fn write_off_a_hold(cluster: &mut Cluster, holder: &str) {
     let kernel = cluster.home(&actor(holder));
     cluster.start(holder, "reserve", &booking(-90, 5_000));
@@ -187,6 +187,7 @@ fn write_off_a_hold(cluster: &mut Cluster, holder: &str) {
     cluster.lose(1 - kernel, peer_survives);
     cluster.drain();
     cluster.time.0 += 5_000;
+    cluster.members[1 - kernel].lacks_history = true;
     cluster.lose(kernel, survives);
     cluster.drain();
 }

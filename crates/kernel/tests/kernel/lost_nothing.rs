@@ -42,9 +42,7 @@ fn sleeps_and_timers_that_fall_due_in_the_outage_outlive_a_loss_that_had_sent_mo
     outlive_a_loss(true, false);
 }
 
-/// This is the known issue `waiting-task-written-off`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "given up")]
 fn a_queued_message_outlives_a_loss_that_had_sent_more_than_is_kept() {
     outlive_a_loss(true, true);
 }

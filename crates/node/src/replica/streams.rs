@@ -129,10 +129,16 @@ impl Streams {
         None
     }
 
+    /// Answers a peer that has had the history searched.
+    pub fn send_finding(&mut self, cx: &mut Context, peer: KernelId, finding: Bytes) {
+        self.streams.entry(peer).or_default();
+        self.transmit(cx, self.bare_packet(peer).with_finding(finding));
+    }
+
     /// Notes a packet from a peer. Returns the query for what it missed, if it asks for that.
     pub fn hear(&mut self, cx: &mut Context, packet: &Packet) -> Option<Query> {
         let stream = self.streams.entry(packet.from).or_default();
-        if packet.era < stream.era {
+        if packet.era < stream.era || packet.is_search() {
             return None;
         }
         if packet.probe {

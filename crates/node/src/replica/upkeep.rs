@@ -1,6 +1,6 @@
 //! Where a replica's kernel comes from and how it ends: loading, checkpoints, halting and repair.
 
-use crank_kernel::{BatchIndex, Delta};
+use crank_kernel::{BatchIndex, Delta, Packet, Search};
 
 use super::Replica;
 use super::gate::Gate;
@@ -67,6 +67,11 @@ impl Replica {
             Report::Beyond(_) => self.repair(cx),
             // The rest speak of a kernel that has been dropped since.
             _ if !has_kernel => {}
+            Report::Searched(asker, finding) => {
+                if let Some(lead) = &mut self.lead {
+                    lead.streams.send_finding(cx, asker, finding);
+                }
+            }
             Report::Sealed(checkpoint) => self.keeper.on_sealed(checkpoint),
             Report::Kept(batch) => {
                 self.keeper.on_kept(batch);
@@ -150,6 +155,16 @@ impl Replica {
         match self.executor.has_kernel() {
             true => self.recorded(self.keeper.kept_batch(), self.gate.released()),
             false => self.damage.entry().is_none().then(Vec::new),
+        }
+    }
+
+    /// Passes a reopened peer's question to the archive, once all that earlier leaders took in has been released.
+    pub(super) fn search_history(&self, cx: &mut Context, packet: &Packet) {
+        if self.lead.as_ref().is_some_and(|lead| lead.first <= self.gate.released())
+            && let Some(search) = Search::asked_by(packet)
+            && let Some(tail) = self.tail()
+        {
+            self.order(cx, Order::Search(Box::new(search), tail));
         }
     }
 

@@ -38,6 +38,7 @@ impl Judge {
             | Order::Peer(..)
             | Order::Peers { .. }
             | Order::Erase
+            | Order::Search(..)
             | Order::Tick => {}
         }
     }

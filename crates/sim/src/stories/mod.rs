@@ -7,6 +7,7 @@ mod forks;
 mod gaps;
 mod links;
 mod outages;
+mod searches;
 mod slow_links;
 mod splits;
 mod vouching;

@@ -17,6 +17,7 @@
 //! | `rereading` | tries again the segments that the disk could not read |
 //! | `joining` | tells history from the segments of a past that was given up |
 //! | `serving` | answers the peers who do the same |
+//! | `searching` | looks in the history for what another kernel sent in batches that it has lost |
 //! | `attesting` | signs checkpoints, and gathers the peers' signatures |
 //! | `landmarks` | keeps some checkpoints for good |
 //! | `halting` | loads nothing for a replica that has halted |
@@ -37,6 +38,7 @@ mod opening;
 mod pruning;
 mod remark;
 mod rereading;
+mod searching;
 mod serving;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -61,6 +63,7 @@ use landmarks::Landmarks;
 use loading::Loading;
 use mending::Mending;
 use message::{File, Message};
+use searching::Searching;
 use serving::{Lease, Ration};
 
 /// What an archive is told when it starts.
@@ -144,6 +147,8 @@ pub struct Archive {
     landmarks: Landmarks,
     leases: BTreeMap<NodeId, Lease>,
     ration: Ration,
+    /// By the kernel that has asked.
+    searches: BTreeMap<KernelId, Searching>,
     ticks: u64,
     handled: Handled,
 }
@@ -210,6 +215,7 @@ impl Archive {
             landmarks: Landmarks::default(),
             leases: BTreeMap::new(),
             ration: Ration::default(),
+            searches: BTreeMap::new(),
             ticks: 0,
             handled: Handled::default(),
         }
@@ -244,6 +250,7 @@ impl Archive {
                     self.report(Report::Beyond(self.kept.checkpoint.batch));
                 }
             }
+            Order::Search(search, tail) => self.search(*search, &tail),
             Order::Halt(halt) => {
                 self.halt = Some(halt);
                 self.save_halt()?
@@ -376,7 +383,7 @@ impl Archive {
 }
 
 fn comes_again(order: &Order) -> bool {
-    matches!(order, Order::Tick | Order::Peer(..) | Order::Stored { .. })
+    matches!(order, Order::Tick | Order::Peer(..) | Order::Stored { .. } | Order::Search(..))
 }
 
 impl Handled {
