@@ -26,3 +26,5 @@ None.
 
 A `Blob`, a `SharedArrayBuffer`, a promise, an iterator and another realm's `Map` were still sent as `{}`, and an invalid date as `null`. Other typed arrays, and another realm's bytes, were sent as objects.
 Every typed array is now a list, and any built-in object that JSON would have empty is refused before it is sent. The test "nothing that JSON cannot see into is sent empty" was seen to fail without that.
+
+A second check read the new refusals. They spare plain objects, the app's own classes, objects with no prototype and whatever has a `toJSON`.

@@ -22,3 +22,7 @@ It is now BLAKE2b, of which 224 bits are kept. It is written in `glue.wat`. To k
 
 Outside a view, a `get` takes 9% more fuel for a row of 20 bytes, 10% for 200 bytes, and 60% for a text of 10,000, so one crank can read fewer rows by as much.
 A watched row takes 56 bytes more in a task, so the bound on those is now 768 KiB, for as many rows as before. No stored format changes. An app gets the fix when it is built again.
+
+## Independent check
+
+With a thousand objects or numbers in its fields, a handler that reads them and waits took between 7% less and 2% more fuel than before (run). The digest's memory lies below the wire, and a migration takes no digest (read).

@@ -25,4 +25,4 @@ None for state that has no frozen or shared object.
 ## Independent check
 
 A member that the object inherits, as from `Object.create`, was stored but not frozen, so a write to it was lost. And an object with a `Uint8Array` beside its stored members failed the handler at its await, since bytes cannot
-be frozen. Both are fixed, and `stale::all_that_is_stored_is_frozen_and_what_is_not_does_no_harm` was seen to fail for both. What lies [behind a getter](ts-change-behind-a-getter.md) is fixed in part.
+be frozen. Both are fixed, and `stale::all_that_is_stored_is_frozen_and_what_is_not_does_no_harm` was seen to fail for both. What lies [behind a getter](ts-change-behind-a-getter.md) is compared instead.

@@ -25,6 +25,12 @@ To watch every write would be simpler. But then two handlers that each note the 
 
 Such a handler asks for the rows that it has written again as it starts to wait, and they count towards its 4,000.
 
+## Independent check
+
+Of seventeen handlers that write in loops or twice, two were marked wrongly: they wrote one argument, or a spread of it, under many keys. Such a load failed half done, before its 5,000th row.
+A key that is made from a loop's item or counter now counts as another key in each round, unless the object was made in an outer loop. `stale::one_value_may_be_written_to_more_rows_than_can_be_watched` was seen to fail without that.
+So a list of keys that names one row twice writes it twice, and the last writer wins.
+
 ## Where the line is
 
 `set(id, { status: "new" })`, an await, and `set(id, { status: "paid" })` holds nothing across the await but, at most, the parts from which both are made. Its second write is the very one that a handler makes with no first write, and

@@ -32,6 +32,10 @@ A place now counts as emptied if it may have been, for the copies that were old 
 A later read of it is no longer taken for what the others have left there. The cost is that `if (isNewDay) this.list = []`, followed by a `push` of items from before the await, is refused. It builds if the list is first used, or is taken with `splice(0)`.
 A first version also refused `if (isFull) { send(this.list); this.list = [] }`, and a loop that takes out batches. So a list that was used, or that a wait may follow, counts only if it is emptied on every way, as before.
 
+A second check built 47 handlers before and after that change. Seven were newly refused. Four were ordinary: a log that is begun anew each day or when it is too long, and then given a line about the earlier one, and two capped queues.
+So an emptying also counts only on every way if its condition asks more of the state than whether a list has items, and `if (isNewDay) this.list = []` builds if `isNewDay` comes from the state. `dropsByARule` was refused without that, and `rollsBackByARule` still is.
+Of the other three, two do throw away what has arrived, and one empties a list only if it is empty.
+
 ## Where the line is
 
 What is left removes items after it has read the list again, by a rule of its own or while it uses them. It then adds an old copy. Each of these is in `mistakes/refills.ts`, as correct code:
@@ -42,5 +46,6 @@ What is left removes items after it has read the list again, by a rule of its ow
 | `list.splice(0, count)`, or `filter` | it drops the batch that it has dealt with | that happens to be all |
 | `while (list.length > 0) use(list.shift())` | `use` delivers the item | `use` only logs it |
 | `if (isFull) { use(list); list.length = 0 }` | likewise | likewise |
+| `if (this.day !== today) list.length = 0` | the old day's items may go | they may not |
 
 No stale value takes anything's place there: the handler itself deletes what it can see, as it may with no await at all. Rust allows the same, and the guide says which forms are refused.

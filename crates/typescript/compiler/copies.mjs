@@ -76,6 +76,8 @@ class Copies {
   rewritten = new Set();
   /** The fields and tables that work which runs beside this may read while it waits. */
   #readBeside;
+  /** Whether the latest condition asked more of the present state than whether a list has items, as `if (this.day !== today)` does. */
+  #isByRule = false;
   #complaints;
 
   constructor(complaints, unwatched) {
@@ -109,7 +111,7 @@ class Copies {
   }
 
   wait() {
-    this.isRepeat = false;
+    this.isRepeat = this.#isByRule = false;
     if (!this.now) return;
     this.now.waits++;
     this.now.empty = [];
@@ -142,6 +144,8 @@ class Copies {
   /** A branch on a comparison with what is in a place now, such as `if (this.count === old)`, vouches for the copies of it. */
   branchOn(condition) {
     const roots = condition.flatMap((thing) => thing.askedOf ?? (this.isFresh(thing) ? thing.place.root : []));
+    const isAboutItems = (thing) => ["0", "1"].includes(thing.constant) || (thing.place && thing.place.path.at(-1)?.name === "length");
+    this.#isByRule = roots.length > 0 && !computedFrom(condition).every(isAboutItems);
     if (this.now) this.now.tested = unite(this.now.tested, roots);
     // `has` shows all that there is of a row which is absent, and leaves any other watched.
     condition.flatMap((thing) => thing.askedAbout ?? []).forEach((read) => this.now?.ages.set(read, WATCHED));
@@ -160,7 +164,7 @@ class Copies {
 
   /** After `this.list.length = 0`, what is added to that list takes the place of what it had. */
   clear(place, mayBegin = false) {
-    const isDoubtful = mayBegin || !!this.now?.used.includes(nameOf(place));
+    const isDoubtful = mayBegin || this.#isByRule || !!this.now?.used.includes(nameOf(place));
     const name = nameOf(place), old = [...(this.now?.ages ?? [])].flatMap(([read, age]) => (age > FRESH && read.root === place.root ? read.id : []));
     const isKnown = (it) => it.name === name && it.isDoubtful === isDoubtful && old.every((id) => it.old.includes(id));
     if (old.length > 0 && !this.now.cleared.some(isKnown)) this.now.cleared = [...this.now.cleared, { name, old, isDoubtful }];
@@ -213,10 +217,14 @@ class Copies {
     }
   }
 
-  /** A loop's next round has another item, though the walk has one thing for all. */
+  /** A loop's next round has another item, and another key that is made from an item or a counter, though the walk has one thing for all. */
   forgetItems(from) {
     const isOne = (thing) => (thing.place ? thing.place.path.every((step) => Number.isNaN(Number(step.name ?? 0))) : thing.round?.isOpen);
-    this.stores.slice(from).forEach((store) => (store.sources = store.sources.filter(isOne)));
+    const varies = (step) => step.name === undefined && step.tokens.some((token) => /[/=](\*|\d+)\//.test(token));
+    for (const store of this.stores.slice(from)) {
+      // What an outer loop has made for its item is likely to go under that item's key.
+      store.sources = store.sources.filter((thing) => isOne(thing) && (thing.round?.isOfLoop || !store.place.path.some(varies)));
+    }
   }
 
   isFresh(thing) {

@@ -102,7 +102,7 @@ export class Walk {
     for (let known = -1; isNeeded && copies.now && facts.size > known; ever = Moment.join(ever, copies.now)) {
       known = facts.size;
       copies.forgetItems(storesBefore);
-      this.round = { isOpen: true };
+      this.round = { isOpen: true, isOfLoop: true };
       work();
       [this.round.isOpen, this.round] = [false, round];
     }

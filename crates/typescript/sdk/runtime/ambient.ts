@@ -36,6 +36,18 @@ const logger = (level: number) => (...values: unknown[]) => {
 
 globalThis.console = { debug: logger(0), log: logger(1), info: logger(1), warn: logger(2), error: logger(3) };
 
+/** The language has no other way to tell a proxy, which freezing does not hold still. */
+export const proxies = new WeakSet<object>();
+const noted = <T extends object>(proxy: T) => (proxies.add(proxy), proxy);
+const { revocable } = Proxy;
+
+Proxy.revocable = (target, handler) => {
+  const made = revocable(target, handler);
+  noted(made.proxy);
+  return made;
+};
+globalThis.Proxy = new Proxy(Proxy, { construct: (Plain, [target, handler]) => noted(new Plain(target, handler)) });
+
 // It would count from when the app was built.
 delete (globalThis as { performance?: unknown }).performance;
 

@@ -6,6 +6,7 @@
 import * as cbor from "./cbor.ts";
 import { Major, Marker, Misfit } from "./cbor.ts";
 import { bytes } from "./engine.ts";
+import { scene } from "./scene.ts";
 import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MAX, writeByte } from "./wire.ts";
 
 /** As much of JSON Schema as `compiler/schema.mjs` writes. */
@@ -309,6 +310,7 @@ function list(itemAt: (index: number) => Codec, fixedLength?: number): Codec {
       const length = items.length, inner = deeper(depth);
       checkLength(length);
       cbor.writeHead(Major.Array, length);
+      if (scene.onMember) for (let index = 0; index < length; index++) scene.onMember(items, index, itemAt(index));
       let index = 0;
       try {
         for (; index < length; index++) itemAt(index).write(items[index], inner);
@@ -355,6 +357,7 @@ function record(member: Codec, checkName?: (name: string) => void): Codec {
     },
     write(value, depth) {
       if (Object.prototype.toString.call(value) !== "[object Object]") throw unfit(value, "plain data");
+      if (scene.onMember) for (const name of Object.keys(value)) scene.onMember(value, name, member);
       const names = Object.keys(value).filter((name) => value[name] !== undefined), inner = deeper(depth);
       cbor.writeHead(Major.Map, names.length);
       kept += names.length;
@@ -374,8 +377,7 @@ function record(member: Codec, checkName?: (name: string) => void): Codec {
 /** As in Rust, members that the type does not have are passed over. */
 function object(members: { name: string; codec: Codec; isRequired: boolean }[]): Codec {
   const named = new Map(members.map((member) => [member.name, member.codec]));
-  const optional = members.filter((member) => !member.isRequired);
-  const count = members.length;
+  const optional = members.filter((member) => !member.isRequired), count = members.length;
   return {
     read(depth, into = {}) {
       const inner = deeper(depth);
@@ -402,6 +404,7 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
       if (typeof value !== "object" || value === null || Array.isArray(value)) throw unfit(value, "an object");
       const extra = isExact ? Object.keys(value).find((name) => !named.has(name) && value[name] !== undefined) : undefined;
       if (extra !== undefined) throw new Misfit(`unknown field \`${extra}\``);
+      if (scene.onMember) for (let each = 0; each < count; each++) scene.onMember(value, members[each].name, members[each].codec);
       const inner = deeper(depth);
       let present = count, index = 0;
       for (let each = 0; each < optional.length; each++) if (value[optional[each].name] === undefined) present--;

@@ -5,6 +5,7 @@ import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readStored, readValue, writeValue } from "./codec.ts";
 import { drain } from "./engine.ts";
+import { checkGetters, watchGetters } from "./getters.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
@@ -132,9 +133,11 @@ function readArgument(): unknown {
 function finish(): Status {
   // Work that failed unseen would leave the rest of this crank half done.
   if (unhandled.size > 0) failWith(unhandled.values().next().value);
-  if (method.use !== "reads") state.save();
+  checkGetters();
   // Whatever the handler began runs to its end, as it would anywhere else, and only then is the caller answered.
-  if (!hasEnded || hasWorkLeft()) {
+  const waits = !hasEnded || hasWorkLeft();
+  if (method.use !== "reads") waits ? watchGetters(state.save) : state.save();
+  if (waits) {
     if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");
     if (result instanceof Undone) fail("panic", "`ctx.undone` was returned while other work was under way: await that first");
     if (hasEnded && !(result instanceof Ending)) result = new Held(result);

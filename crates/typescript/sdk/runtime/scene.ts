@@ -1,5 +1,6 @@
 // What the host said about the crank that is running.
 
+import type { Codec } from "./codec.ts";
 import type { ActorType } from "./registry.ts";
 import { outsideDelivery } from "./wire.ts";
 
@@ -10,6 +11,8 @@ export const scene = {
   /** The caller's type if it is an actor, and its id or its principal. */
   callerType: undefined as string | undefined,
   callerName: "",
+  /** While this is set, it is shown each member and item that is encoded. */
+  onMember: undefined as ((holder: object, name: string | number, codec: Codec) => void) | undefined,
 };
 
 export function current(what = "`ctx`"): typeof scene {

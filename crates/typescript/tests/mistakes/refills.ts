@@ -10,6 +10,7 @@ const MOST = 100;
 export class Queue {
   list: number[] = [];
   spare?: number[];
+  day = 0;
   book = { name: "", items: [] as number[] };
   groups: Record<string, number[]> = {};
   rows = new Table<string, { name: string; items: number[] }>();
@@ -193,6 +194,33 @@ export class Queue {
     }
     if (!Array.isArray(this.spare)) this.spare = [];
     this.spare.push(...spare);
+  }
+
+  @method async dropsByARule(way: number): Promise<void> {
+    const last = this.list.at(-1) ?? 0, batch = this.list.splice(0);
+    await pause();
+    const { list } = this;
+    if (way === 0) {
+      if (this.day !== Date.now()) this.list = [];
+    } else if (way === 1) {
+      if (this.list.length > MOST) this.list.length = 0;
+    } else if (list.length >= 10) {
+      ctx.emit("full", list);
+      this.list = [];
+    }
+    this.list.push(last, ...batch);
+  }
+
+  @method async rollsBackByARule(hasFailed: boolean): Promise<void> {
+    const old = [...this.list];
+    await pause();
+    if (this.day !== Date.now()) {
+      this.list = [];
+      this.list.push(...old); // error: `old` is stale
+    } else {
+      if (hasFailed) this.list = [];
+      if (hasFailed) this.list.push(...old); // error: `old` is stale
+    }
   }
 
   @method async beginsAnotherRow(id: string): Promise<void> {

@@ -19,14 +19,16 @@ pub struct Actor<'a> {
     waits: BTreeSet<(u64, u32)>,
     /// How many replies the latest handler was given.
     pub replies: u32,
+    /// The time, which passes only as a handler waits.
+    now_ms: u64,
     /// The timers that are set. They are numbered from the top, since a kernel may use all 64 bits.
     pub timers: Vec<u64>,
 }
 
 impl<'a> Actor<'a> {
     pub fn new(module: &'a Module, actor_type: &'a str) -> Self {
-        let (root, rows, asks, waits, replies, timers) = Default::default();
-        Self { module, actor_type, root, rows, asks, waits, replies, timers }
+        let (root, rows, asks, waits, replies, now_ms, timers) = Default::default();
+        Self { module, actor_type, root, rows, asks, waits, replies, now_ms, timers }
     }
 
     pub fn root(&self) -> Value {
@@ -60,7 +62,9 @@ impl<'a> Actor<'a> {
 
     fn finish(&mut self, mut last: Outcome) -> Outcome {
         while let End::Waiting(image) = &last.run.end {
-            let call = CallId(self.waits.pop_first().unwrap().1);
+            let (duration_ms, call) = self.waits.pop_first().unwrap();
+            let call = CallId(call);
+            self.now_ms += duration_ms;
             self.replies += 1;
             last = self.crank(Cause::Resume { call, reply: Ok(&[0xf6]) }, Some(image));
         }
@@ -69,7 +73,7 @@ impl<'a> Actor<'a> {
 
     fn crank(&mut self, cause: Cause<'_>, task: Option<&Image>) -> Outcome {
         let actor = Address { actor_type: self.actor_type, id: "one" };
-        let scene = Scene { actor, now_ms: 0, root: self.root.as_deref() };
+        let scene = Scene { actor, now_ms: self.now_ms, root: self.root.as_deref() };
         let entry = postcard::to_allocvec(&Entry::Deliver { scene, cause }).unwrap();
         let run = self.module.run(&entry, task, FUEL, self).unwrap();
         Outcome { run, asks: std::mem::take(&mut self.asks) }

@@ -63,7 +63,7 @@ fn no_change_hides_behind_its_digest() {
 fn a_value_of_the_handlers_own_is_not_written_again_over_a_change() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     let run = |method, other| Actor::new(&module, "orders").interrupt(method, other).result();
-    for method in ["savesAgain", "spreads", "savesAllAgain", "savesInRounds"] {
+    for method in ["savesAgain", "spreads", "savesAllAgain", "savesInRounds", "savesEachInRounds"] {
         let result = run(method, "cancel");
         assert!(format!("{result:?}").contains("read it again"), "{method}: {result:?}");
         assert_eq!(run(method, "idle"), Ok(Value::Null), "{method}");
@@ -71,6 +71,18 @@ fn a_value_of_the_handlers_own_is_not_written_again_over_a_change() {
     for method in ["overwrites", "loadsInBulk", "loadsByIndex", "readsFirst"] {
         assert_eq!(run(method, "cancel"), Ok(Value::Null), "{method}");
     }
+}
+
+#[test]
+fn one_value_may_be_written_to_more_rows_than_can_be_watched() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let ids: Vec<_> = (0..6_000).map(|id| id.to_string()).collect();
+    let argument = json!({"ids": ids, "template": {"id": "", "status": "new"}});
+    let run = |method| Actor::new(&module, "orders").call(method, &argument).result();
+    assert_eq!(
+        ["loadsFromATemplate", "loadsByNumber"].map(run),
+        [Ok(Value::Null), Ok(Value::Null)]
+    );
 }
 
 #[test]
@@ -82,14 +94,33 @@ fn all_that_is_stored_is_frozen_and_what_is_not_does_no_harm() {
     assert!(is_right, "{inherited:?} and {beside_bytes:?}");
 }
 
-/// The known issue `ts-change-behind-a-getter`.
 #[test]
-#[should_panic(expected = "the change was lost")]
 fn a_change_behind_a_getter_of_an_old_object_is_not_lost() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     let mut roll = Actor::new(&module, "roll");
     let has_failed = roll.call("behindAGetter", &Value::Null).result().is_err();
     assert!(has_failed || roll.root()["list"]["names"][1] == "second", "the change was lost");
+    let ways = ["inherited", "hidden", "proxy", "prototype", "item", "entry", "optional"];
+    for way in ways.into_iter().chain(["proxy gains", "revocable gains", "prototype gains"]) {
+        let run = |changes| {
+            let argument = json!({"way": way, "changes": changes});
+            Actor::new(&module, "gauge").call("stores", &argument).result()
+        };
+        let changed = run(true);
+        assert!(format!("{changed:?}").contains("would not be stored"), "{way}: {changed:?}");
+        assert_eq!(run(false), Ok(Value::Null), "{way}");
+    }
+}
+
+#[test]
+fn a_getter_that_loses_nothing_does_no_harm() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let run = |method, count| Actor::new(&module, "gauge").call(method, &json!(count)).result();
+    assert_eq!(run("storesInRounds", 2_100), Ok(Value::Null));
+    assert_eq!(run("storesMany", 2_000), Ok(Value::Null));
+    let too_many = run("storesMany", 2_001);
+    assert!(format!("{too_many:?}").contains("store plain copies"), "{too_many:?}");
+    assert_eq!(run("followsTheClock", 2), Ok(json!([20, 20])));
 }
 
 #[test]

@@ -215,6 +215,16 @@ export class Orders {
     }
   }
 
+  @method async savesEachInRounds(): Promise<void> {
+    for (let index = 0; index < 1; index++) {
+      const order = { id: String.fromCharCode(97 + index), status: "" };
+      for (const status of ["new", "paid"]) {
+        this.rows.set(order.id, { ...order, status });
+        await pause();
+      }
+    }
+  }
+
   @method async overwrites(): Promise<void> {
     for (const status of ["new", "paid"]) {
       this.save((this.last = { id: "a", status }));
@@ -234,6 +244,21 @@ export class Orders {
     for (let index = 0; index < orders.length; index++) {
       this.save(orders[index]);
       await pause();
+    }
+  }
+
+  @method async loadsFromATemplate({ ids, template }: { ids: string[]; template: Order }): Promise<void> {
+    let count = 0;
+    for (const id of ids) {
+      this.save({ ...template, id });
+      if (++count % 500 === 0) await pause();
+    }
+  }
+
+  @method async loadsByNumber({ ids, template }: { ids: string[]; template: Order }): Promise<void> {
+    for (let index = 0; index < ids.length; index++) {
+      this.rows.set(`row ${index}`, template);
+      if (index % 500 === 0) await pause();
     }
   }
 
