@@ -275,3 +275,8 @@ These verdicts are those of an independent check, which also ran the tests on th
 | The types of `schema::refusals`, and `Untagged` in the schema's own tests, have `#[data]` in place of their derives | *As strict.* The cases and what is asserted are the same, and they pass on the earlier code too. Enums without `#[data]` have tests of their own, under a stricter rule |
 | The expected failure of `plain-enum-variant-misread` uses the new `Plain` | *As strict.* That is the old `Either` by another name, and the test fails without the fix |
 | The expected failure of `mixed-keys-unsendable` calls `decode_sent` | *Stricter.* That is what decodes arguments. It also checks the value, and that a key which is no number is refused |
+
+## TypeScript's stale writes
+
+An independent check read 351b1c03: it only adds tests. The later fix of [ts-change-behind-a-getter](bugs/ts-change-behind-a-getter.md) keeps its expected failure's assertion, and adds cases.
+It also lets the clock of the tests' host move as a handler waits, which no earlier assertion depends on.

@@ -235,6 +235,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
+- [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
 - [ts-client-garbles-bytes](ts-client-garbles-bytes.md): The TypeScript client sent a `Buffer` as an object.
 - [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.
 - [ts-copies-misjudged](ts-copies-misjudged.md): In TypeScript, the build refused ordinary helpers, and let a copy pass that was read again between two awaits.
@@ -294,5 +295,4 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
-- [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
