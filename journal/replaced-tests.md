@@ -280,3 +280,15 @@ These verdicts are those of an independent check, which also ran the tests on th
 
 An independent check read 351b1c03: it only adds tests. The later fix of [ts-change-behind-a-getter](bugs/ts-change-behind-a-getter.md) keeps its expected failure's assertion, and adds cases.
 It also lets the clock of the tests' host move as a handler waits, which no earlier assertion depends on.
+## Flipped batches, numbered vouches and old tasks
+
+These verdicts are those of an independent check.
+
+| Change | Verdict |
+|---|---|
+| `flips::a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder` has three cases | *Stricter.* The first is the old one, after one more confirmed call. It now also demands that call, and a second restart |
+| The stories of `vouching` give each list and vouch a number, and one has moved to `vouching/late.rs` | *As strict.* The faults, waits and demands are the same, and the repeated vouch has the number of the first |
+| `lost_disks` demands that a vouch without a list is refused | *Stricter.* Nothing else has changed |
+| `new_fields` has the way `slow sweep`, and demands again that a card which is put back is still frozen | *Stricter.* The old ways keep their demands |
+
+`read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` and the test of a confirmed batch with two flipped bits now share helpers with new tests. Their steps and demands are the same. Nobody else has checked that.

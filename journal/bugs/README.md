@@ -206,6 +206,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [shrink-check-cut-short](shrink-check-cut-short.md): A replica that was left alone let the others go before it had read its history.
 - [shrink-erases-last-copy](shrink-erases-last-copy.md): A group that shrank to one replica erased the last intact copy of a segment.
 - [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
+- [slow-disk-drops-a-batch](slow-disk-drops-a-batch.md): A replica gave up a confirmed batch that its own disk still had.
 - [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md): Cache misses and the optimiser made one crank's fuel last for minutes.
 - [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
 - [slow-witnesses-keep-nodes-apart](slow-witnesses-keep-nodes-apart.md): The nodes of a secure cluster never met over slow links.

@@ -13,7 +13,7 @@ The kernel holds back an undo that comes ahead of its change, and knows it by th
 
 ## Fix
 
-Only writes that are effects are counted (`Bookkeeping::effects_among`). That covers the escrow's other bookkeeping too. Nor does the first, unchanged write of a root value pass for a change any longer; that was found by reading, and has no test of its own.
+Only writes that are effects are counted (`Bookkeeping::effects_among`). That covers the escrow's other bookkeeping too. Nor does the first, unchanged write of a root value pass for a change any longer.
 
 ## Test
 
@@ -22,3 +22,8 @@ Only writes that are effects are counted (`Bookkeeping::effects_among`). That co
 ## Cost
 
 Such a request ends as it would without the deposit, which is a change of results. No format has changed.
+
+## Independent check
+
+By reading, the change can only put more undos in doubt, and only in a crank that the escrow ends. A task that fails in doubt is `stalled` and lists them, so none is left out of a `failed`.
+`bad_input::interludes` now makes the asks that both SDKs make, in six orders. Those whose undos follow real changes still fail cleanly with every undo sent. It was seen to fail without the line for the root value.

@@ -24,3 +24,7 @@ The story `nor_does_it_give_up_a_confirmed_request_under_a_later_list`, which wa
 
 `POST .../list` and `POST .../vouch` need `?list=N`, and `as_listed` is gone. The peers' orders `List` and `VouchAsListed` carry that number, which changes the peer protocol.
 If two operators run the command at once, the later list voids the other's vouch. A caller that sends both orders again has vouched again.
+
+## Independent check
+
+The change was read, and its two stories and the test with real nodes were run. Nothing was found. The command sends no vouch unless every replica that it reached has taken its list, so a late list cannot bring a vouch with it.

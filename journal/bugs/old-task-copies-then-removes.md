@@ -26,3 +26,8 @@ In `new_fields`: the way `slow sweep` of `an_old_task_that_never_ends_is_held_ba
 
 An old task that reads a row, does other work, and after an await takes a row with new fields out now pauses its vat, even if it would put that back. It makes the same asks as the sweep.
 One that lacks room at a reply still pauses it, since a reply cannot be put off and a failure would drop the row. Those are changes of results. A saved task has a new flag, which is a change of format.
+
+## Independent check
+
+The new pause goes through the same `check_drop` as the others, so it needs a row whose new fields the old shape cannot hold. The only tasks that it adds are those that go on to sleep after the removal; one that ends or does more in that crank was held before.
+Tidewater's upgrade and rollback under load pass, with whole and with split firms, and so does `new_fields`. By reading, `resume` still asks about taken rows after `put_off`, also for a crank that gives way for the reserve.

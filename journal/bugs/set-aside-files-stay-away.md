@@ -30,5 +30,7 @@ If the bad inode was the manifest's own, the segments still stayed away, since o
 One that must load with no manifest and no other member now takes back each segment that contradicts none of its own, and the replay checks them all.
 `read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` was seen to fail without that. No format or message has changed.
 
-That change was read in turn, and nothing was run. A segment of another past that it takes back cannot be loaded after the true ones, since it does not join them. A manifest that is there but cannot be read still keeps the segments away,
-since it may yet be read and contradict them. That takes a second bad sector on a lone replica's disk, and deletes nothing.
+That change was read in turn, and nothing was run. A segment of another past that it takes back cannot be loaded after the true ones, since it does not join them.
+
+A manifest that was there but could not be read still kept the segments away for good. Such a replica now takes back those up to the start of its log, which is all that it needs. The later ones stay away, since the manifest may yet
+show that they were given up. `read_errors::so_does_one_that_cannot_read_its_manifest_as_far_as_it_must` was seen to fail without that.

@@ -1,6 +1,7 @@
 //! Bad input gets a clear error and changes nothing. None of it may panic or fault the host.
 
 mod garbled;
+mod interludes;
 
 use bytes::Bytes;
 use crank_abi::{Address, Ask, Envelope, Failure, FailureKind, WAITING};

@@ -5,7 +5,8 @@
 //! its peers for the entry, and loads again. Any intact copy will do, since Raft has only one entry at each position.
 //! If the peers have cut that entry, so does this replica, and it loads their checkpoint.
 //! If its disk was given the flipped bit too, and no peer has the entry, it looks for that bit by trying each.
-//! If that finds nothing and every peer says that it lacks the entry, the replica goes on as one whose disk has lost the end of its log.
+//! If that finds nothing, its disk has given a damaged copy, and every peer says that it lacks the entry,
+//! the replica goes on as one whose disk has lost the end of its log.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -36,7 +37,7 @@ pub struct Damage {
     asked: Option<(Position, Instant)>,
     /// The entry that was last searched for a flipped bit, and how many of its bits have been tried.
     searched: (Position, usize),
-    /// The peers that have said that they lack the entry which is being asked for.
+    /// The peers that have said that they lack the entry which is being asked for, and this node if its disk's copy is damaged too.
     lacking: BTreeSet<NodeId>,
 }
 
@@ -135,6 +136,7 @@ impl Replica {
     /// Whether no copy of an entry can be had, and by all that is known it was never committed.
     fn is_beyond_mending(&self, Entry { position, batch }: &Entry) -> bool {
         self.damage.searched == (*position, 8 * batch.len())
+            && self.damage.lacking.contains(&self.consensus.me())
             && !self.peers.is_empty()
             && self.peers.iter().all(|peer| self.damage.lacking.contains(peer))
             && position.index > self.log_summary().committed.index
@@ -168,8 +170,16 @@ impl Replica {
         }
     }
 
+    /// Takes its own disk's copy. A disk that is silent may yet have the only intact one.
+    pub fn take_read(&mut self, cx: &mut Context, entry: Entry) {
+        match Batch::is_intact(&entry.batch) {
+            true => self.take_entry(cx, entry),
+            false => self.damage.note_lack(cx.config.me, entry.position),
+        }
+    }
+
     /// Mends the copy in memory. Should the disk's be damaged too, that is found and mended at the next start.
-    pub fn take_entry(&mut self, cx: &mut Context, entry: Entry) {
+    pub(super) fn take_entry(&mut self, cx: &mut Context, entry: Entry) {
         if self.damage.entry() == Some(entry.position) && Batch::is_intact(&entry.batch) {
             self.consensus.mend(entry);
             self.follow_members(cx);

@@ -1,6 +1,9 @@
 //! A bit that flips in one replica's memory never becomes history.
 
+use std::time::Duration;
+
 use crank_kernel::{Hash, Key};
+use crank_node::archive::Recorded;
 use crank_node::{Event, Flip, Intervention, Limits, NodeId, Remark, ReplicaState};
 
 use crate::group::{Group, KERNEL, NODES, call};
@@ -143,12 +146,16 @@ fn a_lone_replica_finds_a_bit_that_flipped_before_it_reached_the_disk() {
     }
 }
 
-/// Flips some bits of the last entry on the first node's disk, and starts that node again.
-fn restart_with_flips(group: &mut Group, bits: u8) {
+/// Flips some bits of the last entry on the first node's disk.
+fn flip_on_disk(group: &mut Group, bits: u8) {
     let entry = group.disks.get_mut(&NODES[0]).unwrap().entries.last_mut().unwrap();
     let mut bytes = entry.batch.to_vec();
     bytes[30] ^= bits;
     entry.batch = bytes.into();
+}
+
+fn restart_with_flips(group: &mut Group, bits: u8) {
+    flip_on_disk(group, bits);
     group.boot(NODES[0]);
 }
 
@@ -192,8 +199,91 @@ fn a_confirmed_batch_with_two_flipped_bits_is_not_dropped_while_its_other_holder
             group.cut = Some([NODES[0], NODES[1]]);
         }
         restart_with_flips(&mut group, 17);
-        group.pass(std::time::Duration::from_secs(60));
-        assert!(!group.remarks.iter().any(|(_, remark)| matches!(remark, Remark::LogDamaged)));
+        group.pass(Duration::from_secs(60));
+        assert!(!has_dropped(&group));
         assert_eq!(group.disks[&NODES[0]].entries.len(), logged);
+    }
+}
+
+/// The first two nodes confirm a call, and the second comes back with a disk from before it. Returns the first one's tail.
+fn confirm_and_roll_back(members: usize) -> (Group, Vec<Recorded>) {
+    let mut group = Group::of(&NODES[..members], Limits::default());
+    let old = group.disks[&NODES[1]].clone();
+    group.cut = Some([NODES[0], NODES[2]]);
+    group.perform(NODES[0], call(|request| request.key = Key::Text("confirmed".into())));
+    let sound = group.tail(NODES[0]).unwrap();
+    group.cut = None;
+    group.disks.insert(NODES[1], old);
+    group.boot(NODES[1]);
+    (group, sound)
+}
+
+fn flip_twice(group: &mut Group) {
+    for bit in [240, 244] {
+        let flip = Flip { back: 0, in_hash: false, bit };
+        group.post(NODES[0], Event::Intervene(KERNEL, Intervention::Flip(flip)));
+    }
+}
+
+fn has_dropped(group: &Group) -> bool {
+    group.remarks.iter().any(|(_, remark)| matches!(remark, Remark::LogDamaged))
+}
+
+#[track_caller]
+fn wait_until_it_has(group: &mut Group, node: NodeId, sound: &[Recorded]) {
+    group.wait_until("it serves with as many batches", |group| {
+        let status = group.status(node);
+        status.state == ReplicaState::Serving && status.batch.0 >= sound.len() as u64
+    });
+    assert!(group.tail(node).unwrap().starts_with(sound), "a confirmed batch is lost");
+}
+
+/// Only one disk is bad. The other has the batch intact, but is slow to say so.
+#[test]
+fn a_batch_is_not_dropped_before_its_holders_own_disk_has_been_heard() {
+    for members in [2, 3] {
+        let (mut group, sound) = confirm_and_roll_back(members);
+        group.boot(NODES[0]);
+        group.reading = Some(NODES[0]);
+        flip_twice(&mut group);
+        group.pass(Duration::from_secs(50));
+        assert!(group.remarks.iter().any(|(_, it)| matches!(it, Remark::MemoryDamaged(_))));
+        group.reading = None;
+        for node in NODES.into_iter().take(members) {
+            wait_until_it_has(&mut group, node, &sound);
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_is_known_to_be_committed_is_not_dropped_though_no_intact_copy_is_left() {
+    for members in [2, 3] {
+        let (mut group, _) = confirm_and_roll_back(members);
+        flip_on_disk(&mut group, 17);
+        flip_twice(&mut group);
+        group.pass(Duration::from_secs(50));
+        assert!(group.status(NODES[0]).reason.unwrap().contains("is damaged"));
+        assert!(!has_dropped(&group));
+        assert!(NODES.into_iter().take(members).all(|it| group.status(it).leader.is_none()));
+    }
+}
+
+/// The batch is then still on its disk.
+#[test]
+fn a_replica_may_restart_at_any_moment_after_it_has_dropped_a_batch() {
+    for (steps, restarted) in (0..12).flat_map(|it| [(it, NODES[0]), (it, NODES[1])]) {
+        let mut group = Group::of(&NODES[..2], Limits::default());
+        log_a_call(&mut group, "confirmed");
+        let sound = group.tail(NODES[0]).unwrap();
+        let logged = group.disks[&NODES[0]].entries.len();
+        group.cut = Some([NODES[0], NODES[1]]);
+        group.ask(NODES[0], call(|request| request.key = Key::Text("flipped".into())));
+        group.wait_until("it is saved", |group| group.disks[&NODES[0]].entries.len() > logged);
+        restart_with_flips(&mut group, 17);
+        group.cut = None;
+        group.wait_until("it drops the batch", has_dropped);
+        group.pass(Duration::from_millis(10 * steps * steps));
+        group.boot(restarted);
+        NODES[..2].iter().for_each(|&node| wait_until_it_has(&mut group, node, &sound));
     }
 }

@@ -28,6 +28,8 @@ pub struct Group {
     pub preserving: Option<NodeId>,
     /// So do these nodes' loads.
     pub loading: Vec<NodeId>,
+    /// And this node's reads of its log.
+    pub reading: Option<NodeId>,
     waiting: Vec<(NodeId, Effect)>,
     /// If there is this list, each run's result waits in it for the next step of time.
     pub late_runs: Option<Vec<(NodeId, Event)>>,
@@ -76,6 +78,7 @@ impl Group {
             slow: None,
             preserving: None,
             loading: Vec::new(),
+            reading: None,
             waiting: Vec::new(),
             late_runs: None,
             cut: None,
@@ -218,6 +221,7 @@ impl Group {
                 disk.label = Some(write.label);
                 self.post(node, Event::Written(write.id));
             }
+            Effect::Read(..) if self.reading == Some(node) => self.waiting.push((node, effect)),
             Effect::Read(_, index) => {
                 let entry = self.disks[&node].entries[index.0 as usize - 1].clone();
                 self.post(node, Event::Read(KERNEL, entry));

@@ -37,7 +37,7 @@ impl Archive {
     pub(super) fn fit(&mut self, segment: &Segment) -> Result<Fit> {
         let span = segment.span();
         let rivals = self.rivals(span, segment.before())?;
-        if self.has_only_history() {
+        if self.is_only_way(span) {
             return Ok(if rivals.is_empty() { Fit::Replaces(rivals) } else { Fit::Undecided });
         }
         // What was left to the shared store beyond a gap is known to be history, like the checkpoint.

@@ -25,7 +25,7 @@ const SHUN_TICKS: u64 = 3;
 const REPLAY_EVERY_TICKS: u64 = 10;
 
 pub(super) struct Loading {
-    at_least: BatchIndex,
+    pub at_least: BatchIndex,
     transfer: Option<Transfer>,
     /// Until which tick.
     shunned: BTreeMap<NodeId, u64>,

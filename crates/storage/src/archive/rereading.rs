@@ -43,7 +43,7 @@ impl Archive {
         }
         let is_missed = |span: &Span| {
             self.history.holding(span.first).is_none()
-                && (span.last <= self.kept.checkpoint.batch || self.has_only_history())
+                && (span.last <= self.kept.checkpoint.batch || self.is_only_way(*span))
         };
         let mut missed: Vec<_> = self.unread.iter().copied().filter(is_missed).collect();
         let turn = ((self.ticks / TICKS_BETWEEN) as usize).checked_rem(missed.len());
@@ -57,11 +57,13 @@ impl Archive {
         Ok(())
     }
 
-    /// Whether it must load, with neither a manifest nor another member. The replay then checks each segment.
-    pub(super) fn has_only_history(&self) -> bool {
+    /// Whether it must load from this segment, with neither a manifest nor another member. The replay then checks each.
+    pub(super) fn is_only_way(&self, span: Span) -> bool {
+        let Phase::Loading(loading) = &self.phase else { return false };
         let is_alone = self.knows_peers && self.peers.len() == self.former.len();
-        let has_manifest = self.kept.checkpoint.batch > BatchIndex(0) || self.is_manifest_unread;
-        is_alone && !has_manifest && matches!(self.phase, Phase::Loading(_))
+        // A manifest that may yet be read could show that what lies beyond the log's start was given up.
+        let can_wait = self.is_manifest_unread && span.first > loading.at_least;
+        is_alone && self.kept.checkpoint.batch == BatchIndex(0) && !can_wait
     }
 
     /// Says whether that segment need not be tried again.

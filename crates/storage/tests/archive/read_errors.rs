@@ -191,6 +191,16 @@ fn segments_come_back_for_a_former_member_and_for_a_replica_that_has_lost_its_ch
 /// The bad inode was the manifest's own, so a start has moved back everything but that.
 #[test]
 fn a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside() {
+    replays_what_was_set_aside(false, 20);
+}
+
+/// What lies beyond the start of its log may have been given up, which only the manifest could tell.
+#[test]
+fn so_does_one_that_cannot_read_its_manifest_as_far_as_it_must() {
+    [20, 12].into_iter().for_each(|needed| replays_what_was_set_aside(true, needed));
+}
+
+fn replays_what_was_set_aside(has_manifest: bool, needed: u64) {
     let mut group = Group::new(1);
     group.keep_until(0, 20);
     let (segments, disk) = (group.files(0, "history"), group.members[0].disk.clone());
@@ -198,10 +208,14 @@ fn a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_
         disk.copy(name, &format!("{}-unreadable", name.replace("history", "given-up"))).unwrap();
         disk.delete(name).unwrap();
     }
-    disk.delete("checkpoint").unwrap();
-    group.restart(0, 20);
+    match has_manifest {
+        true => disk.jam("checkpoint"),
+        false => disk.delete("checkpoint").unwrap(),
+    }
+    group.restart(0, needed);
     group.until(is_loaded(0));
-    assert_eq!((group.files(0, "history"), group.members[0].history), (segments, 20));
+    let expected = segments[..segments.len() * needed as usize / 20].to_vec();
+    assert_eq!((group.files(0, "history"), group.members[0].history), (expected, needed));
 }
 
 #[test]
