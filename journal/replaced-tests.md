@@ -281,6 +281,7 @@ These verdicts are those of an independent check, which also ran the tests on th
 An independent check read 351b1c03: it only adds tests. The later fix of [ts-change-behind-a-getter](bugs/ts-change-behind-a-getter.md) keeps its expected failure's assertion, and adds cases.
 It also lets the clock of the tests' host move as a handler waits, which no earlier assertion depends on.
 ## Flipped batches, numbered vouches and old tasks
+## Long runs, the first run of a call, and the fuzzers
 
 These verdicts are those of an independent check.
 
@@ -292,3 +293,8 @@ These verdicts are those of an independent check.
 | `new_fields` has the way `slow sweep`, and demands again that a card which is put back is still frozen | *Stricter.* The old ways keep their demands |
 
 `read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` and the test of a confirmed batch with two flipped bits now share helpers with new tests. Their steps and demands are the same. Nobody else has checked that.
+| `tidewater load` sends settlements in doubt again [while it trades](bugs/doubts-outlive-their-keys.md) | *As strict* (read, and its tests run). A resend has the same key and meets the same checks as at the close. Each doubt has one owner, so it is entered in the books once, and a refusal still does not end it. Reads are then held to its outcome, which is stricter. The figures count only the first sending, so a run with no unknown outcome is measured as before, and any other bears more load than it counts |
+| The simulator counts a first run towards a trade's legs, and not towards its harm | *Stricter* (read, and seed 60 run). The cranks are the same, so both legs are still demanded once. Fewer trades count as harmed, which only adds to those that must end |
+| The fuzzers first try their inputs unbent, and `peers` has three more interventions | *Stricter* (read, and the fixed inputs run). No assertion was removed, and `export` draws as it did. Each old intervention is drawn half as often. The only kept finding is of `log`, so it still means the same |
+
+That check changed one thing itself: the desks of `chaos` [repeat no call after its key's window](bugs/chaos-repeats-expired-keys.md).

@@ -16,6 +16,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [branch-timer-outlives-destroy](branch-timer-outlives-destroy.md): A timer that was set at a branch changed the actor's successor.
 - [build-ships-stale-module](build-ships-stale-module.md): `crank build` handed over an old module as new.
 - [calls-to-hot-actor-fill-the-queue](calls-to-hot-actor-fill-the-queue.md): Clients' calls to one slow actor had its neighbours' calls refused.
+- [chaos-repeats-expired-keys](chaos-repeats-expired-keys.md): A slow chaos run could repeat a call whose key had expired.
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
 - [clients-repeat-timeouts-at-once](clients-repeat-timeouts-at-once.md): The Python and TypeScript clients repeated a call at once after a full node's timeout.
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
@@ -166,6 +167,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [removed-node-revives-replaced-disk](removed-node-revives-replaced-disk.md): A removed node could put a replaced disk back in its place.
 - [removing-seeds-ends-cluster](removing-seeds-ends-cluster.md): Removing the seeds ended a secure cluster some weeks later.
 - [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
+- [repair-missing-from-its-trace](repair-missing-from-its-trace.md): The trace of a repair after a forced recovery did not have that repair.
 - [repair-repeats-lost-work](repair-repeats-lost-work.md): A repair after a vouch repeated what lost batches had passed on.
 - [repeat-refused-for-load](repeat-refused-for-load.md): A repeat of a known key can get 429.
 - [repeats-exhaust-memory](repeats-exhaust-memory.md): Repeats of a key copied its whole result.

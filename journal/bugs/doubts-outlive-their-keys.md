@@ -28,3 +28,9 @@ reproduction gave up 109 settlements as unknown, and its final books agreed.
 ## Cost
 
 After an outage longer than `--timeout-ms`, each worker has up to 4,096 more requests in flight, which the figures do not count. No format or protocol changed.
+
+## Independent check
+
+The change was read, and the generator's tests were run. It is [as strict as before](../replaced-tests.md#long-runs-the-first-run-of-a-call-and-the-fuzzers).
+The rest of a long run was read for anything else that outlives a window. The sample that is repeated at the close has UUIDv7 keys, and `key_expired` was already allowed for it. `chaos` polls no request, and its audit
+asks for hashes after the faults, as it did in the runs of over 20 minutes. Its desks [could repeat an expired key](chaos-repeats-expired-keys.md), which is fixed. No run of 30 minutes was made for this check.

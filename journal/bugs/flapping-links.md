@@ -34,3 +34,7 @@ The test was run with ten other rhythms, from 50 ms down in every 100 to 750 ms 
 
 Where the connection closes with each outage, no trade took over 1.7 s. Where messages vanish unannounced and the rhythm divides the door's pauses, a trade took 5 to 20 s: every try falls into an outage, and no question does.
 That was not changed. Over TCP a message cannot vanish while later ones arrive, unless the connection closes.
+
+A second check, by reading, found that this breaks no promise. None bounds how long a trade takes while a link keeps failing. The 20 s are counted over all attempts under one key, and the limit of D14 is on each attempt.
+D64 holds for a majority that can talk, and once faults end. D32 is about leaders that cannot reach each other at all. The trades did end, once each, and the audit passed.
+A real node also drops a message unannounced if 16 MiB already wait for that peer. That is overload, and to send everything again would add to it.

@@ -21,3 +21,8 @@ They are read by those of all released modules that the kernel keeps, and it kee
 ## Cost
 
 None.
+
+## Independent check
+
+The code was read, and the test was run. A module is checked against every released one that is kept, so a retired map cannot come back with other keys, and no two apps share a type.
+`what-if` does not make that check. If a candidate changes a map's keys, its writes are shown by the deployed schema, but such a module cannot be deployed.

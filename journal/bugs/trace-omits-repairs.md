@@ -13,7 +13,7 @@ A repair's message named the operator's command as its source, and nothing led f
 ## Fix
 
 What a remedy sends, the end of a hold included, names the delivery that opened the incident. A trace that meets an incident reads the rest of that kernel's history for commands about it, and runs those batches.
-An incident that a forced recovery opened has no such delivery, so its repairs are still traced on their own.
+An incident that a forced recovery opened was opened by no delivery, so its repairs are traced on their own.
 
 ## Test
 
@@ -22,3 +22,8 @@ An incident that a forced recovery opened has no such delivery, so its repairs a
 ## Cost
 
 Formats: an incident has a new field, and a repair's message has another source. A trace reads, but does not run, all later segments of a kernel for each incident that it meets.
+
+## Independent check
+
+A retry that stalls, and is then mended by a call, is traced whole (`a_trace_has_the_repair_of_a_retry_that_stalled`). By reading, only `Resolve` sends repairs, and the trace finds it as a command and as a directive.
+The end of a hold was read, and not run. One bug was found and fixed: [the repair of an incident that a forced recovery had opened](repair-missing-from-its-trace.md) could be missing from its own trace.

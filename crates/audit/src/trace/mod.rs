@@ -99,13 +99,13 @@ impl Auditor<'_> {
         loop {
             let first = causes.pop().expect("a delivery is among its own causes");
             let trace = self.trace_from(Subject::Delivery(first), limit)?;
-            // The name of a lost delivery goes to another, which has not caused what that one did.
+            // The name of a lost delivery goes to another, which has not caused what that one did. And a
+            // repair may name a delivery that knew nothing of its incident, which a forced recovery opened.
             let is_found =
                 |id: &DeliveryId| trace.deliveries.iter().any(|it| it.delivery.id == *id);
             let reached = causes.iter().position(is_found).unwrap_or(causes.len());
-            let kernel = causes.get(reached).unwrap_or(&first).kernel;
             causes.truncate(reached);
-            if trace.truncated || causes.last().is_none_or(|next| next.kernel == kernel) {
+            if trace.truncated || causes.is_empty() {
                 return Ok(trace);
             }
         }

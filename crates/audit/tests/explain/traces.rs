@@ -162,6 +162,36 @@ fn a_trace_has_what_an_operator_sent_to_mend_its_dead_letters_and_stalled_tasks(
     }
 }
 
+#[test]
+fn a_trace_has_the_repair_of_a_retry_that_stalled() {
+    let (mut cluster, [a, b, c]) = stage(Weather::Calm, 0);
+    let letter = vec![Add(i64::MAX), Add(-i64::MAX), Sleep(1), Panic];
+    cluster.perform(&a, &[Call(b.clone(), vec![Add(1)]), Send(b.clone(), letter), Call(c, vec![])]);
+    cluster.drain();
+    cluster.tell(&b, &[Add(-1)]);
+    for query in [Query::DeadLetters { after: 0 }, Query::Stalled { after: 0 }] {
+        let (remedy, incident) = match cluster.query(1, &query) {
+            Answer::DeadLetters(open) => (Remedy::Retry, open[0].number),
+            Answer::Stalled(open) => {
+                (Remedy::Call(open[0].invocation.clone().unwrap()), open[0].number)
+            }
+            _ => panic!("not incidents"),
+        };
+        let before = trace_first(&cluster).deliveries.len();
+        let command = Command::Resolve { incident, key: 0, remedy };
+        let ticket = cluster.submit_to(1, Input::Command(command));
+        assert_eq!(cluster.wait(ticket), Fate::Done);
+        (0..SEGMENT).for_each(|_| cluster.step());
+        cluster.drain();
+
+        let trace = trace_first(&cluster);
+        let found = trace.deliveries.iter().map(|it| (it.delivery.id, it.depth));
+        let first = trace.deliveries[0].delivery.id;
+        assert_eq!(BTreeSet::from_iter(found), family(&Record::of(&cluster), first));
+        assert!(trace.deliveries.len() > before && trace.pending.is_empty());
+    }
+}
+
 /// Has `a` call `b`, which calls `c`, and loses the batches of `b`. Their numbers go to so many other requests.
 fn call_that_ran_twice(others: usize) -> (Cluster, String) {
     let (mut cluster, [a, b, c]) = stage(Weather::Calm, 0);
@@ -205,4 +235,30 @@ fn what_lost_batches_sent_is_not_put_down_to_the_request_that_has_their_numbers(
         }
     }
     assert!(was_reused);
+}
+
+#[test]
+fn the_repair_of_what_lost_batches_sent_is_in_its_own_trace() {
+    let (mut cluster, [_, b, c]) = stage(Weather::Calm, 0);
+    let survives = cluster.members[1].log.len();
+    cluster.perform(&b, &[Call(c.clone(), vec![Add(5)])]);
+    cluster.drain();
+    cluster.forget_after(1, survives);
+    cluster.submit_to(1, Input::Command(Command::Reopen { era: crank_kernel::Era(1) }));
+    cluster.drain();
+    let Answer::Stalled(open) = cluster.query(2, &Query::Stalled { after: 0 }) else {
+        panic!("not incidents")
+    };
+    let remedy = Remedy::Call(open[0].invocation.clone().unwrap());
+    let repair = Command::Resolve { incident: open[0].number, key: 0, remedy };
+    let ticket = cluster.submit_to(2, Input::Command(repair));
+    assert_eq!(cluster.wait(ticket), Fate::Done);
+    cluster.drain();
+    assert_eq!(cluster.count(&c), 10);
+
+    let record = Record::of(&cluster);
+    for delivery in record.deliveries.iter().filter(|it| it.handler.is_some()) {
+        let trace = record.auditor(1).trace(Subject::Delivery(delivery.id), 100).unwrap();
+        assert!(trace.deliveries.iter().any(|it| it.delivery.id == delivery.id), "{trace:#?}");
+    }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures_util::future::join_all;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Wire;
 use crate::market::{
@@ -33,8 +33,11 @@ const UNANSWERED: usize = 8;
 /// How long a request that is sent only once is waited for.
 const GLANCE: Duration = Duration::from_millis(250);
 /// Answered calls that a desk remembers, to ask again: about a minute's worth, so that their keys
-/// must have come through checkpoints and restarts, yet are well within their window.
+/// must have come through checkpoints and restarts.
 const REMEMBERED: usize = 1_000;
+/// On a slow machine they last far longer, and a text key may run again after this. A kernel keeps
+/// it for half as long again, which covers the time between the outcome and our note of it.
+const KEY_WINDOW: Duration = Duration::from_mins(15);
 
 /// What a round's books must come to show. It tells the closing how long to wait, and no more.
 #[derive(Clone)]
@@ -47,8 +50,12 @@ pub struct Owed {
 pub struct Desk {
     wire: Arc<Wire>,
     dice: Rng,
-    answered: VecDeque<Request>,
+    answered: Answered,
 }
+
+/// The latest calls that were answered, and when, with the oldest first.
+#[derive(Default)]
+struct Answered(VecDeque<(Request, Instant)>);
 
 /// A round in progress.
 pub struct Table {
@@ -64,7 +71,7 @@ pub struct Table {
 
 impl Desk {
     pub fn new(wire: Arc<Wire>, dice: Rng) -> Self {
-        Self { wire, dice, answered: VecDeque::new() }
+        Self { wire, dice, answered: Answered::default() }
     }
 
     pub async fn work(mut self, stopping: Arc<AtomicBool>) -> Vec<Owed> {
@@ -126,8 +133,7 @@ impl Desk {
                 let until_saved = funding != Funding::Thin && dice.u8(..6) == 0;
                 return (Request { until_saved, ..call }, dice.u8(..3) == 0);
             }
-            35..45 if !self.answered.is_empty() => {
-                let earlier = self.answered[dice.usize(..self.answered.len())];
+            35..45 if let Some(earlier) = self.answered.draw(dice, Instant::now()) => {
                 let action = match earlier.action {
                     Action::Settle(_) if dice.u8(..4) == 0 => Action::Settle(TRADES),
                     same => same,
@@ -169,10 +175,26 @@ impl Desk {
             (_, Action::Flood { firm, count }) => table.owed.notices[firm] += count,
             _ => {}
         }
-        if self.answered.len() == REMEMBERED {
-            self.answered.pop_front();
+        self.answered.add(request, Instant::now());
+    }
+}
+
+impl Answered {
+    fn add(&mut self, request: Request, now: Instant) {
+        if self.0.len() == REMEMBERED {
+            self.0.pop_front();
         }
-        self.answered.push_back(request);
+        self.0.push_back((request, now));
+    }
+
+    fn contains(&self, request: &Request) -> bool {
+        self.0.iter().any(|(it, _)| it == request)
+    }
+
+    /// Any one whose key the cluster must still know.
+    fn draw(&self, dice: &mut Rng, now: Instant) -> Option<Request> {
+        let expired = self.0.partition_point(|&(_, since)| now - since > KEY_WINDOW);
+        (expired < self.0.len()).then(|| self.0[dice.usize(expired..self.0.len())].0)
     }
 }
 
@@ -202,5 +224,29 @@ impl Table {
     pub fn call(&mut self, actor: Actor, action: Action) -> Request {
         self.keys += 1;
         Request { round: self.owed.round, actor, action, key: Some(self.keys), until_saved: false }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_call_is_repeated_for_the_whole_window_of_its_key_and_no_longer() {
+        let (mut answered, mut dice, start) =
+            (Answered::default(), Rng::with_seed(1), Instant::now());
+        let open = Request::read(Round::fresh(Funding::Plenty), Actor::Firm(0), None);
+        for key in 0..2 {
+            let request = Request { action: Action::Open, key: Some(key), ..open };
+            answered.add(request, start + KEY_WINDOW * key);
+        }
+        let drawn = [1, 2, 3].map(|windows| {
+            let draws =
+                (0..100).filter_map(|_| answered.draw(&mut dice, start + KEY_WINDOW * windows));
+            Vec::from_iter(draws.filter_map(|it| it.key).collect::<BTreeSet<_>>())
+        });
+        assert_eq!(drawn, [vec![0, 1], vec![1], vec![]]);
     }
 }
