@@ -283,6 +283,8 @@ It also lets the clock of the tests' host move as a handler waits, which no earl
 ## Flipped batches, numbered vouches and old tasks
 ## Long runs, the first run of a call, and the fuzzers
 
+## The bound on waiting messages
+
 These verdicts are those of an independent check.
 
 | Change | Verdict |
@@ -298,3 +300,5 @@ These verdicts are those of an independent check.
 | The fuzzers first try their inputs unbent, and `peers` has three more interventions | *Stricter* (read, and the fixed inputs run). No assertion was removed, and `export` draws as it did. Each old intervention is drawn half as often. The only kept finding is of `log`, so it still means the same |
 
 That check changed one thing itself: the desks of `chaos` [repeat no call after its key's window](bugs/chaos-repeats-expired-keys.md).
+| `lost_batches::a_reply_to_a_lost_task_decides_no_new_trade..` looks for the last number two bytes before the end of the head's record | *As strict.* Only the set-up changed. The favour that follows the number now takes one byte where it took thirteen, and the test still fails if the record has another shape |
+| Two expected failures in `kernel/quotas` must now pass | *Stricter.* Nothing else in them changed |

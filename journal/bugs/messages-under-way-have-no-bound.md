@@ -41,6 +41,10 @@ to the kernel which had told it, so that kernel's death would have kept them sto
 
 By reading, the counts follow from the queues alone wherever they decide anything, and the kernel's tests compare them with a restored kernel's. Timers that have fallen due are not counted, but were counted while they were set.
 
+A second check found that the fix has brought [a new bug](timer-waits-for-its-own-flood.md), which is open. It found no count that drifts: a message enters a queue in two places and leaves it in one, and each counts it.
+It also ran 39 of the kernel's tests, mostly of lost batches, with counting from the first byte and a room of 600 bytes. No count differed from a restored kernel's. 38 passed, and the other counts the frames of two streams, which each had two more.
+The reproductions of `hot-actor-starves-neighbours`, `unread-answers-fill-memory`, `repeats-exhaust-memory`, `kept-results-exhaust-memory`, `listing-stalled-takes-gigabytes`, `refused-calls-fill-disks` and `one-relay-exhausts-memory` still show nothing.
+
 ## Still open
 
 A crank that a message, a reply or an answer from outside began sends whatever waits already. One vat is parked for that, but very many admitted requests in many vats are not bounded. Nor are the replies that tell of a failure,

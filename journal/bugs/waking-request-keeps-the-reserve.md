@@ -29,3 +29,5 @@ If that timer is cancelled, or a reply overtakes that timeout, the wait lasts it
 A sibling was reproduced: when the hour ended, the reserve went to whoever asked first. A request that kept growing asked before those that were put off, and so had it hour after hour. Now, if another request was denied
 the reserve, its holder cannot have it again for twenty minutes, which is twice the longest pause of those that are put off. The holder has no reserve meanwhile, even if the other no longer needs it.
 The test is `quotas::a_request_that_grows_just_as_its_hour_ends..`, which failed first.
+
+A second check read the fix beside that of taken rows, and ran the tests of both. It did not break it. By reading, the twenty minutes count from the end of the hour. So a holder whose wait ends later than that may ask at once, like any other.

@@ -129,3 +129,21 @@ fn the_messages_that_requests_send_at_a_reply_are_bounded() {
     let sent = tickets.len() - count_open(&cluster, &tickets);
     assert!(sent < 550, "{sent} messages of a megabyte wait");
 }
+
+/// This is the known issue `timer-waits-for-its-own-flood`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the timer still waits")]
+fn a_timer_ends_a_flood_that_goes_on_until_it_runs() {
+    let mut cluster = cluster(1);
+    let script = [Call("clock".into(), vec![Sleep(DAY_MS)]), Circle(MB)];
+    let tickets: Vec<_> = (0..560).map(|_| cluster.begin("looper", &script)).collect();
+    cluster.tell("looper", &[After(2 * DAY_MS, vec![Add(1), Send("other".into(), vec![])])]);
+    cluster.drain();
+    cluster.time.0 += DAY_MS;
+    cluster.run_until(|cluster| count_open(cluster, &tickets) == 0);
+    for _ in 0..20 {
+        cluster.time.0 += DAY_MS;
+        (0..3).for_each(|_| cluster.step());
+    }
+    assert_eq!(cluster.count("looper"), 1, "the timer still waits");
+}

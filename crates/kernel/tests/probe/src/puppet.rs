@@ -111,6 +111,8 @@ pub enum Step {
     ReplaceRows,
     /// Send a puppet a message of about so many bytes, which does nothing.
     LargeSend(String, usize),
+    /// Send ourselves a message of about so many bytes that does the same, unless the count is above zero.
+    Circle(usize),
 }
 
 /// Follows scripts.
@@ -237,6 +239,12 @@ impl Puppet {
                 ctx.actor::<Puppet>(&id)
                     .perform(vec![Step::Put(0, "x".repeat(bytes)), Step::Remove(0)])
                     .send();
+            }
+            Step::Circle(bytes) => {
+                if ctx.read(|me| me.count)? <= 0 {
+                    let load = Step::Put(0, "x".repeat(bytes));
+                    ctx.me().perform(vec![Step::Circle(bytes), load, Step::Remove(0)]).send();
+                }
             }
             Step::Emit(topic) => {
                 ctx.emit(&topic, &ctx.now_ms());
