@@ -27,6 +27,8 @@ use crate::{Fault, Incident, KernelId, Time};
 
 /// How often the requests that have no more work here are forgotten.
 const BATCHES_PER_SWEEP: u64 = 1024;
+/// How the incident of a request in doubt begins.
+pub(crate) const GOES_ON: &str = "this goes on";
 
 /// What lost batches may have seen of an open call or sleep.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -284,13 +286,14 @@ impl Crank<'_> {
         }
         self.state.eras.doubts.entry(account).or_default().is_listed = true;
         let words = format!(
-            "this goes on, but lost batches may have run it too, and {why}; \
+            "{GOES_ON}, but lost batches may have run it too, and {why}; \
              if it can call the outside, look there for what they did"
         );
         let incident = self.incident(Some(task), Failure::new(FailureKind::Stalled, words))?;
         let (request, holds, undos, failed_undos, undos_written_for) = Default::default();
         let bare = Incident { request, holds, undos, failed_undos, undos_written_for, ..incident };
-        self.state.incidents.add_stalled(bare);
+        // It must not take the room that the request has for its tasks.
+        self.state.incidents.add_stalled(Incident { origin: account.apart().into(), ..bare });
         Ok(())
     }
 }

@@ -8,6 +8,7 @@
 use crank_abi::Caller;
 use serde::{Deserialize, Serialize};
 
+use crate::doubt::GOES_ON;
 use crate::incident::Kind;
 use crate::lineage::Lineage;
 use crate::logbook::Decision;
@@ -184,10 +185,16 @@ fn calls_for(
         }
         (Kind::DeadLetter, _) => Err(conflict("a dead letter left nothing to mend")),
         (Kind::Stalled, Remedy::Call(call)) => Ok((failed.actor, vec![call.clone()])),
-        (Kind::Stalled, _) if incident.failed_undos.is_empty() => Err(conflict(
+        (Kind::Stalled, _) if !incident.failed_undos.is_empty() => {
+            Ok((failed.actor, incident.failed_undos.clone()))
+        }
+        (Kind::Stalled, _) if incident.failure.message.starts_with(GOES_ON) => Err(conflict(
+            "its request has gone on by itself, and owes no call; \
+             discard it once you have looked for what lost batches did",
+        )),
+        (Kind::Stalled, _) => Err(conflict(
             "it has no failed undo call to make again, and its handler cannot be run twice; \
              make the calls that it owes, one by one",
         )),
-        (Kind::Stalled, _) => Ok((failed.actor, incident.failed_undos.clone())),
     }
 }

@@ -33,9 +33,14 @@ def stalled_tasks(client, kernel):
     while page := client.ask("GET", f"/v1/kernels/{kernel}/stalled{query}")["body"]["stalled"]:
         listed += page
         query = f"?after={page[-1]['number']}"
-    was_reopened = client.ask("GET", f"/v1/kernels/{kernel}/recoveries")["body"]["recoveries"]
-    goes_on = lambda each: each["detail"].startswith("this goes on") and not each["request"] and not each["holds"]
-    return [each for each in listed if not (was_reopened and goes_on(each))]
+    reopenings = client.ask("GET", f"/v1/kernels/{kernel}/recoveries")["body"]["recoveries"]
+
+    def goes_on(each):
+        is_bare = not any(each[name] for name in ("request", "holds", "undos", "failed_undos", "repairs"))
+        follows_a_reopening = any(each["time_ms"] >= one["time_ms"] for one in reopenings)
+        return each["detail"].startswith("this goes on") and each["invocation"] and is_bare and follows_a_reopening
+
+    return [each for each in listed if not goes_on(each)]
 
 
 def vouch_without_a_gap(stage):

@@ -1,7 +1,7 @@
 //! A reply to a call of lost batches is never taken for that of another call with the same numbers.
 
 use crank_kernel::{Invocation, KernelId, Outcome, Remedy};
-use probe_actors::Step::{self, Add, Call, Count, Forward, Refuse, Sleep};
+use probe_actors::Step::{self, Add, Call, Count, Forward, Refuse, Send, Sleep, Undo};
 
 use crate::cluster::{actor, encode};
 use crate::network::Weather::Calm;
@@ -69,4 +69,41 @@ fn a_repair_does_not_take_the_reply_to_a_lost_one() {
     cluster.pass_time(5_000);
     let outcome = &cluster.incidents(0)[0].repairs[0].outcome;
     assert!(matches!(outcome, Some(Outcome::Failed(_))), "it is said to have come to {outcome:?}");
+}
+
+/// The reply that set a task going comes again, so it makes its calls anew, with other stamps. It must hear of each.
+#[test]
+fn a_call_that_is_made_again_is_answered() {
+    for (fails, lost_steps, count) in [(false, 3, 11), (false, 9, 11), (true, 3, 11), (true, 9, 0)]
+    {
+        let (mut cluster, [a, b, c]) = stage(Calm, 0);
+        let third = cluster.id_on(2, "puppet", "third");
+        let mut script = vec![
+            Call(b, vec![Sleep(1_000)]),
+            Undo(c.clone(), vec![Add(-10)]),
+            Send(c.clone(), vec![Add(10)]),
+            Undo(c.clone(), vec![Add(-1)]),
+            Call(third, vec![Forward(c.clone(), vec![Add(1)])]),
+        ];
+        script.extend(fails.then_some(Refuse));
+        let request = cluster.request(&format!("puppet/{a}"), "perform", encode(&script));
+        cluster.submit(request.clone());
+        cluster.drain();
+        let survives = cluster.batch(0);
+        cluster.time.0 += 1_000;
+        cluster.run_until(|cluster| cluster.members[1].kernel.pressure().unacknowledged > 0);
+        cluster.network.cut_off = Some(KernelId(1));
+        (0..lost_steps).for_each(|_| cluster.step());
+        cluster.lose(0, survives);
+        (0..6).for_each(|_| cluster.step());
+        cluster.network.cut_off = None;
+        cluster.drain();
+        let fate = cluster.send(request);
+        match fails {
+            true => _ = fate.stall(),
+            false => _ = fate.bytes(),
+        }
+        assert_eq!(cluster.count(&c), count, "{fails}, {lost_steps}");
+        assert!(format!("{:?}", cluster.incidents(2)).contains("this stands"));
+    }
 }
