@@ -38,7 +38,7 @@ for one bit too, which would have let them pass without a peer or a disk. An ind
 
 ## The check of the promises
 
-Every edit to `checks/promises` since `72f2b53` was read by someone who wrote none of it. No author of a fix has touched it. The 47 older rules are *as strict* on their five clusters: their faults,
+Every edit to `checks/promises` since `72f2b53` was read by someone who wrote none of it. Until then no author of a fix had touched it. One has since, and that edit has [its own verdict](#a-vouch-without-a-gap-lists-requests). The 47 older rules are *as strict* on their five clusters: their faults,
 limits and forgeries are unchanged. The one new excuse, messages that a replay leaves `unproved`, holds only in the new cluster `vouched`, and eleven older rules skip only the new clusters.
 A program compared the 177 rows of the first list with `PROMISES.md`: none is gone, and no promise is reworded.
 
@@ -261,10 +261,14 @@ It forces the same order with real leaders. The old batch cannot be cut any more
 
 ## A vouch without a gap lists requests
 
-These demanded that a vouch which loses nothing lists nothing. No kernel can meet that and [list the requests that lost batches had answered](bugs/answered-without-a-gap.md), which matters more. No independent check has judged these two changes yet.
+These demanded that a vouch which loses nothing lists nothing. No kernel can meet that and [list the requests that lost batches had answered](bugs/answered-without-a-gap.md), which matters more.
 
 - `kernel/lost_traces::a_reopening_of_every_kernel_that_loses_nothing_lists_nothing` now ends in `stalls_nothing`. The request must still succeed. It must have exactly one incident, which says `this goes on` and why, and the other kernels none.
 - The promise `incidents`, in the hard cases, now lets a kernel that was reopened list requests with those words, if they wait for no decision and have no hold. It now reads every page. The vouch at rest must still list nothing.
+
+The author of that fix made both changes. An independent check found that *the old checks were wrong* in this one point: what survives is the same whether or not lost batches gave an answer, so they forbade a listing that safety needs.
+The kernel's test is *as strict*, since it names the exact incidents. The promise is *weaker by just that listing*, and was tightened: such an incident must also name its call, be no older than a reopening of its kernel, and have no undo or repair.
+It does not check how many are listed, or which. Their requests' answers and the books are judged as before, with no excuse.
 
 ## The Rust SDK's schemas
 

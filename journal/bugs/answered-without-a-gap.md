@@ -26,3 +26,13 @@ between two reopened kernels. Nothing more is written off. `crank vouch` says wh
 
 A vouch under load now lists requests even if it has lost nothing: those that were ready to run, or whose replies were on their way, if they have effects. An operator compares and discards them. A vouch at rest lists nothing.
 No format or message has changed, but the results of batches after a reopening have.
+
+## Independent check
+
+*The listing is needed.* Without it a request that lost batches had answered is neither right nor listed. It cannot be spared where nothing was lost: a kernel is reopened only if its replicas cannot prove that, and even a disk that answers may be an old copy.
+By reading, only what lost batches could have moved is listed, and only once on each kernel.
+
+*It could do harm* in two ways, which are [fixed](listing-takes-a-requests-room.md). A test now shows that such an incident cannot be retried or decided, and that to discard it neither ends its request nor sends or loses an undo.
+By reading it has no hold and no request, so closing it ends no hold and tells no client anything.
+
+Also by reading: if an earlier vouch had found a trace of a request that is still under way, a later one without a gap can now give it up at a race. That request did touch lost batches, and is listed.

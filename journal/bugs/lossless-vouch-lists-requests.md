@@ -4,8 +4,8 @@ Reproduction: none with real nodes. The test below shows it. An independent chec
 
 ## How it showed
 
-A task waited for an actor with a timeout, which fell due during the outage. Every kernel was reopened with all its batches. The task ended as usual, but was listed as stalled. The promise `incidents` demands
-that such a vouch stalls nothing, and its sagas have timeouts.
+A task waited for an actor with a timeout, which fell due during the outage. Every kernel was reopened with all its batches. The task ended as usual, but was listed as stalled. The promise `incidents` then demanded
+that such a vouch lists nothing, and its sagas have timeouts.
 
 ## Cause
 
@@ -13,22 +13,17 @@ The write-off by request listed every race between replies and timeouts, with or
 
 ## Fix
 
-Without a gap, only a task that waits for the outside is doubted in that way (`kernel/src/doubt.rs`). A request that goes on to call the outside is still listed, so no call is repeated unlisted.
+There is none any more: [it was undone](#the-change-was-undone), and such a vouch does list these requests. For a time, where there was no gap, only a task that waited for the outside was doubted in that way.
 
 ## Test
 
-`kernel/lost_traces::a_reopening_of_every_kernel_that_loses_nothing_lists_nothing`. It was seen to fail without the fix.
+`kernel/lost_traces::a_reopening_of_every_kernel_that_loses_nothing_stalls_nothing`. In its first form it demanded no incident, and was seen to fail without that change.
 
 ## Cost
 
-If there is no gap, and lost batches saw the other event and called the outside, and the task now calls nobody, nothing is listed. That is as it was before the write-off by request, and
-[no kernel can tell that past](answered-request-runs-again.md#what-no-fix-can-reach) from one that lost nothing.
-
-## Independent check
-
-The change was only read. It drops marks only where there is no gap, and a request in doubt is still listed if it calls the outside. Nothing was found beyond the cost above.
+With the change, a request that lost batches had taken another way went unlisted if there was no gap, unless it then called the outside. A first independent check, which only read it, took that for unavoidable.
 
 ## The change was undone
 
 A later check found that it [left wrong answers unlisted](answered-without-a-gap.md), which is worse. Such a listing stalls nothing: the request ends as it would have, and the incident says `this goes on`.
-So this is no bug. The test above is now `a_reopening_of_every_kernel_that_loses_nothing_stalls_nothing`.
+So this is no bug. A further check [agreed](answered-without-a-gap.md#independent-check), and mended [one way in which the listing did change an ending](listing-takes-a-requests-room.md).

@@ -28,3 +28,12 @@ To skip numbers at each change of leader was considered. It would miss a task fr
 ## Cost
 
 Each call, reply, open call and repair has four more bytes. So stored messages, tasks and incidents have changed, and with them packets, batches' hashes, and the peer message that lists incidents.
+
+## Independent check
+
+No right reply was found that is dropped for good. Every place that makes, reopens or matches a call was read: receipts, undos, repairs, forwards, calls to the outside, a crank that is put off or held back, the roll call and what-if.
+A handle is always copied whole, and the seed is part of the logged batch.
+
+A call that is made again after a vouch has a new stamp, so the reply to its first run no longer counts, but the second message is always answered. `lost_replies::a_call_that_is_made_again_is_answered` now tests that with a receipt, a forward and undos.
+Fourteen cases of it were run with and without stamps. All ended, and differed in one: a task that failed had its undos withheld, where it had sent them on the first run's receipt. It was listed as stalled either way.
+The three tests above failed without stamps.

@@ -37,7 +37,7 @@ def stalled_tasks(client, kernel):
 
     def goes_on(each):
         is_bare = not any(each[name] for name in ("request", "holds", "undos", "failed_undos", "repairs"))
-        follows_a_reopening = any(each["time_ms"] >= one["time_ms"] for one in reopenings)
+        follows_a_reopening = any(each["time_ms"] >= one["time"] for one in reopenings)
         return each["detail"].startswith("this goes on") and each["invocation"] and is_bare and follows_a_reopening
 
     return [each for each in listed if not goes_on(each)]
