@@ -98,6 +98,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md): A dead letter is dropped because others came by way of the same actor.
 - [list-read-as-struct](list-read-as-struct.md): In Rust, a client's list arrived as an earlier variant that holds a struct.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
+- [listing-takes-a-requests-room](listing-takes-a-requests-room.md): A vouch that lost nothing made a request stall, by listing it.
 - [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.
 - [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
 - [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
