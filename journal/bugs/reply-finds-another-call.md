@@ -36,4 +36,4 @@ A handle is always copied whole, and the seed is part of the logged batch.
 
 A call that is made again after a vouch has a new stamp, so the reply to its first run no longer counts, but the second message is always answered. `lost_replies::a_call_that_is_made_again_is_answered` now tests that with a receipt, a forward and undos.
 Fourteen cases of it were run with and without stamps. All ended, and differed in one: a task that failed had its undos withheld, where it had sent them on the first run's receipt. It was listed as stalled either way.
-The three tests above failed without stamps.
+The three tests above failed without stamps. With them, 200 seeds with sagas passed.
