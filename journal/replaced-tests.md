@@ -293,12 +293,15 @@ These verdicts are those of an independent check.
 
 | Change | Verdict |
 |---|---|
-| `flips::a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder` has three cases | *Stricter.* The first is the old one, after one more confirmed call. It now also demands that call, and a second restart |
+| `flips::a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder` begins with one more confirmed call | *Stricter.* It now also demands that call, and a second restart |
 | The stories of `vouching` give each list and vouch a number, and one has moved to `vouching/late.rs` | *As strict.* The faults, waits and demands are the same, and the repeated vouch has the number of the first |
 | `lost_disks` demands that a vouch without a list is refused | *Stricter.* Nothing else has changed |
 | `new_fields` has the way `slow sweep`, and demands again that a card which is put back is still frozen | *Stricter.* The old ways keep their demands |
 
 `read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` and the test of a confirmed batch with two flipped bits now share helpers with new tests. Their steps and demands are the same. Nobody else has checked that.
+
+The fix of [two-flips-stop-two-voters](bugs/two-flips-stop-two-voters.md) was undone, and two tests that came with it have changed. The case of two bits in the first row's test is now an expected failure of its own.
+`flips::a_replica_may_restart_at_any_moment_after_it_has_dropped_a_batch` is gone, since no replica drops one. The tests that forbid a drop all stay. Nobody else has checked this either.
 | `tidewater load` sends settlements in doubt again [while it trades](bugs/doubts-outlive-their-keys.md) | *As strict* (read, and its tests run). A resend has the same key and meets the same checks as at the close. Each doubt has one owner, so it is entered in the books once, and a refusal still does not end it. Reads are then held to its outcome, which is stricter. The figures count only the first sending, so a run with no unknown outcome is measured as before, and any other bears more load than it counts |
 | The simulator counts a first run towards a trade's legs, and not towards its harm | *Stricter* (read, and seed 60 run). The cranks are the same, so both legs are still demanded once. Fewer trades count as harmed, which only adds to those that must end |
 | The fuzzers first try their inputs unbent, and `peers` has three more interventions | *Stricter* (read, and the fixed inputs run). No assertion was removed, and `export` draws as it did. Each old intervention is drawn half as often. The only kept finding is of `log`, so it still means the same |

@@ -255,7 +255,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
 - [ts-walk-refuses-ordinary-code](ts-walk-refuses-ordinary-code.md): In TypeScript, the search for stale copies refused ordinary code.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
-- [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stopped a group of two voters for good.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
 - [typescript-cannot-read-rusts-split](typescript-cannot-read-rusts-split.md): After an upgrade from Rust to TypeScript, a split actor could not be read.
@@ -300,4 +299,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
+- [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -1,41 +1,39 @@
-# Two flipped bits in an uncommitted batch stopped a group of two voters for good
+# Two flipped bits in an uncommitted batch stop a group of two voters
 
-Reproduction: none but its test. It was a limit of [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md).
+Reproduction: none but its test. It is a limit of [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md). **It is still open**: a fix was tried, and undone.
 
 ## How it showed
 
-Two bits of a batch flipped before its leader wrote it, and the only other voter never got it. A demotion leaves such a group. The holder could not lead, and would not vote for a shorter log.
+Two bits of a batch flipped before its leader wrote it, and the only other voter never got it. A demotion leaves such a group. The holder cannot lead, and will not vote for a shorter log.
 
 ## Cause
 
-A replica never gave up an entry that it could not mend, though the same damage to a sector only costs it the end of its log.
+A replica never gives up an entry that it cannot mend, and its search finds only one flipped bit.
 
-## Fix
+## What was tried, and why it was undone
 
-A peer with a whole disk now says that it lacks an entry. If all do, its own disk's copy is damaged too, the search has found nothing, and the entry is not known to be committed, the replica goes on as one whose disk has lost its log from that entry on.
-So it is `damaged` until it has caught up, and the usual argument of [recovery](../../docs/recovery.md) applies. The entries stay on its disk until a leader's take their place.
+A peer with a whole disk said that it lacked the entry. If all did, the search had found nothing, and the entry was not known to be committed, the replica went on as one whose disk has lost its log from that entry on.
+That ended the wait, but an independent check found two ways in which it lost a confirmed batch.
 
-## What no fix can reach
+- The replica [took its own disk's silence for a no](slow-disk-drops-a-batch.md). That could be mended.
+- If the batch was damaged on its holder's disk, that node had restarted, and the only other holder came back with an older disk, the group went on without the batch, with no more word than the warning of a damaged log.
+  It used to wait. That cannot be mended, since the peer looks exactly like one that never got the batch and has restarted.
 
-A replica without peers may have confirmed that batch, and nothing holds its bytes. A checksum of 64 bits cannot mend damage of any size, so it stays shut. It gives no wrong answer.
+A silent loss is worse than a wait, so the code is as it was before. No format or message has changed.
+
+## Still open
+
+The group waits, and gives no wrong answer. The holder's `reason` says that `its copy of batch N is damaged, and it waits for an intact one`.
+
+To end the wait, stop that node, move its data folder away, and start it empty. It is rebuilt from the other voter, and no vouch is needed. If that voter has restarted too, a demoted member [must be heard](../../docs/recovery.md#a-member-that-is-away) as well.
+First make sure that no other node's disk is old or damaged. If one is, the batch may have been confirmed, and would be lost without a word.
+
+A replica without peers may have confirmed that batch, and nothing holds its bytes. No fix can reach that, so it stays shut.
 
 ## Test
 
-`flips::a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder` has cases with two bits, and was seen to fail without the fix.
-`flips::a_confirmed_batch_with_two_flipped_bits_is_not_dropped_while_its_other_holder_is_silent_or_blank` guards the other side.
+All are in `flips`, among the node's tests, whose time is simulated.
 
-## Cost
-
-Peers have a new message, `NoEntry`, which changes the peer protocol. The group still waits for the search to end, which takes hours for a batch of a megabyte.
-
-## Independent check
-
-The drop was forced in groups of two and of three. It [lost a confirmed batch](slow-disk-drops-a-batch.md) that the replica's own disk still had, which is fixed.
-A batch that is known to be committed is not dropped for a peer with an old disk, and either node may restart just after a drop. Both have tests in `flips`.
-
-By reading, a `NoEntry` that is stale or wrong does no harm while the holder's is the only bad disk. The holder only comes back as a damaged one, and then takes its floor from fresh answers, as after any start.
-A peer that has cut the entry says nothing, and a sole voter with learners stays shut until an operator vouches.
-
-One case has changed for the worse, and needs two bad disks. If the batch is damaged on its holder's disk, that node has restarted, and the only other holder comes back with an older disk, no intact copy is left.
-The group used to wait for ever, and now goes on without the batch, with no more word than the warning of a damaged log. It does the same if a sector is lost instead of two bits; both were run. That is among
-[what cannot be detected](../../docs/recovery.md#what-cannot-be-detected): the peer looks exactly like one that never got the batch and has restarted, with which the group must go on.
+- `two_flipped_bits_in_a_batch_that_no_peer_was_given_do_not_stop_two_voters` is expected to fail.
+- `two_voters_that_wait_for_a_damaged_batch_go_on_once_its_holder_is_started_empty` shows the remedy, in a group of two.
+- `a_group_does_not_go_on_without_a_damaged_batch_that_a_rolled_back_peer_has_forgotten` was seen to fail with the fix that was undone. Three more tests forbid a drop in other cases.

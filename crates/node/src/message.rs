@@ -85,8 +85,6 @@ pub(crate) enum Speech {
     WantEntry(Position),
     /// The answer, from a peer whose copy is intact.
     Entry(Entry),
-    /// The answer from a peer whose disk is whole, and whose log has never been cut that far and lacks it.
-    NoEntry(Position),
 }
 
 /// What a replica's clocks say.

@@ -103,7 +103,7 @@ impl Node {
                 }
             }
             Event::Read(kernel, entry) => {
-                self.with(kernel, |replica, cx| replica.take_read(cx, entry))
+                self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
             }
             Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
             Event::Removed(nodes) => self.cx.removed.extend(nodes),

@@ -159,29 +159,54 @@ fn restart_with_flips(group: &mut Group, bits: u8) {
     group.boot(NODES[0]);
 }
 
+/// Of two voters, the first restarts with a damaged batch that the second never got. Returns the tail before that batch.
+fn flip_an_unsent_batch(bits: u8) -> (Group, Vec<Recorded>) {
+    let mut group = Group::of(&NODES[..2], Limits::default());
+    log_a_call(&mut group, "confirmed");
+    let sound = group.tail(NODES[0]).unwrap();
+    let logged = group.disks[&NODES[0]].entries.len();
+    group.cut = Some([NODES[0], NODES[1]]);
+    group.ask(NODES[0], call(|request| request.key = Key::Text("flipped".into())));
+    group.wait_until("it is saved", |group| group.disks[&NODES[0]].entries.len() > logged);
+    restart_with_flips(&mut group, bits);
+    group.cut = None;
+    (group, sound)
+}
+
+fn both_serve(group: &Group) -> bool {
+    NODES[..2].iter().all(|&node| group.status(node).state == ReplicaState::Serving)
+}
+
 #[test]
 fn a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder() {
-    // No search finds two bits.
-    for (bits, peer_restarts) in [(16, false), (17, false), (17, true)] {
-        let mut group = Group::of(&NODES[..2], Limits::default());
-        log_a_call(&mut group, "confirmed");
-        let sound = group.tail(NODES[0]).unwrap();
-        let logged = group.disks[&NODES[0]].entries.len();
-        group.cut = Some([NODES[0], NODES[1]]);
-        group.ask(NODES[0], call(|request| request.key = Key::Text("flipped".into())));
-        group.wait_until("it is saved", |group| group.disks[&NODES[0]].entries.len() > logged);
-        restart_with_flips(&mut group, bits);
+    let (mut group, sound) = flip_an_unsent_batch(16);
+    group.wait_until("both serve", both_serve);
+    NODES[..2].iter().for_each(|&node| group.boot(node));
+    group.wait_until("both serve again", both_serve);
+    assert!(NODES[..2].iter().all(|&node| group.tail(node).unwrap().starts_with(&sound)));
+}
+
+/// The known issue `two-flips-stop-two-voters`. No search finds two bits.
+#[test]
+#[should_panic(expected = "the group waits for a batch that was never committed")]
+fn two_flipped_bits_in_a_batch_that_no_peer_was_given_do_not_stop_two_voters() {
+    let (mut group, _) = flip_an_unsent_batch(17);
+    group.pass(Duration::from_secs(60));
+    assert!(both_serve(&group), "the group waits for a batch that was never committed");
+}
+
+#[test]
+fn two_voters_that_wait_for_a_damaged_batch_go_on_once_its_holder_is_started_empty() {
+    for peer_restarts in [false, true] {
+        let (mut group, sound) = flip_an_unsent_batch(17);
         if peer_restarts {
             group.boot(NODES[1]);
         }
-        group.cut = None;
-        let both_serve = |group: &Group| {
-            NODES[..2].iter().all(|&node| group.status(node).state == ReplicaState::Serving)
-        };
-        group.wait_until("both serve", both_serve);
-        NODES[..2].iter().for_each(|&node| group.boot(node));
-        group.wait_until("both serve again", both_serve);
-        assert!(NODES[..2].iter().all(|&node| group.tail(node).unwrap().starts_with(&sound)));
+        group.pass(Duration::from_secs(60));
+        assert!(group.status(NODES[0]).reason.unwrap().contains("is damaged"));
+        group.disks.remove(&NODES[0]);
+        group.boot(NODES[0]);
+        NODES[..2].iter().for_each(|&node| wait_until_it_has(&mut group, node, &sound));
     }
 }
 
@@ -268,22 +293,15 @@ fn a_batch_that_is_known_to_be_committed_is_not_dropped_though_no_intact_copy_is
     }
 }
 
-/// The batch is then still on its disk.
+/// Its holder has restarted, so that nobody knows of the commit. The peer looks like one that never got the batch.
 #[test]
-fn a_replica_may_restart_at_any_moment_after_it_has_dropped_a_batch() {
-    for (steps, restarted) in (0..12).flat_map(|it| [(it, NODES[0]), (it, NODES[1])]) {
-        let mut group = Group::of(&NODES[..2], Limits::default());
-        log_a_call(&mut group, "confirmed");
-        let sound = group.tail(NODES[0]).unwrap();
-        let logged = group.disks[&NODES[0]].entries.len();
-        group.cut = Some([NODES[0], NODES[1]]);
-        group.ask(NODES[0], call(|request| request.key = Key::Text("flipped".into())));
-        group.wait_until("it is saved", |group| group.disks[&NODES[0]].entries.len() > logged);
+fn a_group_does_not_go_on_without_a_damaged_batch_that_a_rolled_back_peer_has_forgotten() {
+    for members in [2, 3] {
+        let (mut group, _) = confirm_and_roll_back(members);
         restart_with_flips(&mut group, 17);
-        group.cut = None;
-        group.wait_until("it drops the batch", has_dropped);
-        group.pass(Duration::from_millis(10 * steps * steps));
-        group.boot(restarted);
-        NODES[..2].iter().for_each(|&node| wait_until_it_has(&mut group, node, &sound));
+        group.pass(Duration::from_secs(60));
+        assert!(!has_dropped(&group));
+        assert!(NODES.into_iter().take(members).all(|it| group.status(it).leader.is_none()));
+        assert!(group.status(NODES[0]).reason.unwrap().contains("is damaged"));
     }
 }
