@@ -117,6 +117,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [news-of-a-loss-is-lost](news-of-a-loss-is-lost.md): After vouches for two kernels, a call took effect twice and nothing was listed.
 - [news-of-a-loss-pushes-out-first-run](news-of-a-loss-pushes-out-first-run.md): The packet that told of a loss pushed out the message that it had to find.
 - [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
+- [number-keys-drop-a-field](number-keys-drop-a-field.md): In Rust, number keys could make a part of an argument or a reply vanish.
 - [number-keys-read-as-fields](number-keys-read-as-fields.md): In Rust, a client's map with number keys arrived as an earlier variant that holds a struct.
 - [number-keys-unsendable](number-keys-unsendable.md): In Rust, no client could send a map with number keys inside a tagged enum.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.

@@ -30,4 +30,11 @@ An argument that does not fit takes more fuel: one more reading, and the making 
 ## Independent check
 
 The copy is made only after every reading has failed, so by reading it changes no argument that was taken before. A very large argument that does not fit may run out of fuel instead of being called bad. No code of the actor has run either way.
-TypeScript writes every key as text too, and the reply to a `ctx.call` was not copied. It now is, which takes one more word in each call. `so_can_an_actor_in_another_language_in_its_reply` in `quirks` covers it. It was not run without the change, but `decode`, which alone read a reply, was seen to refuse such bytes.
+TypeScript writes every key as text too, and the reply to a `ctx.call` was not copied. It now is. `so_can_an_actor_in_another_language_in_its_reply` in `quirks` covers it. It was not run without the change, but `decode`, which alone read a reply, was seen to refuse such bytes.
+
+A second check reproduced three faults, and they are fixed.
+
+- The copy took exponential time for a type that holds itself, if each tag came after the content: two seconds, outside the sandbox, for a valid value eleven deep. A map's tags are now looked at first.
+  `a_deep_value_is_read_by_its_schema_even_if_its_tags_come_last` did not end in 15 seconds without that. An untagged enum may still take so long, as it may in serde itself, and fuel bounds that.
+- The copy made one number of the keys `"007"` and `"7"`, where a later variant took both as strings. It now converts only a number's usual spelling.
+- A reading that succeeded [could drop a field](number-keys-drop-a-field.md).

@@ -134,7 +134,7 @@ impl<A: Actor> Context<A> {
         if has_untagged {
             check_parts(argument);
         }
-        call.in_any_language()
+        call
     }
 
     /// Registers a call to be made should this handler fail.

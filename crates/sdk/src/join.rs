@@ -11,10 +11,9 @@ use std::pin::Pin;
 use std::task::Poll;
 
 use futures_util::future::maybe_done;
-use serde::de::DeserializeOwned;
 
-use crate::Call;
 use crate::question::{Question, Tag};
+use crate::{Call, Data};
 
 /// What can be joined: a [`Call`], or any future.
 pub trait Branch: IntoFuture {
@@ -25,7 +24,7 @@ pub trait Branch: IntoFuture {
 
 impl<F: Future> Branch for F {}
 
-impl<T: DeserializeOwned> Branch for Call<T> {
+impl<T: Data> Branch for Call<T> {
     const IS_CALL: bool = true;
 }
 

@@ -18,7 +18,7 @@ use std::fmt;
 
 use serde::de::{Expected, Unexpected};
 
-pub use decode::{decode, with_keys_of};
+pub use decode::{decode, decode_sent};
 pub use encode::encode_onto;
 pub use integers::Integers;
 
@@ -119,8 +119,12 @@ impl serde::de::Error for Error {
     #[cold]
     #[inline(never)]
     fn invalid_type(found: Unexpected<'_>, expected: &dyn Expected) -> Self {
-        if let Unexpected::Float(_) | Unexpected::Bytes(_) = found {
-            crate::schema::overhear(expected);
+        match found {
+            Unexpected::Float(_) | Unexpected::Bytes(_) => crate::schema::overhear(expected),
+            Unexpected::Str(_) | Unexpected::Unsigned(_) | Unexpected::Signed(_) => {
+                decode::HAS_REFUSED.set(true);
+            }
+            _ => {}
         }
         Self::new(format_args!("invalid type: {found}, expected {expected}"))
     }

@@ -243,3 +243,74 @@ fn so_it_can_if_the_number_keys_are_flattened() {
     assert_eq!(both, decode_sent(&encode(&serde_json::json!(both))).unwrap());
     assert_eq!(both, decode(&Encoded::of(&both).checked("row")).unwrap());
 }
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+struct Ladder<K: Ord> {
+    steps: BTreeMap<K, u8>,
+}
+
+#[crate::data]
+#[derive(Debug, PartialEq)]
+struct Offer<T> {
+    firm: bool,
+    #[serde(flatten)]
+    terms: Option<T>,
+}
+
+#[crate::data]
+#[derive(Debug, PartialEq)]
+#[serde(untagged)]
+enum Priced {
+    Limit { qty: u8, steps: BTreeMap<u64, u8> },
+    Market { qty: u8 },
+    ByPrice(BTreeMap<u64, bool>),
+    ByFirm(BTreeMap<String, bool>),
+}
+
+/// As a client sends it, and as a Rust actor does.
+fn assert_arrives<T: Data + PartialEq + Debug>(value: T) {
+    assert_eq!(decode_sent::<T>(&encode(&serde_json::json!(value))).unwrap(), value);
+    assert_eq!(decode_sent::<T>(&encode(&value)).unwrap(), value);
+}
+
+#[test]
+fn number_keys_do_not_make_a_flattened_option_or_an_untagged_variant_vanish() {
+    let steps = || BTreeMap::from([(7_u64, 1_u8)]);
+    assert_arrives(Offer { firm: true, terms: Some(Ladder { steps: steps() }) });
+    assert_arrives(Offer { firm: true, terms: Some(steps()) });
+    assert_arrives(Priced::Limit { qty: 1, steps: steps() });
+    let terms = Some(Ladder { steps: BTreeMap::from([("7".to_owned(), 1)]) });
+    assert_arrives(Internal::Struct { inner: (steps(), Offer { firm: true, terms }) });
+    let firms = Priced::ByFirm(BTreeMap::from([("007".into(), true), ("7".into(), false)]));
+    assert_arrives(Internal::Struct { inner: (steps(), firms) });
+}
+
+#[test]
+fn a_reading_that_drops_no_key_stands() {
+    assert_arrives(Priced::ByFirm(BTreeMap::from([("7".into(), true)])));
+    assert_arrives(Priced::Market { qty: 1 });
+    assert_arrives(Offer::<Ladder<u64>> { firm: true, terms: None });
+}
+
+/// An upgrade may change an argument so.
+#[test]
+fn number_keys_can_be_read_as_strings_inside_a_flattened_option() {
+    let sent = Offer { firm: true, terms: Some(Ladder { steps: BTreeMap::from([(7, 1)]) }) };
+    let read = decode_sent::<Offer<Ladder<String>>>(&encode(&sent)).unwrap();
+    assert_eq!(read.terms.unwrap().steps["7"], 1);
+}
+
+/// To copy `of` for each variant in turn would never end.
+#[test]
+fn a_deep_value_is_read_by_its_schema_even_if_its_tags_come_last() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+    #[serde(tag = "rule")]
+    enum Rule {
+        Half { of: Box<Rule> },
+        Twice { of: Box<Rule> },
+        Table { by_price: BTreeMap<u64, u8>, by_firm: BTreeMap<String, u8> },
+    }
+    let table = serde_json::json!({"by_firm": {"7": 1}, "by_price": {"7": 1}, "rule": "Table"});
+    let json = (0..50).fold(table, |of, _| serde_json::json!({"of": of, "rule": "Twice"}));
+    assert_eq!(serde_json::json!(decode_sent::<Rule>(&encode(&json)).unwrap()), json);
+}

@@ -281,6 +281,16 @@ impl Store {
         ctx.call("store", "other", "book_as_text", &()).await
     }
 
+    #[internal]
+    fn forward_book(ctx: Context<Self>) -> Answer<Book> {
+        ctx.call("store", "third", "book_as_text", &()).forward()
+    }
+
+    #[public]
+    async fn fetch_forwarded_book(ctx: Context<Self>) -> crankworks::Result<Book> {
+        ctx.actor::<Self>("other").forward_book().await
+    }
+
     #[view]
     fn sale(qty: u64) -> &'static Order<u64> {
         Box::leak(Box::new(Order::Sell { qty }))

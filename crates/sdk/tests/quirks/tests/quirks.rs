@@ -96,5 +96,6 @@ fn so_can_an_actor_in_another_language_in_its_reply() {
     let book: Value = book.parse().unwrap();
     Simulation::new().seeds(1).run(|cluster| {
         assert_eq!(cluster.call("store/s/fetch_book", ()).unwrap(), book);
+        assert_eq!(cluster.call("store/s/fetch_forwarded_book", ()).unwrap(), book);
     });
 }
