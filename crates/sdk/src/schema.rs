@@ -26,7 +26,7 @@ use schemars::{JsonSchema, Schema};
 use serde::de::Expected;
 use serde_json::{Value, json};
 
-pub use self::examples::{find_example, overhear_objection};
+pub use self::examples::{ADVICE, find_example, overhear_objection};
 use self::expected::Place;
 pub use self::flattened::Flattened;
 pub use self::forms::Form;

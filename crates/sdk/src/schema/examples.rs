@@ -3,7 +3,7 @@
 //! A decoder gets to a place only if it takes all that comes before. No schema says what a `try_from` takes, so
 //! some usual values are tried. If none will do and something is hidden by that, the author is asked for an example.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use schemars::Schema;
 use serde::de::DeserializeOwned;
@@ -21,13 +21,21 @@ thread_local! {
     static KNOWN: RefCell<Vec<Value>> = const { RefCell::new(Vec::new()) };
     /// While a decoder is being tried: what types have said against values that have the right shape.
     static OBJECTIONS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+    /// What to add to the message of a panic, while a `try_from` is given made-up values. A guest cannot catch one.
+    pub static ADVICE: Cell<&'static str> = const { Cell::new("") };
 }
 
 /// Hears from `#[data]` that this is the schema of a type with a `try_from`, and gives it an example if it needs one.
 pub fn find_example<T: DeserializeOwned>(schema: &mut Schema) {
     let own = list(&schema.as_value()["examples"]).to_vec();
     let mut values = own.iter().cloned().chain(guesses());
-    let Some(taken) = values.find(|it| decode::<T>(&encode(it)).is_ok()) else { return };
+    ADVICE.set(
+        ": the deploy check gave a made-up value to a `try_from`, so have that return an error, or give its type \
+         an example that it takes, as in `#[schemars(example = &\"USD\")]`",
+    );
+    let taken = values.find(|it| decode::<T>(&encode(it)).is_ok());
+    ADVICE.take();
+    let Some(taken) = taken else { return };
     if own.is_empty() && taken != 1 && taken != "1" {
         schema.insert("examples".into(), json!([taken]));
     }

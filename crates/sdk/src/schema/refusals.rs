@@ -272,3 +272,22 @@ fn variants_of_one_shape_are_refused_only_if_one_may_be_hidden() {
         Either<BTreeMap<IpAddr, String>, Limit<String>>, Either<Vec<Account>, Qty<String>>,
     );
 }
+
+#[test]
+fn a_check_that_panics_on_a_made_up_value_is_asked_for_an_example_too() {
+    #[crate::data]
+    #[serde(try_from = "String")]
+    struct Isin(String);
+
+    impl TryFrom<String> for Isin {
+        type Error = &'static str;
+
+        fn try_from(code: String) -> Result<Self, Self::Error> {
+            if &code[..2] == "US" { Ok(Self(code)) } else { Err("that is not listed here") }
+        }
+    }
+    schema::<Account>();
+    assert_eq!(super::ADVICE.get(), "");
+    assert!(std::panic::catch_unwind(schema::<Isin>).is_err());
+    assert!(super::ADVICE.get().contains("an example that it takes"));
+}
