@@ -309,3 +309,7 @@ The fix of [two-flips-stop-two-voters](bugs/two-flips-stop-two-voters.md) was un
 That check changed one thing itself: the desks of `chaos` [repeat no call after its key's window](bugs/chaos-repeats-expired-keys.md).
 | `lost_batches::a_reply_to_a_lost_task_decides_no_new_trade..` looks for the last number two bytes before the end of the head's record | *As strict.* Only the set-up changed. The favour that follows the number now takes one byte where it took thirteen, and the test still fails if the record has another shape |
 | Two expected failures in `kernel/quotas` must now pass | *Stricter.* Nothing else in them changed |
+## The compiler's working memory
+
+`sandbox/tests/kept.rs` first demanded that a load keeps less than 1 MiB. It now demands that a large module keeps less than 1 MiB more than a small one. An independent check found that *the first form was wrong, and this one is as strict* about the compiler:
+every module without a maximum holds 64 MiB of pristine memory, so the first could never pass. The second fails without the fix.

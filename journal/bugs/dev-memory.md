@@ -41,3 +41,6 @@ With Tidewater's module grown from 1.38 to 1.55 MB, the reproduction found 211 M
 so part of every compilation was never freed. Each module is now compiled by an engine of its own, which then ends, and the lasting engine takes the result (`sandbox/src/imports.rs`). The reproduction now finds 120 MiB.
 
 `the_compilers_working_memory_is_not_kept` in `sandbox/tests/kept.rs` was seen to fail without that, with 9 MB kept for one function. It costs one more copy of the compiled code while a module loads, and one `unsafe` call.
+
+An independent check saw that test fail in its final form when the lasting engine compiles (76 MB against 67 MB), and pass 50 times of 50 on a very busy machine. It counts the bytes that are asked for, so no allocator changes its result.
+By reading, the `unsafe` call is given only what an engine with the same settings has just made, and fuel and limits are in the rewritten module, which is unchanged.

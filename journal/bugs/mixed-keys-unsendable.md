@@ -21,7 +21,7 @@ To try each map both ways would take exponential time, and to refuse the type wo
 ## Test
 
 `a_client_can_send_number_keys_beside_string_keys_that_spell_numbers` was expected to fail before. It now calls the function that decodes arguments, and checks the value too.
-It and `so_it_can_if_the_number_keys_are_flattened` were seen to fail without the fix. Its namesake in `quirks` was not run without it.
+It and `so_it_can_if_the_number_keys_are_flattened` were seen to fail without the fix. So was its namesake in `quirks`.
 
 ## Cost
 
@@ -30,7 +30,7 @@ An argument that does not fit takes more fuel: one more reading, and the making 
 ## Independent check
 
 The copy is made only after every reading has failed, so by reading it changes no argument that was taken before. A very large argument that does not fit may run out of fuel instead of being called bad. No code of the actor has run either way.
-TypeScript writes every key as text too, and the reply to a `ctx.call` was not copied. It now is. `so_can_an_actor_in_another_language_in_its_reply` in `quirks` covers it. It was not run without the change, but `decode`, which alone read a reply, was seen to refuse such bytes.
+TypeScript writes every key as text too, and the reply to a `ctx.call` was not copied. It now is. `so_can_an_actor_in_another_language_in_its_reply` in `quirks` covers it. It was seen to fail without the change.
 
 A second check reproduced three faults, and they are fixed.
 

@@ -34,3 +34,8 @@ A checked type that takes none of the usual values needs an example, if it hides
 ## Independent check
 
 Both tests fail on the code before the fix. Nine more narrowings passed the check, all in untagged enums: [they are fixed](narrowed-in-a-hidden-variant.md).
+
+A second check made the schemas of 56 ordinary and checked types, twice each, and each pair that was taken was equal. Four types were asked for an example, all of which hold a checked type that takes no usual value.
+A `try_from` that panics on a short string, as `&code[..2]` does, made the module fail to describe itself with that panic alone. The message now says why it was given the string, and asks for an example
+(`a_check_that_panics_on_a_made_up_value_is_asked_for_an_example_too`, which checks the advice outside the sandbox and cannot be compiled without it).
+A node also upgraded Tidewater from a build with the earlier SDK, took the same module again, and rolled back.

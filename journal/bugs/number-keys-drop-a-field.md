@@ -22,7 +22,7 @@ Every reply is now read so too. Before, that of a typed call was not, though a f
 ## Test
 
 `number_keys_do_not_make_a_flattened_option_or_an_untagged_variant_vanish` and `number_keys_can_be_read_as_strings_inside_a_flattened_option` were seen to fail without the fix.
-`so_can_an_actor_in_another_language_in_its_reply` in `quirks` now has a forwarded reply too.
+`so_can_an_actor_in_another_language_in_its_reply` in `quirks` now has a forwarded reply too, and was seen to fail at that.
 
 ## Cost
 
