@@ -7,11 +7,12 @@ import { proxies } from "./ambient.ts";
 import type { Codec } from "./codec.ts";
 import { digestOf } from "./readings.ts";
 import { scene } from "./scene.ts";
-import { at, seek, view } from "./wire.ts";
+import { aside } from "./state.ts";
+import { answerFrom, at, seek, view } from "./wire.ts";
 
 /** A task may live for ever, and reads all of these at each crank. */
 const MEMBERS_MAX = 2_000;
-const UNREADABLE = "unreadable";
+const UNFIT = "unfit";
 
 interface Member {
   holder: any;
@@ -19,11 +20,15 @@ interface Member {
   codec: Codec;
   nowMs: number;
   digest?: string;
+  /** What its getter found in the actor's fields, by their names, and what the host answered it. */
+  found?: Map<string, unknown>;
 }
 
 let members: Member[] | undefined;
 /** The same by their holders, one of which may be stored again and again. */
 let byHolder: Map<object, Member[]> | undefined;
+/** That of the member which is being read. */
+let found: Map<string, unknown> | undefined;
 
 const { propertyIsEnumerable, __lookupGetter__: getterOf } = Object.prototype as any;
 
@@ -37,11 +42,14 @@ export function watchGetters(store: () => void): void {
   if (members.length > MEMBERS_MAX) {
     throw new TypeError(`more than ${MEMBERS_MAX} getters were put in fields before an \`await\`, such as \`${members.at(-1)!.name}\`: store plain copies of their objects`);
   }
-  for (const member of members.slice(known)) member.digest = look(member);
+  const added = members.slice(known);
+  if (added.length > 0) aside(asFound, () => added.forEach((member) => (member.digest = look(member))));
 }
 
 export function checkGetters(): void {
-  const changed = members?.find((member) => look(member) !== member.digest);
+  if (members === undefined) return;
+  let changed: Member | undefined;
+  aside(asFound, () => (changed = members!.find((member) => (look(member) ?? member.digest) !== member.digest)));
   if (changed === undefined) return;
   throw new TypeError(`\`${changed.name}\` has changed in an object that was put in a field before an \`await\`, and would not be stored: store a plain copy of that object`);
 }
@@ -59,16 +67,30 @@ function staysAbsent(holder: object, name: string | number): boolean {
   return !(name in holder) && !proxies.has(holder) && Object.hasOwn(Object.getPrototypeOf(holder) ?? Object.prototype, "constructor");
 }
 
-/** Reads a member at the time at which it was stored, since a getter that only follows the clock has lost no write. */
-function look({ holder, name, codec, nowMs }: Member): string {
+function asFound(name: string, value: unknown): unknown {
+  if (!found!.has(name)) found!.set(name, value);
+  return found!.get(name);
+}
+
+/**
+ * Reads a member with the time, the fields, the rows and the chance with which it was stored, since a getter that only follows those
+ * has lost no write. Nor has one that throws, as a revoked proxy does, and it has no digest.
+ */
+function look(member: Member): string | undefined {
   const start = at, realMs = scene.nowMs;
-  view.setFloat64(0, (scene.nowMs = nowMs), true);
+  let hasValue = false;
+  view.setFloat64(0, (scene.nowMs = member.nowMs), true);
+  answerFrom((found = member.found ?? new Map()));
   try {
-    return digestOf(codec, holder[name]);
+    const value = member.holder[member.name];
+    hasValue = true;
+    return digestOf(member.codec, value);
   } catch {
     seek(start);
-    return UNREADABLE;
+    return hasValue ? UNFIT : undefined;
   } finally {
+    if (found.size > 0) member.found = found;
+    answerFrom((found = undefined));
     view.setFloat64(0, (scene.nowMs = realMs), true);
   }
 }

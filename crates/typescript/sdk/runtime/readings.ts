@@ -19,6 +19,18 @@ export function digestOf(codec: Codec, value: unknown): string {
   return result;
 }
 
+let isNoting = true;
+
+/** Runs work of the runtime's own. It may call the app's getters, and the handler has not seen what those read. */
+export function unnoted(work: () => void): void {
+  isNoting = false;
+  try {
+    work();
+  } finally {
+    isNoting = true;
+  }
+}
+
 function stale(name: string): TypeError {
   return new TypeError(`\`${name}\` was read before an \`await\`, and another delivery has changed it since: read it again before you write it`);
 }
@@ -31,7 +43,7 @@ export class FieldReadings {
   constructor(private readonly look: (name: string) => string) {}
 
   note(name: string): void {
-    (this.all ??= new Map()).set(name, undefined);
+    if (isNoting) (this.all ??= new Map()).set(name, undefined);
   }
 
   /** Throws if the handler last read this before it waited, and another has changed it since. Nothing is lost if both remove it. */
@@ -72,6 +84,7 @@ export class RowReadings {
   private justForgotten: Map<string, boolean> | undefined = undefined;
 
   note(name: string, read: string | Look): void {
+    if (!isNoting) return;
     const fresh = (this.fresh ??= new Map());
     if (!fresh.has(name) && !this.earlier?.delete(name)) this.bytes += ROW_BYTES + name.length;
     fresh.set(name, read);

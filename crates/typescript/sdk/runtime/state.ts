@@ -8,7 +8,7 @@ import { Failure } from "../failure.ts";
 import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
 import { same } from "./engine.ts";
-import { digestOf, FieldReadings, RowReadings } from "./readings.ts";
+import { digestOf, FieldReadings, RowReadings, unnoted } from "./readings.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell } from "./wire.ts";
@@ -136,15 +136,32 @@ export function release(): void {
   first = undefined;
   if (self === undefined) return;
   if (standing === Standing.Destroyed) [fieldsRead, rowsRead].forEach((readings) => readings.forget());
-  fieldsRead.seal();
-  rowsRead.seal();
+  unnoted(sealAndFreeze);
   scene.type.fields.forEach(letGo);
   passed = undefined;
 }
 
+function sealAndFreeze(): void {
+  fieldsRead.seal();
+  rowsRead.seal();
+  scene.type.fields.forEach((_, name) => freeze(fields[name]));
+}
+
 function letGo(_: unknown, name: string): void {
-  freeze(fields[name]);
   fields[name] = undefined;
+}
+
+/** Runs work that leaves the actor alone, even one that is absent. `give` has the last word on what it finds in a field. */
+export function aside(give: (name: string, value: unknown) => unknown, work: () => void): void {
+  const realStanding = standing;
+  const real = [...scene.type.fields.keys()].map((name) => [name, Object.getOwnPropertyDescriptor(fields, name)] as const);
+  for (const [name, was] of real) {
+    if (was?.get === undefined) Reflect.defineProperty(fields, name, { get: () => give(name, was?.value), set() {}, configurable: true });
+  }
+  standing = Standing.Live;
+  unnoted(work);
+  standing = realStanding;
+  for (const [name, was] of real) was === undefined ? delete fields[name] : Reflect.defineProperty(fields, name, was);
 }
 
 export function destroy(): void {

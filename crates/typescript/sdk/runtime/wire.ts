@@ -5,7 +5,7 @@
 // One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
 // so a getter that asks while a value is being written does no harm.
 
-import { askHost, bytes, readText, writeText } from "./engine.ts";
+import { askHost, bytes, digest, readText, writeText } from "./engine.ts";
 
 /** In the order of `crank_abi::Ask`. */
 export const enum Ask {
@@ -169,16 +169,30 @@ export function begin(ask?: Ask): number {
   return at++;
 }
 
+/** While this is set, an ask that it has seen gets the answer that it got then, and the host is told nothing. */
+let answers: Map<string, any> | undefined;
+
+export function answerFrom(earlier: Map<string, any> | undefined): void {
+  answers = earlier;
+}
+
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
 export function ask(start: number): void {
-  const end = start + askHost(start, at - start);
+  const end = start + (answers === undefined ? askHost(start, at - start) : askOnce(start, answers));
   seek(end);
   seek(start);
 }
 
+function askOnce(start: number, answers: Map<string, Uint8Array>): number {
+  const question = digest(start, at - start), answer = answers.get(question) ?? bytes.slice(start, start + askHost(start, at - start));
+  answers.set(question, answer);
+  bytes.set(answer, start);
+  return answer.length;
+}
+
 /** Puts an ask that has no answer. */
 export function tell(start: number): void {
-  askHost(start, at - start);
+  if (answers === undefined) askHost(start, at - start);
   if (at > reached) reached = at;
   at = start;
 }

@@ -63,7 +63,8 @@ fn no_change_hides_behind_its_digest() {
 fn a_value_of_the_handlers_own_is_not_written_again_over_a_change() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     let run = |method, other| Actor::new(&module, "orders").interrupt(method, other).result();
-    for method in ["savesAgain", "spreads", "savesAllAgain", "savesInRounds", "savesEachInRounds"] {
+    let in_rounds = ["savesInRounds", "savesEachInRounds", "savesTheFirstInRounds"];
+    for method in ["savesAgain", "spreads", "savesAllAgain"].into_iter().chain(in_rounds) {
         let result = run(method, "cancel");
         assert!(format!("{result:?}").contains("read it again"), "{method}: {result:?}");
         assert_eq!(run(method, "idle"), Ok(Value::Null), "{method}");
@@ -121,6 +122,33 @@ fn a_getter_that_loses_nothing_does_no_harm() {
     let too_many = run("storesMany", 2_001);
     assert!(format!("{too_many:?}").contains("store plain copies"), "{too_many:?}");
     assert_eq!(run("followsTheClock", 2), Ok(json!([20, 20])));
+}
+
+#[test]
+fn a_getter_may_read_what_another_handler_changes() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let run = |method, other| Actor::new(&module, "meter").interrupt(method, other).result();
+    let results = [run("follows", "change"), run("follows", "end"), run("revokes", "idle")];
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!(run("goesOn", "change"), Ok(json!([11, 10, 0])));
+    let changed = run("mixes", "change");
+    assert!(format!("{changed:?}").contains("would not be stored"), "{changed:?}");
+}
+
+#[test]
+fn what_a_getter_reads_as_it_is_compared_is_not_read_by_the_handler() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let run = |method| Actor::new(&module, "lamp").interrupt(method, "change").result();
+    let results = ["addsAtOnce", "addsToAField", "addsToARow"].map(run);
+    assert_eq!(format!("{results:?}").matches("read it again").count(), 3, "{results:?}");
+}
+
+#[test]
+fn a_getter_that_is_compared_does_not_bring_back_its_actor() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let mut lamp = Actor::new(&module, "lamp");
+    lamp.interrupt("waits", "end").result().unwrap();
+    assert_eq!(lamp.root(), Value::Null);
 }
 
 #[test]

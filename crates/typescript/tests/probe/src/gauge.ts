@@ -1,6 +1,6 @@
 // Stored members that freezing does not hold still.
 
-import { actor, ctx, method } from "crankworks";
+import { actor, ctx, method, Table } from "crankworks";
 
 const pause = () => ctx.sleep(10);
 
@@ -72,5 +72,103 @@ export class Gauge {
     };
     for (let round = 0; round < rounds; round++) await pause();
     return [Date.now(), new Date().getTime()];
+  }
+}
+
+const dialOf = (read: () => number): Dial => ({
+  get level() {
+    return read();
+  },
+});
+
+/** Its getters read the actor, which others may rightly change. */
+@actor
+export class Meter {
+  count = 0;
+  rows = new Table<string, number>();
+  levels: number[] = [];
+  dial: Dial = { level: 0 };
+  first: Dial = dialOf(() => this.count);
+
+  @method idle(): void {}
+
+  @method change(): void {
+    this.count += 10;
+    this.rows.set("a", 10);
+  }
+
+  @method end(): void {
+    ctx.destroy();
+  }
+
+  @method async follows(): Promise<void> {
+    this.dial = dialOf(() => this.count + (this.rows.get("a") ?? 0) + Math.random());
+    await pause();
+  }
+
+  @method async mixes(): Promise<void> {
+    let extra = 0;
+    this.dial = dialOf(() => this.count + (this.rows.get("a") ?? 0) + extra);
+    await pause();
+    extra++;
+  }
+
+  @method async revokes(): Promise<void> {
+    const { proxy, revoke } = Proxy.revocable({ level: 1 }, {});
+    this.dial = proxy;
+    await pause();
+    revoke();
+  }
+
+  @method async goesOn(): Promise<number[]> {
+    this.dial = dialOf(() => this.count + (this.rows.get("a") ?? 0) + this.levels.length);
+    await pause();
+    this.count++;
+    await pause();
+    return [this.count, this.rows.get("a") ?? 0, this.dial.level];
+  }
+}
+
+@actor
+export class Lamp {
+  count = 0;
+  rows = new Table<string, number>();
+  dial: Dial = { level: 0 };
+
+  @method change(): void {
+    this.count += 10;
+    this.rows.set("a", 10);
+  }
+
+  @method end(): void {
+    ctx.destroy();
+  }
+
+  @method async waits(): Promise<void> {
+    this.dial = dialOf(() => Math.min(this.count, 0));
+    await pause();
+  }
+
+  @method async addsAtOnce(): Promise<void> {
+    const old = this.count;
+    this.dial = dialOf(() => Math.min(this.count, 0));
+    await pause();
+    this.count = old + 1;
+  }
+
+  @method async addsToAField(): Promise<void> {
+    const old = this.count;
+    this.dial = dialOf(() => Math.min(this.count, 0));
+    await pause();
+    await pause();
+    this.count = old + 1;
+  }
+
+  @method async addsToARow(): Promise<void> {
+    const old = this.rows.get("a") ?? 0;
+    this.dial = dialOf(() => Math.min(this.rows.get("a") ?? 0, 0));
+    await pause();
+    await pause();
+    this.rows.set("a", old + 1);
   }
 }

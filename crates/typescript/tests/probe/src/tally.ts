@@ -225,6 +225,14 @@ export class Orders {
     }
   }
 
+  @method async savesTheFirstInRounds(): Promise<void> {
+    const ids = "a b".split(" "), order = { id: "a", status: "" };
+    for (const status of ["new", "paid"]) {
+      this.rows.set(ids[0], { ...order, status });
+      await pause();
+    }
+  }
+
   @method async overwrites(): Promise<void> {
     for (const status of ["new", "paid"]) {
       this.save((this.last = { id: "a", status }));
