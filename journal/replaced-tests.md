@@ -313,3 +313,5 @@ That check changed one thing itself: the desks of `chaos` [repeat no call after 
 
 `sandbox/tests/kept.rs` first demanded that a load keeps less than 1 MiB. It now demands that a large module keeps less than 1 MiB more than a small one. An independent check found that *the first form was wrong, and this one is as strict* about the compiler:
 every module without a maximum holds 64 MiB of pristine memory, so the first could never pass. The second fails without the fix.
+
+A second independent check read that change of the clock: *as strict*. The replies come in the same order, no assertion was changed, and the time now moves forward as it does on a kernel.

@@ -29,3 +29,18 @@ To refuse every getter would have been simpler, but would fail correct code. A w
 
 A crank that ends in a wait takes more fuel: 11% with a small state, and 20% to 40% with a thousand objects or numbers in its fields. So the largest state with which a handler can wait is smaller by as much.
 Each member that is kept takes about 36,000 fuel in every later crank. A task that has stored more than 2,000 fails, and is told to store plain copies. No stored format changes. An app gets the fix when it is built again.
+
+## Independent check
+
+The comparison ran the app's getters as if the handler had, and four faults were reproduced with a getter that reads its own actor, or with a proxy:
+
+- What the getter read counted as read again, so a stale write to that field or row went through, and another's change was lost.
+- It brought back an actor that had been destroyed during the wait.
+- A correct handler failed if the getter's field or row was rightly changed, or if it drew a random number.
+- So did one that revoked a proxy after it had stored it.
+
+A getter is now read with the fields and the host's answers that it first found, and tells the host nothing. One that throws has not changed. What a getter reads while it is compared, sealed or frozen is not noted, and the fields are emptied only after all are frozen.
+`stale::what_a_getter_reads_as_it_is_compared_is_not_read_by_the_handler`, `a_getter_that_is_compared_does_not_bring_back_its_actor` and `a_getter_may_read_what_another_handler_changes` were each seen to fail without that.
+The cost is that a task keeps the old values that such a getter has read.
+
+A handler that changes a closure's variable after an await, and then stores its object again, still fails, as it would with a plain object that has been frozen (read). The members lie in the task's memory, so a restart keeps them (read).

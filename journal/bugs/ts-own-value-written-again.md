@@ -31,6 +31,9 @@ Of seventeen handlers that write in loops or twice, two were marked wrongly: the
 A key that is made from a loop's item or counter now counts as another key in each round, unless the object was made in an outer loop. `stale::one_value_may_be_written_to_more_rows_than_can_be_watched` was seen to fail without that.
 So a list of keys that names one row twice writes it twice, and the last writer wins.
 
+A second check found that this took a fixed key such as `ids[0]` for one that varies, so `savesTheFirstInRounds` wrote over a change and succeeded. The walk had taken a counter for its first value even after `++`.
+It no longer does, and a key is now judged in the later round. That handler was seen to fail its test without this.
+
 ## Where the line is
 
 `set(id, { status: "new" })`, an await, and `set(id, { status: "paid" })` holds nothing across the await but, at most, the parts from which both are made. Its second write is the very one that a handler makes with no first write, and

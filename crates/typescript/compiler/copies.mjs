@@ -20,6 +20,8 @@ const nameOf = ({ root, path }) => [root, ...path.map((step) => step.tokens), ""
 const isPrivate = (step) => step.name?.startsWith("#");
 const hasAccessor = (thing, step) => !thing.place && !thing.isActor && !thing.code && !thing.pull && get([thing], step).some((it) => it.code && ts.isAccessor(it.code.node));
 const readsIn = (value) => reach(value).flatMap((thing) => thing.place?.read?.id ?? []);
+/** Whether a key is made from a loop's item or a counter. After the first round, only a literal is still a plain number in a path or a tuple. */
+const varies = ({ name, tokens, parts }) => name === undefined && tokens.some((token) => token.includes("/*/") || (/^=\d+\/$/.test(token) && !parts?.includes(token.slice(1, -1))));
 /** Whether a clearing has thrown away what came to a place since any of these reads. */
 const drops = (place, reads) => ({ name, old }) => nameOf(place).startsWith(name) && old.some((id) => reads?.includes(id) ?? true);
 
@@ -195,7 +197,9 @@ class Copies {
     this.write(place, value, site);
     if (!this.now) return;
     const { waits } = this.now, sources = sourcesOf(value);
-    const isEarlier = (it) => it.waits < waits && overlaps(it.place, place) && it.sources.some((thing) => sources.includes(thing));
+    // A key that varies is another in each round, but what an outer loop has made for its item is likely to go under that item's key.
+    const isForSameKey = (it, thing) => !it.isOfEarlierRound || thing.round?.isOfLoop || !place.path.some(varies);
+    const isEarlier = (it) => it.waits < waits && overlaps(it.place, place) && it.sources.some((thing) => sources.includes(thing) && isForSameKey(it, thing));
     spend(this.stores.length);
     if (!this.isRepeat && this.stores.some(isEarlier)) this.rewritten.add(place.root);
     const wasEmpty = this.now.empty.some((name) => name.startsWith(nameOf(place)));
@@ -217,14 +221,10 @@ class Copies {
     }
   }
 
-  /** A loop's next round has another item, and another key that is made from an item or a counter, though the walk has one thing for all. */
+  /** A loop's next round has another item, though the walk has one thing for all. */
   forgetItems(from) {
     const isOne = (thing) => (thing.place ? thing.place.path.every((step) => Number.isNaN(Number(step.name ?? 0))) : thing.round?.isOpen);
-    const varies = (step) => step.name === undefined && step.tokens.some((token) => /[/=](\*|\d+)\//.test(token));
-    for (const store of this.stores.slice(from)) {
-      // What an outer loop has made for its item is likely to go under that item's key.
-      store.sources = store.sources.filter((thing) => isOne(thing) && (thing.round?.isOfLoop || !store.place.path.some(varies)));
-    }
+    this.stores.slice(from).forEach((store) => Object.assign(store, { sources: store.sources.filter(isOne), isOfEarlierRound: true }));
   }
 
   isFresh(thing) {

@@ -173,7 +173,9 @@ function array(walk, { elements }) {
 
 function assignment(walk, node) {
   const operator = node.operatorToken?.getText().slice(0, -1);
-  const give = (old) => (operator === "" ? evaluate(walk, node.right) : operator ? binary(walk, node, old(), operator) : walk.copies.mix(old()));
+  // A counter is no one constant once it has been stepped, whichever it began as.
+  const stepped = (old) => walk.copies.mix(old, constant("1"), constant("0"));
+  const give = (old) => (operator === "" ? evaluate(walk, node.right) : operator ? binary(walk, node, old(), operator) : stepped(old()));
   return assignTo(walk, targetOf(node), give, node.right ?? node);
 }
 

@@ -80,10 +80,9 @@ fn one_value_may_be_written_to_more_rows_than_can_be_watched() {
     let ids: Vec<_> = (0..6_000).map(|id| id.to_string()).collect();
     let argument = json!({"ids": ids, "template": {"id": "", "status": "new"}});
     let run = |method| Actor::new(&module, "orders").call(method, &argument).result();
-    assert_eq!(
-        ["loadsFromATemplate", "loadsByNumber"].map(run),
-        [Ok(Value::Null), Ok(Value::Null)]
-    );
+    for method in ["loadsFromATemplate", "loadsByNumber", "loadsByPlace"] {
+        assert_eq!(run(method), Ok(Value::Null), "{method}");
+    }
 }
 
 #[test]

@@ -225,10 +225,10 @@ export class Orders {
     }
   }
 
-  @method async savesTheFirstInRounds(): Promise<void> {
-    const ids = "a b".split(" "), order = { id: "a", status: "" };
+  @method async savesTheFirstInRounds(ids: string[] | null): Promise<void> {
+    const order = { id: "a", status: "" };
     for (const status of ["new", "paid"]) {
-      this.rows.set(ids[0], { ...order, status });
+      this.rows.set(ids?.[0] ?? "a", { ...order, status });
       await pause();
     }
   }
@@ -266,6 +266,13 @@ export class Orders {
   @method async loadsByNumber({ ids, template }: { ids: string[]; template: Order }): Promise<void> {
     for (let index = 0; index < ids.length; index++) {
       this.rows.set(`row ${index}`, template);
+      if (index % 500 === 0) await pause();
+    }
+  }
+
+  @method async loadsByPlace({ ids, template }: { ids: string[]; template: Order }): Promise<void> {
+    for (let index = 0; index < ids.length; index++) {
+      this.rows.set(ids[index], template);
       if (index % 500 === 0) await pause();
     }
   }
