@@ -2,6 +2,8 @@
 
 Reproduction: `archive-open-to-all`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A secure node made its `--archive` folder, which holds the whole history, readable by every user of the machine.

@@ -2,6 +2,8 @@
 
 Reproduction: none. It came with the fix of `shared-folder-away`.
 
+Found by an independent check of [shared-folder-away](shared-folder-away.md).
+
 ## How it showed
 
 `split_firms::a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_kernels` failed now and then. Its nodes are given `--archive` at a restart,

@@ -2,6 +2,8 @@
 
 Reproduction: `bad-sector-crash-loop`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An old segment gave a read error. The scrub met it and the node exited, after every start, although both peers had that file.

@@ -2,6 +2,8 @@
 
 Reproduction: `balance-never-had`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One client sold a share for 100 and, once that was confirmed, bought it back, again and again. With no fault, up to 0.8% of default reads of the

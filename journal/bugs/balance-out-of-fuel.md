@@ -2,6 +2,8 @@
 
 Reproduction: `balance-out-of-fuel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A firm with 35,000 symbols split by itself on 64 kernels. Its `balance` then failed with `out_of_fuel` for as long as it stayed busy.

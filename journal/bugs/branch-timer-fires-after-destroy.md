@@ -2,6 +2,8 @@
 
 Reproduction: `branch-timer-fires-after-destroy`
 
+Who found it is not recorded.
+
 ## How it showed
 
 A handler set a timer at a branch. The actor merged and was destroyed while that branch's kernel was cut off. The timer's handler still ran there. It could change no amount, but could send messages and publish events.

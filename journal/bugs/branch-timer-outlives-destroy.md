@@ -2,6 +2,8 @@
 
 Reproduction: `branch-timer-outlives-destroy`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A handler set a timer at a branch. The concert merged, was destroyed, and was opened again with 10 seats. The timer then made them 12.

@@ -2,6 +2,8 @@
 
 Reproduction: `build-ships-stale-module`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After a source file was replaced with an older copy, or the app was given a `[lib] name`, the build succeeded and gave the module from before.

@@ -2,6 +2,8 @@
 
 Reproduction: `node/views::a_queue_that_is_full_of_calls_to_one_actor_takes_one_to_its_neighbour`
 
+Who found it is not recorded.
+
 ## How it showed
 
 It was found while trying variants of [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md). With a leader's queue full of calls to one actor, a call to an idle actor got 429.

@@ -2,6 +2,8 @@
 
 Reproduction: `client-says-refused-after-effect`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A call ended `unknown`, and was sent again as the READMEs show. It then ended `refused`, since no node could be reached or its key had expired.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its tests.
 
+Who found it is not recorded.
+
 ## How it showed
 
 Against a stand-in that answers 504 `timeout` at once, they sent the call again after 4 to 8 ms, where the Rust client waits 200 ms or more.

@@ -2,6 +2,8 @@
 
 Reproduction: `clients-starve-peers`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Eight connections to each node sent HTTP/2 heads that are costly to unpack. Leaders resigned, and no trade settled.

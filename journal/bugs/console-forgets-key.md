@@ -2,6 +2,8 @@
 
 Reproduction: none but its test.
 
+Found by an independent check of [client-says-refused-after-effect](client-says-refused-after-effect.md).
+
 ## How it showed
 
 The form says that a call which ended unknown is applied once if it is sent again. After another method had been chosen in between, or the page reloaded, it was applied twice.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test.
 
+Who found it is not recorded.
+
 ## How it showed
 
 The dialog keeps one key for all tries of an order, but only remedies sent it. So a resume that had ended 504, and was sent again, was a new command, and undid a pause that another operator had given in between.

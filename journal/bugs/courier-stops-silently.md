@@ -2,6 +2,8 @@
 
 Reproduction: `courier-stops-silently`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 The shared store lacked an early segment that the nodes had pruned. After their next restart they archived nothing more, and logged nothing.

@@ -2,6 +2,8 @@
 
 Reproduction: `crank-call-says-refused-but-settled`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `crank call` ended `unknown`. Run again with its key, during an outage or after the key's window, it said `refused` of a trade that settled.

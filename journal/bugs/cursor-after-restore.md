@@ -2,6 +2,8 @@
 
 Reproduction: `cursor-after-restore`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A reader had handled five events when its cluster was lost. The export had two. The restored cluster emitted four more, and the reader got only the last, with no error.

@@ -2,6 +2,8 @@
 
 Reproduction: `cut-off-door-reads-with-revoked-token`
 
+Found by [the check of the promises](../checking-the-promises.md).
+
 ## How it showed
 
 [A leader refused calls](suspended-node-honours-revoked-token.md) that a node had admitted without knowing of a revocation, but it answered that node's reads.

@@ -2,6 +2,8 @@
 
 Reproduction: `cut-off-follower-says-serving`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After 30 s without a leader it was 1,300 batches behind, and `crank status` reported nothing. Operators take `serving` as leave to stop the next node.

@@ -2,6 +2,8 @@
 
 Reproduction: `damaged-tail-ignored`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One flipped bit in a tail shrank an export from 408 batches to 8, with exit status 0.

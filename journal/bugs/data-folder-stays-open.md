@@ -2,6 +2,8 @@
 
 Reproduction: `data-folder-stays-open`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A node that was given `--join-secret` on a folder that it already had left its log readable by every user of the machine.

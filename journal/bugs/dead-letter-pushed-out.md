@@ -2,6 +2,8 @@
 
 Reproduction: `dead-letter-pushed-out`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One request that caused 1,000 failures made a confirmed payment's dead letter vanish, so it could never be retried. A letter of over 16 KiB could never be retried either.

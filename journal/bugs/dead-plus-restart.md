@@ -2,6 +2,8 @@
 
 Reproduction: `dead-plus-restart`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One node of three was dead, and another merely restarted. Their kernel refused all input for good, and so did one of five in which two restarted. The only remedy on offer was a vouch.

@@ -2,6 +2,8 @@
 
 Reproduction: `deep-frames-stop-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One call of a crafted module halted every replica. It was in the log, so neither a restart nor a repair helped.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/shops::a_deposit_that_fails_adds_nothing_though_its_handler_goes_on`
 
+Who found it is not recorded.
+
 ## How it showed
 
 A handler deposited seats and an asset that was full. It was told that the deposit had failed, and went on. The shop had gained the seats.

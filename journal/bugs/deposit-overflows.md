@@ -2,6 +2,8 @@
 
 Reproduction: `deposit-overflows`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An actor with 8,000 assets was split, and one branch had a burst of credits. A deposit of 10^9 on top of 10^6 then failed for as long as the actor stayed split.

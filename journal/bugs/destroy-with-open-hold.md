@@ -2,6 +2,8 @@
 
 Reproduction: `destroy-with-open-hold`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A shop held 1,000, was destroyed, and was opened again with 10. When the old hold was released, the shop sold 1,010.

@@ -2,6 +2,8 @@
 
 Reproduction: `dev-memory`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After one deploy, each idle node held 480 MiB, so `crank dev --nodes 320` exhausted 128 GiB.

@@ -2,6 +2,8 @@
 
 Reproduction: `doubts-outlive-their-keys`
 
+Found by [a chaos run](../chaos.md).
+
 ## How it showed
 
 A chaos run of 22 minutes (groups of three, seed 828370848, `--secure --moves`, a very busy machine) failed the check `tidewater load`, and no other. Settlements

@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It is a sibling of [erased-on-old-comparison](erased-on-old-comparison.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 The leader had sent five segments, and the store lost one. A follower whose courier had not looked yet was erased, and kept nothing. Its successor would not have fetched that segment, since the leader counts it as stored.

@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It is a sibling of `pruned-on-old-comparison`.
 
+Found by an independent check of [pruned-on-old-comparison](pruned-on-old-comparison.md).
+
 ## How it showed
 
 A segment rotted in the shared store while a replica still had it. The replica was erased, as when its kernel moves, and its intact copy was gone.

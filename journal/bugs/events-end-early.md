@@ -2,6 +2,8 @@
 
 Reproduction: `events-end-early`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A reader got 130 of 1,500 events and no error, in all three clients.

@@ -2,6 +2,8 @@
 
 Reproduction: `evidence-lost-at-a-kill`
 
+Found by [the check of the promises](../checking-the-promises.md).
+
 ## How it showed
 
 A replica was made to diverge, and its node was killed as soon as it said `halted`. In three of six tries `crank divergence` then found that it had "saved no evidence".

@@ -2,6 +2,8 @@
 
 Reproduction: `export-omits-answers`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 The leader answered a request and was paused. An export left that request out, and a majority signed that it held all until a later time.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [deposit-half-made](deposit-half-made.md).
 
+Found by an independent check of [deposit-half-made](deposit-half-made.md).
+
 ## How it showed
 
 A handler deposited seats and an asset that was full, went on, slept and failed. Nothing had changed. In TypeScript the request ended as `failed`, but in Rust as `stalled`.

@@ -2,6 +2,8 @@
 
 Reproduction: `failed-vouch-stops-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An operator vouched at a node that was cut off, and the command failed. When that node was back, its kernel was reopened, and refused all input

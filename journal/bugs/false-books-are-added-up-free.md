@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/false_books`
 
+Found by an independent check of [typescript-cannot-read-rusts-split](typescript-cannot-read-rusts-split.md).
+
 ## How it showed
 
 A guest that was written by hand stored an account of 500 KB, and asked for its total. The kernel went through all of it, and the whole view took 9,513 fuel. A view can ask several hundred thousand times.

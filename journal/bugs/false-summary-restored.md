@@ -2,6 +2,8 @@
 
 Reproduction: `false-summary-restored`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A forger changed the summary in a checkpoint's manifest. `replay` passed the export, and a cluster that was founded on it could never be exported.

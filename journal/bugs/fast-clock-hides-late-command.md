@@ -2,6 +2,8 @@
 
 Reproduction: the story `delays::a_fast_clock_does_not_let_a_resume_lift_a_later_pause`
 
+Found by an independent check of [late-command-undoes-later-one](late-command-undoes-later-one.md).
+
 ## How it showed
 
 A resume was held up for two seconds between its node and the leader, and that node's clock was 1.5 s fast. A pause was confirmed meanwhile. The resume lifted it.

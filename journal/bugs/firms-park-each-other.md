@@ -2,6 +2,8 @@
 
 Reproduction: `firms-park-each-other`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With `runaway_backlog` at 2,000, two firms traded both ways. Both were parked, and their trades and holds stayed open until an operator resumed them.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/fairness::a_costly_message_to_each_of_many_vats_does_not_make_a_newcomer_wait_for_them_all`
 
+Found by an independent check of [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md).
+
 ## How it showed
 
 An actor sent twelve others a message each that spins out its fuel. A call to an idle actor then waited for eleven of those cranks.

@@ -3,6 +3,8 @@
 Reproduction: none with real nodes. The test below shows it. The simulator led to it at seed 5063 of `--only majority-wipe,paused-vat`, once `check_legs` no longer skipped seeds with messages that were too old
 to be listed, and with the room for recent messages cut to 24 KiB for that run. The judge's first form had made the same mistake as the kernel, and that was what failed there.
 
+Found by the simulator.
+
 ## How it showed
 
 A reply that told of an effect waited at a paused caller. The callee's kernel lost the batch that had made the effect. The caller was resumed, and told its client that all was done. Its kernel listed nothing.

@@ -2,6 +2,8 @@
 
 Reproduction: the story `delays::refusals_begin_within_two_seconds_of_losing_the_majority`
 
+Who found it is not recorded.
+
 ## How it showed
 
 It once came after 2.4 s. In the story, with the leader and one follower paused and a call every 20 ms, it came just after 2 s.

@@ -2,6 +2,8 @@
 
 Reproduction: `first-value-forgotten`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A call set a new account's limit to 100, which was also its first value. After an upgrade whose accounts begin with 1,000, the limit was 1,000.

@@ -2,6 +2,8 @@
 
 Reproduction: its test.
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 The review saw it with links that flapped every 0.3 s, and left no script. In the simulator, single trades waited for 6 and 7.6 s.

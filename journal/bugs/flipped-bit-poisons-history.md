@@ -2,6 +2,8 @@
 
 Reproduction: `flipped-bit-poisons-history`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A bit flipped in a log entry that a replica had already run. The replica wrote that batch to its history and stayed `serving`. Exports took its copy and

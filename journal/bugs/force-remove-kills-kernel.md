@@ -2,6 +2,8 @@
 
 Reproduction: `force-remove-kills-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Two of a kernel's three nodes were down. `crank nodes remove` waited for ever, and `--force` removed both. Their numbers were spent, so no disk,

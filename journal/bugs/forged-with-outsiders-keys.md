@@ -2,6 +2,8 @@
 
 Reproduction: `forged-with-outsiders-keys`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `crank replay --keys` passed an invented history that was signed with the keys of two spare nodes, which had been removed.

@@ -2,6 +2,8 @@
 
 Reproduction: `former-member-halts-after-vouch`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Node 3's replica moved away, and it deleted its data. After a vouch it was wanted again, and halted for good as "left out". The kernel was never healed.

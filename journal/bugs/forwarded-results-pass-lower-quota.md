@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/keys::a_quota_that_is_lowered_on_one_kernel_bounds_the_results_that_others_send_it`
 
+Found by an independent check of [forwarded-results-pass-quota](forwarded-results-pass-quota.md).
+
 ## How it showed
 
 With `result_bytes` lowered to ten results on one kernel, fifty forwarded requests all had their results kept there.

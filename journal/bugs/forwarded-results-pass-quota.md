@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/keys::requests_that_are_answered_from_another_kernel_keep_only_so_many_results`
 
+Found by an independent check of [kept-results-exhaust-memory](kept-results-exhaust-memory.md).
+
 ## How it showed
 
 Fifty requests were admitted together and forwarded to another kernel. All fifty large results were kept, with a quota of ten.

@@ -2,6 +2,8 @@
 
 Reproduction: `fresh-command-called-overtaken`. It came with the fix of [late-command-undoes-later-one](late-command-undoes-later-one.md).
 
+Found by an independent check of [prompt-command-overtaken](prompt-command-overtaken.md).
+
 ## How it showed
 
 A node was stopped for 0.6 s while a client kept a connection to it. Seconds later a pause was confirmed, and then a resume was sent over that connection. It got `409 overtaken`.

@@ -2,6 +2,8 @@
 
 Reproduction: `fuel-lasts-minutes`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A loop of ten instructions stopped its kernel for over nine minutes.

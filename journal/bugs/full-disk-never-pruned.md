@@ -2,6 +2,8 @@
 
 Reproduction: `full-disk-never-pruned`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 All history was sent and none deleted, and the node refused input although there was room to prune again.

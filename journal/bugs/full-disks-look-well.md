@@ -2,6 +2,8 @@
 
 Reproduction: `full-disks-look-well`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Every call got 503, while `crank status` said that all replicas served, and every `/readyz` was 200.

@@ -2,6 +2,8 @@
 
 Reproduction: `gap-never-cuts-log`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Once a segment was lost on every replica, the log grew in memory and on the disk by all input.

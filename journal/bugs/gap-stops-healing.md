@@ -2,6 +2,8 @@
 
 Reproduction: none but the tests. It came with the fix of [gap-never-cuts-log](gap-never-cuts-log.md).
 
+Found by an independent check of [gap-never-cuts-log](gap-never-cuts-log.md).
+
 ## How it showed
 
 Every replica had lost a segment, and then one of them died. Its successor stayed a learner for good, so the kernel went on with two voters.

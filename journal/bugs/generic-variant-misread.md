@@ -2,6 +2,8 @@
 
 Reproduction: none but its tests. It was left by [hidden-variant-misread](hidden-variant-misread.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 `ctx.call` sent a `Sell { qty }` of an `Order<T>`, which arrived as an earlier, narrower `Buy { qty }`. The request was confirmed. The same happened to an enum with a lifetime or with `#[serde(bound)]`, and to a result that a method returned by reference.

@@ -2,6 +2,8 @@
 
 Reproduction: `given-up-history-deleted`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After a vouch, a replica went on from an older checkpoint, and deleted each later segment on its disk as it wrote a new one in that place. They were the

@@ -2,6 +2,8 @@
 
 Reproduction: `halt-lost-with-log`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A replica diverged, and was killed while its slow log had yet to save the halt. Another had saved it, and then a bit of its log flipped. Both came back

@@ -2,6 +2,8 @@
 
 Reproduction: `healthy-kernel-refuses-all`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One kernel was down, and 2,000 trades a second needed it. Within twenty seconds a healthy kernel's leader refused 80 to 95% of the trades that stayed within that kernel.

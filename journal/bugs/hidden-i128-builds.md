@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [rust-state-never-readable](rust-state-never-readable.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 An `i128` behind an alias inside a tagged enum built and deployed, and each call that would store it failed.

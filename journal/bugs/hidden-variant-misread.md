@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [untagged-variant-misread](untagged-variant-misread.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A `Sell { qty }` from a client or from `ctx.call` arrived as a `Buy { qty }`, and the request was confirmed.

@@ -2,6 +2,8 @@
 
 Reproduction: `hold-granted-after-vouch`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A branch had asked its home for a hold when its kernel lost batches. The home recovered, and then granted it. Nobody ever ended that hold.

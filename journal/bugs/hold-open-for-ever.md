@@ -2,6 +2,8 @@
 
 Reproduction: `hold-open-for-ever`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After a vouch, the operator closed a trade's incidents. The buyer still showed 1,000, and could spend none of it. The library's private `end_hold`, sent by hand, freed the amount, and corrupted the account if it was sent twice.

@@ -2,6 +2,8 @@
 
 Reproduction: `hot-actor-starves-neighbours`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 While one firm had 500,000 messages queued, of 290,000,000 fuel each, trades between other firms waited 18 to 20 s, and over 100,000 attempts got 429.

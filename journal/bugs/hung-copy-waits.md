@@ -2,6 +2,8 @@
 
 Reproduction: none but the tests. It is what was left of [one-full-disk-stops-healing](one-full-disk-stops-healing.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 In the toy cluster a node died, and a replica of its was sent to a node that answers and has room, but never finishes a copy. That kernel stayed one replica short.

@@ -2,6 +2,8 @@
 
 Reproduction: `levers::an_order_that_changed_nothing_overtakes_an_earlier_one`
 
+Found by an independent check of [late-command-undoes-later-one](late-command-undoes-later-one.md).
+
 ## How it showed
 
 An order about the cluster map was held up. The operator then ordered that things stay as they were, and got 200. The first order took effect after that.

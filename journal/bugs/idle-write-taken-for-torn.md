@@ -2,6 +2,8 @@
 
 Reproduction: none but the test.
 
+Found by an independent check of [sound-log-called-damaged](sound-log-called-damaged.md).
+
 ## How it showed
 
 A lone node confirmed a request and fell idle. In a copy of its folder, as a crash would leave it, one bit of that request was flipped. The log opened without a word.

@@ -2,6 +2,8 @@
 
 Reproduction: `join-secret-read-once`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A node whose certificate had expired never got another, although it had been given the new secret's file.

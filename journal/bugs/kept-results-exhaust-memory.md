@@ -2,6 +2,8 @@
 
 Reproduction: `kept-results-exhaust-memory`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 2,000 requests of 100 bytes, each with a result of 1 MB, pinned over 2 GB on every replica.

@@ -2,6 +2,8 @@
 
 Reproduction: `kept-versions-slow-deploys`. It was left by [long-manifest-stops-kernel](long-manifest-stops-kernel.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 With eight versions of a megabyte each, of which none could stand in for another, a deploy took 10 s.

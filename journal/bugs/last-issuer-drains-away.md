@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It came with the fix of [orders-report-falsely](orders-report-falsely.md).
 
+Found by an independent check of [orders-report-falsely](orders-report-falsely.md).
+
 ## How it showed
 
 A seed was being removed. While its replicas moved, the other seeds lost their keys. The removal ended all the same, and left nobody to renew certificates.

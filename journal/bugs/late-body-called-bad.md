@@ -2,6 +2,8 @@
 
 Reproduction: `late-body-called-bad`
 
+Found by [the check of the promises](../checking-the-promises.md).
+
 ## How it showed
 
 In a full run of `checks/promises`, a node was paused for 3.5 s between a call's head and its body. It then answered 400 `bad_request`, and the rule `shape` objected.

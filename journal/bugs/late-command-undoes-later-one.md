@@ -2,6 +2,8 @@
 
 Reproduction: `late-command-undoes-later-one`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A resume and a deploy waited at a paused node. When it woke, they undid a pause and a rollback that had been confirmed since.

@@ -2,6 +2,8 @@
 
 Reproduction: `late-install-drops-next-module`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 In seed 77003621 a kernel refused an `Activate` for a module that it had installed.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/quotas::a_letter_that_comes_amid_a_flood_of_its_own_principal_is_kept`
 
+Found by an independent check of [dead-letter-pushed-out](dead-letter-pushed-out.md).
+
 ## How it showed
 
 1,400 requests each left one dead letter, from a sender of its own. The letters of payers who came late in that flood were dropped with the flood's, and could never be retried.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its tests. It was left by [vouch-overlooks-slow-survivor](vouch-overlooks-slow-survivor.md).
 
+Found by an independent check of [vouch-overlooks-slow-survivor](vouch-overlooks-slow-survivor.md).
+
 ## How it showed
 
 A kernel was vouched for and went on. Later, nodes 2 and 3 confirmed a request while node 1 was down. Then node 2 lost its disk, and node 3 was down for a while, which loses nothing. An operator asked what a vouch would

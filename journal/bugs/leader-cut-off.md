@@ -2,6 +2,8 @@
 
 Reproduction: `leader-cut-off`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A leader was cut off from three nodes that held no replica of its kernel. They refused every request for it for as long as the cut lasted, and the status said that all was well.

@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It is what the fix of `export-omits-answers` had left.
 
+Found by an independent check of [export-omits-answers](export-omits-answers.md).
+
 ## How it showed
 
 With only a follower in reach, `crank history export` wrote what that had and exited with 0. It said only that the end was not signed.

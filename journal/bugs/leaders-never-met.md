@@ -2,6 +2,8 @@
 
 Reproduction: `leaders-never-met`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One link of three was cut, and a kernel then changed its leader. Trades between the two kernels hung with their holds open until the link was back.

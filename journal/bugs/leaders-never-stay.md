@@ -2,6 +2,8 @@
 
 Reproduction: `checks/promises/run --cluster roomy --fault cut_between_leaders`, on a busy machine.
 
+Found by [the check of the promises](../checking-the-promises.md).
+
 ## How it showed
 
 In [a full run](../checking-the-promises.md#the-failure-on-a9fa1a2), a group of five had one link cut and three followers restarted. They took 5 to 17 seconds to load their kernels.

@@ -2,6 +2,8 @@
 
 Reproduction: `learn-cash-without-a-trade`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A firm with an ordinary token found another's cash to within about 1,000, and no trade could have settled.

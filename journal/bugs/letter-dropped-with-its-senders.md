@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/quotas::a_letter_is_kept_though_other_requests_have_left_many_by_way_of_the_same_sender`
 
+Who found it is not recorded.
+
 ## How it showed
 
 Thirteen requests each had one relay leave a dead letter of 1 MB. A payer's small letter from that relay was then dropped, though the kernel had room for 500 MiB more. It was counted, and a replay finds it, but it cannot be retried.

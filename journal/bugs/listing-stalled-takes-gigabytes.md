@@ -2,6 +2,8 @@
 
 Reproduction: `listing-stalled-takes-gigabytes`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Fifty requests of 1 MB had stalled. One listing of them took over thirty times that memory.

@@ -2,6 +2,8 @@
 
 Reproduction: `log-files-never-freed`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Dead log files filled the disk. The node then took no input, so it wrote nothing and never freed them.

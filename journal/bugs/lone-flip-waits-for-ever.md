@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It is what was left of [flipped-bit-poisons-history](flipped-bit-poisons-history.md).
 
+Found by an independent check of [flipped-bit-poisons-history](flipped-bit-poisons-history.md).
+
 ## How it showed
 
 A bit of a batch flipped in memory before the batch was written. The replica asked its disk, which had the same bytes, and had no peer to ask.

@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It is a sibling of `schema-hangs-kernel`.
 
+Found by an independent check of [schema-hangs-kernel](schema-hangs-kernel.md).
+
 ## How it showed
 
 An app declared 100,000 methods. Its second deploy stopped a kernel for 31 s, and its third for 38 s.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/lost_timers::a_timer_does_not_change_a_successor_though_its_kernel_has_lost_the_news_of_the_destroy`
 
+Found by an independent check of [branch-timer-fires-after-destroy](branch-timer-fires-after-destroy.md).
+
 ## How it showed
 
 It was found by trying to break [branch-timer-fires-after-destroy](branch-timer-fires-after-destroy.md). A shop set a timer at a branch to add 2 seats, merged, and was destroyed. A new shop of that name opened with 10.

@@ -2,6 +2,8 @@
 
 Reproduction: `lost-trade-has-no-incident`, which was a kernel test and has no script
 
+Who found it is not recorded.
+
 ## How it showed
 
 A trade had ended when its buyer's kernel lost the batches with its leg. The seller kept the cash, so 200 had become 220, and nothing was listed.

@@ -2,6 +2,8 @@
 
 Reproduction: none but the tests. It came with the fix of [gap-never-cuts-log](gap-never-cuts-log.md).
 
+Found by an independent check of [gap-stops-healing](gap-stops-healing.md).
+
 ## How it showed
 
 A replica does not wait for a segment that all peers have denied having. It went on saying `serving` in three cases in which that was no longer true: a peer had supplied the segment

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/quotas::the_letters_of_requests_that_wake_together_are_bounded`
 
+Found by an independent check of [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md).
+
 ## How it showed
 
 600 small requests to as many actors were admitted, and slept until the same moment. Each then sent a message of 1 MB that fails. All 600 became dead letters, though a principal's are [stopped](letter-dropped-with-its-senders.md) at about 256 MiB.

@@ -2,6 +2,8 @@
 
 Reproduction: `migration-fails-a-message`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A scan that ran on rows of the new shape ran out of fuel on the same rows in the old shape, and its message became a dead letter.

@@ -2,6 +2,8 @@
 
 Reproduction: `cargo xtask sim --seed 7100188`, on `190d043`.
 
+Found by the simulator.
+
 ## How it showed
 
 A kernel lost an upgrade with its batches, and the app was rolled back. The newer module was then installed there again, and the paused vats were resumed.

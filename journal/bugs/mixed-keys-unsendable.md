@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [number-keys-unsendable](number-keys-unsendable.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 An argument has a `BTreeMap<u64, _>` and a `BTreeMap<String, _>`, both inside `tag` alone, `untagged` or `flatten`. If the second has a key such as `"7"`, a client's call is refused as a bad argument. Nothing is changed or misread.

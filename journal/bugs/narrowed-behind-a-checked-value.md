@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [nested-keys-narrowed](nested-keys-narrowed.md).
 
+Found by an independent check of [nested-keys-narrowed](nested-keys-narrowed.md).
+
 ## How it showed
 
 The deploy check lets `BTreeMap<u64, _>` become `BTreeMap<u16, _>`, and a `String` a `SocketAddr`, if they come after a `Currency` in a tuple, or are flattened into a struct that has one.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md).
 
+Found by an independent check of [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md).
+
 ## How it showed
 
 An `untagged` enum has the variants `(Account, BTreeMap<u64, _>)` and `(String, BTreeMap<u8, _>)`. `Account` has a `try_from` that takes none of the usual values, and no example. The schema stayed the same if the `u64` became a `u16`.

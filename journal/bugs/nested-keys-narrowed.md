@@ -2,6 +2,8 @@
 
 Reproduction: none but its tests. It was left by [upgrade-narrows-map-keys](upgrade-narrows-map-keys.md) and [upgrade-narrows-string](upgrade-narrows-string.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 The deploy check let `BTreeMap<u64, _>` become `BTreeMap<u16, _>`, and a `String` a `SocketAddr`, in the struct of `#[serde(tag = "kind")] enum { Buy(Order) }`, in anything flattened, and in the values of a map whose keys are an enum.

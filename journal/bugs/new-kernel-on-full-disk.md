@@ -2,6 +2,8 @@
 
 Reproduction: `new-kernel-on-full-disk`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 The node could not make the new kernel's folder, and exited with all its other replicas.

@@ -2,6 +2,8 @@
 
 Reproduction: `no-time-for-good`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One node of three was down, and one clock an hour off. After some seconds of late messages the kernel took no call, for good.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It came with the fix of [number-keys-unsendable](number-keys-unsendable.md).
 
+Found by an independent check of [number-keys-unsendable](number-keys-unsendable.md).
+
 ## How it showed
 
 With `#[serde(untagged)] enum { Limit(Limit), Lots(BTreeMap<u64, u64>) }`, a client's `{"0": 5, "1": 7}` arrived as `Limit { qty: 5, price: 7 }`.

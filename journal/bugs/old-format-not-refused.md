@@ -2,6 +2,8 @@
 
 Reproduction: `old-format-not-refused`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A build called a true export of an earlier build false, and called its sound logs damaged. In a rolling upgrade the app vanished while replicas said `serving`.

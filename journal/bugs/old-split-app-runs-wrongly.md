@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/shops::a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_cut_off`, with the shop as it was built before [timer-of-a-closed-branch](timer-of-a-closed-branch.md) was fixed
 
+Found by an independent check of [timer-of-a-closed-branch](timer-of-a-closed-branch.md).
+
 ## How it showed
 
 The old module was deployed. A timer of a destroyed shop then gave its successor 2 seats.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its tests. It was left by [old-task-moves-a-row](old-task-moves-a-row.md) and [old-task-swaps-rows](old-task-swaps-rows.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A task from before an upgrade took a frozen card out of its map and put it in another map, the root value, a message, an undo or its result. The card arrived thawed, and the request was confirmed.

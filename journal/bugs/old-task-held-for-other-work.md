@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It came with the fix of [old-task-carries-a-value](old-task-carries-a-value.md).
 
+Found by an independent check of [old-task-carries-a-value](old-task-carries-a-value.md).
+
 ## How it showed
 
 A task from before an upgrade took a frozen card out of its map, changed the root value, awaited a call and would then have put the card back. It was held back until a version with `may_drop` was deployed, though it drops nothing.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [old-task-wipes-new-field](old-task-wipes-new-field.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A task from before an upgrade took a row out of a map and put it under another key. What only the new shape could say was gone, and the call was confirmed.

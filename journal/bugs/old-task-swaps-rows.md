@@ -2,6 +2,8 @@
 
 Reproduction: none but its tests. It was left by [old-task-moves-a-row](old-task-moves-a-row.md), as a part of `old-task-carries-a-value`.
 
+Found by an independent check of [old-task-moves-a-row](old-task-moves-a-row.md).
+
 ## How it showed
 
 A task from before an upgrade exchanged two rows of a map. What only the new shape could say stayed with the keys, whatever `is_move` would have said. A row that it copied to a new key, and removed after an await, lost those fields.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It came with an attempt to fix [old-task-held-for-other-work](old-task-held-for-other-work.md).
 
+Found by an independent check of [old-task-held-for-other-work](old-task-held-for-other-work.md).
+
 ## How it showed
 
 A task from before an upgrade looped for ever: it took a card out, put it in an archive less a fee, and slept. The new version had frozen that card. The card left its map, and no vat was paused.

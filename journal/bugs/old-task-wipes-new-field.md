@@ -2,6 +2,8 @@
 
 Reproduction: `old-task-wipes-new-field`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A task from before an upgrade took a row out of a map and put it back. The new version's `frozen` was lost.

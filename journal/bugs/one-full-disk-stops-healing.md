@@ -2,6 +2,8 @@
 
 Reproduction: `one-full-disk-stops-healing`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A newcomer whose disk was short of room was given a replica, and never finished fetching it. Another node then died, and none of its replicas was rebuilt,

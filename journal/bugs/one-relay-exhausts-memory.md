@@ -2,6 +2,8 @@
 
 Reproduction: `one-relay-exhausts-memory`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One request of 400 KB asked for 100,000 nested tasks, of which the first 1,500 took 2 GB on every replica. It went on after a restart.

@@ -2,6 +2,8 @@
 
 Reproduction: `orders-report-falsely`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `crank move replica` and `move leader` to a node that was down exited with 0, and said that the kernel was there. `crank nodes remove --no-wait` failed, and the

@@ -2,6 +2,8 @@
 
 Reproduction: `outbound-quota-stalls-undo`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 While a stranger had 1,000 calls open to a slow server, an order's refund failed as `unsent`, and the order stalled with its charge in place.

@@ -2,6 +2,8 @@
 
 Reproduction: simulator seed 1799168654000189 with `--sagas`, at `f9b989a`, and the test below.
 
+Found by the simulator.
+
 ## How it showed
 
 A minute after the last fault, three healthy replicas still cut 86 batches a second, and no client had been given an outcome for 50 seconds. Every attempt ended as 429 or 504.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/quotas::a_large_request_does_not_fail_midway_for_other_requests_of_its_principal`
 
+Found by an independent check of [one-relay-exhausts-memory](one-relay-exhausts-memory.md).
+
 ## How it showed
 
 1,400 requests were admitted while they were small, and then grew until the kernel was full. A request to another actor then failed as it grew. A flood of large results did the same to a request

@@ -2,6 +2,8 @@
 
 Reproduction: none with real nodes. The test below shows it.
 
+Who found it is not recorded.
+
 ## How it showed
 
 A split actor was paused while its reopened kernel still waited for its peers' tallies. The kernel's tests then found that a restored kernel differed from the live one.

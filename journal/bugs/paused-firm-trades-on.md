@@ -2,6 +2,8 @@
 
 Reproduction: `paused-firm-trades-on`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An operator merged a busy firm and paused it, as the documents said. It had split again in between, and spent 400,000 in the next five seconds.

@@ -2,6 +2,8 @@
 
 Reproduction: `paused-mid-merge-unreadable`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Each read of such a firm ran for its whole time limit and got 503, until the firm was resumed. The documents say that a paused vat can be read.

@@ -2,6 +2,8 @@
 
 Reproduction: `paused-node-applies-twice`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A trade waited in the socket of a paused node, and its client repeated it elsewhere under the same key. The node woke after the key was

@@ -2,6 +2,8 @@
 
 Reproduction: `paused-through-a-vouch-unreadable`, which was a kernel test and has no script
 
+Who found it is not recorded.
+
 ## How it showed
 
 Each read got 503 until the actor was resumed. A home that was paused before it had heard of the loss could also show changes that were lost.

@@ -2,6 +2,8 @@
 
 Reproduction: `absences::a_trade_that_waited_behind_other_requests_on_its_connection_does_not_settle_again`
 
+Found by an independent check of [paused-node-applies-twice](paused-node-applies-twice.md).
+
 ## How it showed
 
 A client sent several requests ahead on one HTTP/1.1 connection, and was slow to read their answers. The last was a trade, which it repeated elsewhere under the same key.

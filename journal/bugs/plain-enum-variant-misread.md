@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [generic-variant-misread](generic-variant-misread.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 An `untagged` enum derives serde's traits by itself, and has a narrower variant before a wider one, as `Side(Side)` before `Text(String)`. The deploy takes it. A `Text("Buy")` is stored with no error, and comes back as `Side(Buy)`.

@@ -2,6 +2,8 @@
 
 Reproduction: `pooled-home-overspends`, which was a kernel test and has no script
 
+Found by an independent check of [vouch-repeats-a-merge](vouch-repeats-a-merge.md).
+
 ## How it showed
 
 Six booths of one vat had split and sold 20 of their 100 items at a branch. Their kernel lost the splits, and some then sold 90 more.

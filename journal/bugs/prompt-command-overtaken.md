@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It came with the fix of [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md).
 
+Found by an independent check of [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md).
+
 ## How it showed
 
 A client gave two changes of the policy on one connection, and sent the second as soon as the first was answered. The other two nodes were stopped for 170 ms to make the first slow.

@@ -2,6 +2,8 @@
 
 Reproduction: `pruned-on-old-comparison`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A segment rotted in the shared store while three replicas had it intact. They all deleted it later, and logged nothing.

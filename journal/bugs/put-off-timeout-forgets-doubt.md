@@ -2,6 +2,8 @@
 
 Reproduction: the test below
 
+Found by an independent check of [own-flood-fails-a-request](own-flood-fails-a-request.md).
+
 ## How it showed
 
 Lost batches may have timed a call out. After the vouch its timeout rang again, found no room for the request's result, and was [put off](own-flood-fails-a-request.md#the-same-method-and-actor). Then the reply came.

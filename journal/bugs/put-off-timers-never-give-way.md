@@ -2,6 +2,8 @@
 
 Reproduction: the tests below
 
+Found by an independent check of [own-flood-fails-a-request](own-flood-fails-a-request.md).
+
 ## How it showed
 
 With a kernel's room and its [reserve](own-flood-fails-a-request.md#the-same-method-and-actor) spent, one request must give way after half an hour. Of three timers, none did.

@@ -2,6 +2,8 @@
 
 Reproduction: `quotas-lose-a-change`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Two operators changed different quotas at once. Both got 200, and one change was gone.

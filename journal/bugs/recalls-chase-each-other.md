@@ -2,6 +2,8 @@
 
 Reproduction: `recalls-chase-each-other`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A trade needed most of a split firm's cash and most of its shares. It was not decided in 60 s on a healthy cluster, and settled as soon as all other trading stopped.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/wide_shops::what_a_split_actor_was_asked_for_in_vain_costs_its_view_nothing_after_the_merge`
 
+Found by an independent check of [balance-out-of-fuel](balance-out-of-fuel.md).
+
 ## How it showed
 
 It was found by trying to break [balance-out-of-fuel](balance-out-of-fuel.md). A split shop was asked for 20,000 assets that it did not own, and refused them all. After the merge it owned what it had before, but its view ran out of fuel.

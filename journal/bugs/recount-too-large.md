@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/wide_shops::an_actor_whose_branches_have_handed_over_many_assets_can_be_read_during_a_recovery`
 
+Found by an independent check of [balance-out-of-fuel](balance-out-of-fuel.md).
+
 ## How it showed
 
 In two splits, one branch took in 1,200 assets with names of 1,000 bytes, which the home then spent. The shop owned nothing. While it was paused after a forced recovery, its view failed: a result had over 1 MiB.

@@ -2,6 +2,8 @@
 
 Reproduction: the test below. Seed 501108 of `majority-wipe,kill,pause,partition,loss,move,paused-vat,remedy` showed it, while the simulator still restored backups from before a move.
 
+Found by the simulator.
+
 ## How it showed
 
 A group of five shrank to nodes 1, 2 and 5 at batch 50. Nodes 3 and 4 missed that. Then 1 and 5 were wiped, and 2 was restored from before the change. No log went

@@ -2,6 +2,8 @@
 
 Reproduction: the story `delays::refusals_begin_within_two_seconds_also_if_no_call_meets_the_leaders_resignation`. It is what is left of [first-refusal-comes-late](first-refusal-comes-late.md).
 
+Found by an independent check of [first-refusal-comes-late](first-refusal-comes-late.md).
+
 ## How it showed
 
 Both followers were paused or killed. If the first call came 0.9 to 1.5 s later, it was refused 2.3 s after the loss at the leader's node, and 2.4 to 2.7 s after it at a node without a replica.

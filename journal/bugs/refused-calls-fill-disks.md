@@ -2,6 +2,8 @@
 
 Reproduction: `refused-calls-fill-disks`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One firm added 300 MB to the history in seconds, with calls that were all refused.

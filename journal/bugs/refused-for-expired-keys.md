@@ -2,6 +2,8 @@
 
 Reproduction: the tests below
 
+Found by an independent check of [kept-results-exhaust-memory](kept-results-exhaust-memory.md).
+
 ## How it showed
 
 1,500 requests that were admitted together took a principal's keys well beyond [their bound](kept-results-exhaust-memory.md). After every key had expired, its next request still got 429. In an open cluster that is everybody's.

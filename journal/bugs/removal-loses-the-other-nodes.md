@@ -2,6 +2,8 @@
 
 Reproduction: the test below. `an_order_that_is_given_up_says_so_and_a_removal_ends_with_nobody_waiting` met it once in a full run on a busy machine.
 
+Found by a test that failed.
+
 ## How it showed
 
 `crank nodes remove 1`, sent to node 1 itself, ended with "the order was saved, but cannot be finished". The node had been removed.

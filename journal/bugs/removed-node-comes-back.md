@@ -2,6 +2,8 @@
 
 Reproduction: `removed-node-comes-back`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With only a removed node's identity file, an attacker made it a member again and undid an admin's revocation on every node.

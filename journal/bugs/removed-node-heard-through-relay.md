@@ -2,6 +2,8 @@
 
 Reproduction: the test below. The [ways round cut links](leader-cut-off.md) brought this bug.
 
+Found by an independent check of [leader-cut-off](leader-cut-off.md).
+
 ## How it showed
 
 A node that knew of a removal took in a message that the removed node had written, when a third node passed it on. Calls, commands and changes of the map travel in that way too.

@@ -2,6 +2,8 @@
 
 Reproduction: `removed-node-renews`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 In the first milliseconds after its start, the seed signed a certificate for the removed node, for any host names.

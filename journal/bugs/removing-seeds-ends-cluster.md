@@ -2,6 +2,8 @@
 
 Reproduction: `removing-seeds-ends-cluster`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `crank nodes remove` took out the last node with the authority's key, without a word. No certificate was renewed again.

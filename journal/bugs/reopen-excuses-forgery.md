@@ -2,6 +2,8 @@
 
 Reproduction: `reopen-excuses-forgery`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A sender's history was rewritten, and a reopening was appended to it. The replay passed, although a receipt pinned the receiver.

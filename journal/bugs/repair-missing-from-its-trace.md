@@ -2,6 +2,8 @@
 
 Reproduction: its test.
 
+Found by an independent check of [trace-omits-repairs](trace-omits-repairs.md).
+
 ## How it showed
 
 A vouch listed a call that lost batches had sent, and an operator mended it with a call on the same kernel. The trace of that repair's own delivery showed the listed call, left the repair out, and said that nothing was pending.

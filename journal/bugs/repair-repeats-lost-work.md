@@ -2,6 +2,8 @@
 
 Reproduction: none with real nodes. The tests below show it.
 
+Who found it is not recorded.
+
 ## How it showed
 
 A kernel lost the batches in which `b` had taken a call and paid 5 to `c`. The request had two incidents, one at each of the other kernels. An operator mended the first by making the lost call again,

@@ -2,6 +2,8 @@
 
 Reproduction: the storm of the check of [the promises](../../checks/promises/PROMISES.md), row D11
 
+Found by [the check of the promises](../checking-the-promises.md).
+
 ## How it showed
 
 `docs/kernel.md` said that a repeat is never refused for load. In the storm, 127 repeats got 429 from a full node or leader.

@@ -2,6 +2,8 @@
 
 Reproduction: `repeats-exhaust-memory`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 8,000 repeats of a call with a result of 1 MB took a node beyond 3 GB, and again at every restart.

@@ -2,6 +2,8 @@
 
 Reproduction: `requests-pile-up-behind-dead-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A relay went from kernel 0 through kernel 1 to one vat of kernel 2, which was down. 394,000 requests were admitted, where that vat's limit is 10,000.

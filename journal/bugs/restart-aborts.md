@@ -2,6 +2,8 @@
 
 Reproduction: the test below. It showed once while [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md) was being reproduced.
 
+Found by an independent check of [two-machines-one-node](two-machines-one-node.md).
+
 ## How it showed
 
 A disk that had been put back learned of its successor, and replaced its process. At that moment another thread panicked with

@@ -2,6 +2,8 @@
 
 Reproduction: `restore-half-deployed`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A cluster was lost just after an upgrade. Its export had the release on one kernel, and not even the module on another. After the restore, trades between the two hung.

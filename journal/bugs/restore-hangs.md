@@ -2,6 +2,8 @@
 
 Reproduction: `restore-hangs`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With `--restore`, a node that had one kernel to restore spun for good after a few dozen segments.

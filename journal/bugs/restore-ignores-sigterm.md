@@ -2,6 +2,8 @@
 
 Reproduction: none but the test.
 
+Found by an independent check of [restore-hangs](restore-hangs.md).
+
 ## How it showed
 
 SIGTERM and SIGINT had no effect until the restore was done, which can take hours.

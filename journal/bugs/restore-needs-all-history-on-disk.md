@@ -2,6 +2,8 @@
 
 Reproduction: `restore-needs-all-history-on-disk`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A cluster whose history had moved to its shared store could not be restored onto disks of the same size.

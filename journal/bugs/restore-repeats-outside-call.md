@@ -2,6 +2,8 @@
 
 Reproduction: `restore-repeats-outside-call`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A task was asleep at the cut, and then charged a card. After the restore it woke again and charged under another `Idempotency-Key`.

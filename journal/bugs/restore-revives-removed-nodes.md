@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It is a sibling of `restore-revives-revoked-tokens`.
 
+Found by an independent check of [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md).
+
 ## How it showed
 
 A seed heard a certificate that was made for node 2 of another cluster with the same authority as its own node 2.

@@ -2,6 +2,8 @@
 
 Reproduction: `restore-revives-revoked-tokens`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After a restore with the same authority, a token that had been revoked read a firm's cash again.

@@ -2,6 +2,8 @@
 
 Reproduction: the test below. The [demotion of absent voters](dead-plus-restart.md) brought this bug.
 
+Found by an independent check of [dead-plus-restart](dead-plus-restart.md).
+
 ## How it showed
 
 Nodes 1 and 2 were backed up while node 3 was demoted. It was promoted again, and a call was confirmed. Both backups were then restored while node 3 stood still for two seconds, and the two replaced that call's batch.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/keys::a_flood_of_large_results_does_not_fail_the_middle_of_a_request_with_a_modest_one`
 
+Found by an independent check of [kept-results-exhaust-memory](kept-results-exhaust-memory.md).
+
 ## How it showed
 
 A request had written a row and was waiting. Meanwhile others ended with large results, up to twice the quota. It then failed for its own result of 1,000 bytes, with its row written.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/keys::a_full_quota_of_results_refuses_only_the_calls_that_may_add_to_it`
 
+Found by an independent check of [kept-results-exhaust-memory](kept-results-exhaust-memory.md).
+
 ## How it showed
 
 Once one client had filled `result_bytes`, every new call to that kernel got 429 until the keys expired, about 22 minutes later. In the same way, one client's timers had all trades refused.

@@ -2,6 +2,8 @@
 
 Reproduction: `resume-applied-twice`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A door forwarded a resume twice over a slow link. The second copy came after a later pause, and the frozen firm traded.

@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It had been suspected from reading.
 
+Who found it is not recorded.
+
 ## How it showed
 
 Once a map was retired, `changes`, `state` and `what-if` gave its keys as `{"$hex": ...}`. So did `what-if` for a map that only the candidate had.

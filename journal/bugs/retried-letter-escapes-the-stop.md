@@ -2,6 +2,8 @@
 
 Reproduction: the test below
 
+Found by an independent check of [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md).
+
 ## How it showed
 
 An operator retried one letter, whose handler set timers. They left 300 MB of letters, and would have gone on, where any other request [is stopped](letter-dropped-with-its-senders.md) at 256 MiB.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/lost_destroys::a_change_that_is_taken_back_after_a_destroy_leaves_a_successor_alone`
 
+Found by an independent check of [successor-inherits-lost-changes](successor-inherits-lost-changes.md).
+
 ## How it showed
 
 A branch asked its home for 30 seats, and closed. The home sold them, merged, was destroyed, and opened anew with 10. Only then did the branch's handler hear the answer, and it failed.

@@ -2,6 +2,8 @@
 
 Reproduction: `security::tokens::a_repeat_of_a_revocation_spares_the_tokens_that_were_made_since`
 
+Found by an independent check of [resume-applied-twice](resume-applied-twice.md).
+
 ## How it showed
 
 A principal was revoked, and given a new token. The revocation was repeated with its key, and took effect again as of that time.

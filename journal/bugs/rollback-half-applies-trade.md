@@ -2,6 +2,8 @@
 
 Reproduction: `rollback-half-applies-trade`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A new version gave a leg an optional fee. After a rollback the old `decide` ignored the fee of a trade in flight, which was `settled` with 7 in cash gone. Another

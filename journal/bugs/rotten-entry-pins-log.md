@@ -2,6 +2,8 @@
 
 Reproduction: `rotten-entry-pins-log`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A bit rotted in a quiet kernel's entry, and the log grew by all input from then on.

@@ -2,6 +2,8 @@
 
 Reproduction: `rules-refused-with-an-effect`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `POST /v1/rules` answered `refused`, and had shut older releases out of the cluster for good.

@@ -2,6 +2,8 @@
 
 Reproduction: `rust-client-drops-result`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `crank read` printed `null` for a map whose keys are tuples, and `crank events` did the same for an event.

@@ -2,6 +2,8 @@
 
 Reproduction: `rust-client-keeps-dead-stream`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After a proxy had forgotten a stream, every call through it ended `unknown` for as long as the process lived.

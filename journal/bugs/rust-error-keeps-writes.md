@@ -2,6 +2,8 @@
 
 Reproduction: `rust-error-keeps-writes`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A method that returned `BankResult<()>` was answered 200 with `{"Err": ..}`, and its writes and messages stayed.

@@ -2,6 +2,8 @@
 
 Reproduction: `rust-state-never-readable`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After a confirmed call had stored an `i128` inside a tagged enum, every call and view of the actor failed.

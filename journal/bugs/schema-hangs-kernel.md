@@ -2,6 +2,8 @@
 
 Reproduction: `schema-hangs-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A module of 44 KB stopped a kernel on every replica, and again after every restart.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It came with the fix of [ordinary-schemas-refused](ordinary-schemas-refused.md).
 
+Found by an independent check of [ordinary-schemas-refused](ordinary-schemas-refused.md).
+
 ## How it showed
 
 Two schemas of 0.8 MB, each with 30,000 references to a deeply nested definition, took 2 GB to compare.

@@ -2,6 +2,8 @@
 
 Reproduction: `scrub-starved-by-checkpoints`
 
+Found by [the check of the promises](../checking-the-promises.md).
+
 ## How it showed
 
 In [a check of the promises](../checking-the-promises.md) on `de1bd30`, the rule `damage` failed in two clusters. A segment with a flipped bit was not restored in two minutes, though

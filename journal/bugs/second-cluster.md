@@ -2,6 +2,8 @@
 
 Reproduction: `second-cluster`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Three wiped seeds started together and founded an empty cluster, while the first one ran and dialled them.

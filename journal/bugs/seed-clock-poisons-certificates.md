@@ -2,6 +2,8 @@
 
 Reproduction: `seed-clock-poisons-certificates`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A seed whose date was two days ahead gave a node a certificate that was not valid yet. Nobody could reach that node, even after a restart.

@@ -2,6 +2,8 @@
 
 Reproduction: `shared-folder-away`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 While the archive's mount was away, nodes archived into the folder under it and pruned their own copies, with no warning.

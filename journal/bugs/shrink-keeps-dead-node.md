@@ -2,6 +2,8 @@
 
 Reproduction: `shrink-keeps-dead-node`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `crank replicas 1` came just after the steward's node had died. Some kernels dropped a live replica and kept the dead one. Those moves could never end, no order

@@ -2,6 +2,8 @@
 
 Reproduction: `slow-instructions-outlast-fuel`. It was left by [fuel-lasts-minutes](fuel-lasts-minutes.md).
 
+Found by an independent check of [fuel-lasts-minutes](fuel-lasts-minutes.md).
+
 ## How it showed
 
 A chase of pointers through 64 MiB held a kernel for 128 s, a computation that the optimiser repeated in 300 branches for 75 s, and products of denormal floats for 12 s.

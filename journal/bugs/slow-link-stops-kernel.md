@@ -2,6 +2,8 @@
 
 Reproduction: `slow-link-stops-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With one node of three down and a link of 2 Mbit/s between the others, one deploy stopped the kernel for good.

@@ -2,6 +2,8 @@
 
 Reproduction: `slow-witnesses-keep-nodes-apart`
 
+Found by [the check of the promises](../checking-the-promises.md).
+
 ## How it showed
 
 In a full run of `checks/promises` at a load of 250, two secure clusters stopped after their nodes had restarted, one for six minutes. Their links went through starved proxies.

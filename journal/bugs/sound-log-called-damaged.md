@@ -2,6 +2,8 @@
 
 Reproduction: `sound-log-called-damaged`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 All disks were full for a moment, and later all nodes crashed. Each set its intact log aside, and 20 of 20 confirmed firms were gone after the vouch.

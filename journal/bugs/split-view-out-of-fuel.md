@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/wide_shops::what_a_split_actor_was_asked_for_in_vain_costs_its_view_nothing_before_the_merge`
 
+Found by an independent check of [balance-out-of-fuel](balance-out-of-fuel.md).
+
 ## How it showed
 
 A split shop in TypeScript that owned nothing was asked for 16,000 different assets. Its view then ran out of fuel.

@@ -2,6 +2,8 @@
 
 Reproduction: `splits-during-outage`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A firm became busy while an unrelated kernel had no majority. It split, and could then not be read or make a large trade. Such trades were admitted without limit, and each woke every second.

@@ -2,6 +2,8 @@
 
 Reproduction: `stale-tail-loses-history`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An old tail of a quiet kernel landed on top of a newer one, and stayed. An export from the store cut every kernel back to it, and lost 761 confirmed trades.

@@ -2,6 +2,8 @@
 
 Reproduction: `stalled-retry-applies-twice`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An undo refunded 100 and then stalled. `crank incidents retry` made that undo again, and the customer was refunded twice. A dead letter whose

@@ -2,6 +2,8 @@
 
 Reproduction: `stored-values-change`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 In Rust, `Some(None)` and `Some(())` became `None`, and a change to a `Cell` behind `&self` was dropped. In TypeScript, a `number` and a `bigint`

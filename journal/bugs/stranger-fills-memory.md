@@ -2,6 +2,8 @@
 
 Reproduction: `stranger-fills-memory`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 29 MB of HTTP/2 trailers, on 250 connections with no token, grew a secure node by 2.4 GB.

@@ -2,6 +2,8 @@
 
 Reproduction: `strangers-fill-the-lobby`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With 8,192 silent connections open to the first seed, it hung up on every newcomer, and the founding was held up.

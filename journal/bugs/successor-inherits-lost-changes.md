@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/lost_destroys`
 
+Found by an independent check of [lost-destroy-revives-a-timer](lost-destroy-revives-a-timer.md).
+
 ## How it showed
 
 It was found by trying to break [lost-destroy-revives-a-timer](lost-destroy-revives-a-timer.md). A shop sold 20 seats at a branch, merged, and was destroyed. A new shop of that name opened with 10.

@@ -2,6 +2,8 @@
 
 Reproduction: the test below. It is what [survivor-missed-a-move](survivor-missed-a-move.md) had left open.
 
+Who found it is not recorded.
+
 ## How it showed
 
 Node 3 was away while nodes 1 and 2 were replaced by 4 and 5, and removed from the cluster. Then 4 and 5 lost their disks. The kernel stayed shut

@@ -2,6 +2,8 @@
 
 Reproduction: `suspended-node-honours-revoked-token`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A node whose machine had slept through a revocation let the token trade.

@@ -2,6 +2,8 @@
 
 Reproduction: `swapped-addresses`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Nodes 2 and 3 came back with their disks, each at the other's address. Both refused to start, so their kernel had no majority.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It came with [hidden-variant-misread](hidden-variant-misread.md).
 
+Found by an independent check of [hidden-variant-misread](hidden-variant-misread.md).
+
 ## How it showed
 
 `#[serde(tag = "kind")] enum Order { Buy(Qty), Sell(Qty), #[serde(untagged)] Plain(Qty) }` counted as misread, though serde reads each variant as it was written.

@@ -2,6 +2,8 @@
 
 Reproduction: `task-numbers-reused-after-vouch`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 On a kernel that had used more than 2^30 task numbers, a trade that began after a reopening got the number of a lost task. The reply to that task settled it without shares.

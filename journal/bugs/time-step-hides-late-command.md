@@ -2,6 +2,8 @@
 
 Reproduction: the story `delays::a_step_of_the_kernels_time_does_not_let_a_resume_lift_a_later_pause`. It is a sibling of [fast-clock-hides-late-command](fast-clock-hides-late-command.md).
 
+Found by an independent check of [fast-clock-hides-late-command](fast-clock-hides-late-command.md).
+
 ## How it showed
 
 A resume was held up for 1.2 s between its node and the leader. A pause was confirmed meanwhile, and then the replicas' clocks were set forward by one second. The resume lifted the pause.

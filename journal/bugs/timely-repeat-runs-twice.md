@@ -2,6 +2,8 @@
 
 Reproduction: `timely-repeat-runs-twice`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With one fast clock and a slow link, a repeat that reached a node within half the window ran a second time.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/lost_timers::a_timer_that_was_set_at_a_closed_branch_goes_with_its_actor_and_with_no_other`
 
+Found by an independent check of [lost-destroy-revives-a-timer](lost-destroy-revives-a-timer.md).
+
 ## How it showed
 
 A handler slept at a branch through a merge, and then set a timer to add 2 seats. The shop was destroyed and opened anew with 10. The branch's kernel lost that news, and the new shop had 12.

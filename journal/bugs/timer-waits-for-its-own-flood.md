@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs`, which is expected to fail
 
+Found by an independent check of [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md).
+
 ## How it showed
 
 In an independent check of [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md). An actor kept 560 messages of a megabyte going round, by sending itself another for each, until a timer of the same

@@ -2,6 +2,8 @@
 
 Reproduction: `timers-starve-neighbours`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 When 500,000 costly timers of one actor fell due, another actor's sleep of 10 ms took 35 to 46 s.

@@ -2,6 +2,8 @@
 
 Reproduction: `trace-cancelled-pending`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After an outage, a timer was cancelled while it was overdue behind more than a batch's worth of others. Its request's trace listed it as pending for ever.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its tests.
 
+Who found it is not recorded.
+
 ## How it showed
 
 Lost batches had sent a call, which [came again and was answered with its first result](unacknowledged-call-runs-again.md). The request's trace had only the second delivery, which runs no handler and writes nothing.

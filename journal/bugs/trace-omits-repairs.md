@@ -2,6 +2,8 @@
 
 Reproduction: none but the test.
 
+Who found it is not recorded.
+
 ## How it showed
 
 A request left a dead letter, and an operator's retry delivered it. The request's trace ended with the failure, and the retry's trace named no request.

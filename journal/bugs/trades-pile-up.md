@@ -2,6 +2,8 @@
 
 Reproduction: `trades-pile-up`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With a `kernel_backlog` of 200 and the sellers' kernel down, all of 10,000 trades were admitted. Each kept a task and an open hold at the buyer.

@@ -2,6 +2,8 @@
 
 Reproduction: `ts-cancelled-timer-fires`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An order was paid and its timer cancelled, and it expired all the same.

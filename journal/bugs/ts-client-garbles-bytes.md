@@ -2,6 +2,8 @@
 
 Reproduction: none but its test.
 
+Who found it is not recorded.
+
 ## How it showed
 
 A `Uint8Array` was sent as a list of numbers, but a `Buffer`, which is one, as `{"type":"Buffer","data":[..]}`. An `ArrayBuffer` or a `DataView` was sent as `{}`, so a method that takes any value lost the bytes.

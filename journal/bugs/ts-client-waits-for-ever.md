@@ -2,6 +2,8 @@
 
 Reproduction: `ts-client-waits-for-ever`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With 128 streams of events open, a call never ended. With a paused node, calls ended 128 at a time, long after their timeout.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. The refusals came with [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md).
 
+Found by an independent check of [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md).
+
 ## How it showed
 
 These built before that fix, and were refused after it:

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [ts-stale-write-wins](ts-stale-write-wins.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A handler read a number and waited, and another delivery put a second number there. The two had been chosen to have the same digest, which took a moment's search. The stale write went through, and a confirmed one was lost.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [ts-stale-write-wins](ts-stale-write-wins.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A handler read a row, then 256 others, waited, and wrote the first from its copy. A confirmed write was lost.

@@ -2,6 +2,8 @@
 
 Reproduction: `ts-first-timer-set-for-ever`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 With `ending = ctx.after(..)` as a field, a fee that was due once was charged without end.

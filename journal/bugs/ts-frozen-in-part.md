@@ -2,6 +2,8 @@
 
 Reproduction: none but its test.
 
+Found by an independent check of [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md).
+
 ## How it showed
 
 A handler put `Object.freeze({ names })` in a field, waited, and pushed on `names`. It was answered 200, and the name was not stored. The guide says that such a write throws.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A handler made an order, saved it, and waited. Another delivery cancelled the order. The first then marked its own object as paid and saved it again, and the cancellation was lost.

@@ -2,6 +2,8 @@
 
 Reproduction: `ts-record-keys-lost`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A call that filled a `Record<u32, u64>`, or a field that began as `{}`, was answered 200. The entries were gone from fields, rows and arguments.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [ts-stale-write-wins](ts-stale-write-wins.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A handler gave `this.count` to a function that waited, logged the field, and wrote the copy plus one. A confirmed write was lost.

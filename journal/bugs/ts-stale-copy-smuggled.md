@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md).
 
+Found by an independent check of [ts-copies-misjudged](ts-copies-misjudged.md).
+
 ## How it showed
 
 A handler kept `this.count` in an object of a class, by way of a bound function. It waited, logged the field, and wrote the copy plus one. A confirmed write was lost.

@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It was left by [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 A handler copied a list, waited, and then did `this.list.length = 0; this.list.push(...old)`, or the same with `splice` or `this.list = []`. It built. Since it reads the field again, the check at run time does not

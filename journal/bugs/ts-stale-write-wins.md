@@ -2,6 +2,8 @@
 
 Reproduction: `ts-stale-write-wins`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Two calls were answered 200, and one was kept. Each had `const { trades } = this` before an await, or `book.fees += await ..` in a function that was given `this`.

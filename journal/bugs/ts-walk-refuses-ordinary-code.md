@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. Most of it came with the fix of [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md).
 
+Found by an independent check of [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md).
+
 ## How it showed
 
 - After `format(this.dueAt)` and an await, `this.dueAt = addDays(Date.now(), 30)` was refused. So was a second use of a decimal or of `sortBy`.

@@ -2,6 +2,8 @@
 
 Reproduction: `ts-work-cut-short`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 After a caught `Promise.all`, or `forEach` with an `async` function, one side was credited, the other was never debited, and the client got 200.

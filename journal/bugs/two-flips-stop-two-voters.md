@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. It is a limit of [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md). **It is still open**: a fix was tried, and undone.
 
+Who found it is not recorded.
+
 ## How it showed
 
 Two bits of a batch flipped before its leader wrote it, and the only other voter never got it. A demotion leaves such a group. The holder cannot lead, and will not vote for a shorter log.

@@ -2,6 +2,8 @@
 
 Reproduction: `two-machines-one-node`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An empty machine took a dead one's place, and the dead one later booted at another address. Both ran as node 3. After one partition each half

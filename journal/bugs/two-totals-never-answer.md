@@ -2,6 +2,8 @@
 
 Reproduction: `two-totals-never-answer`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 On an idle, healthy cluster, every read of a view that calls `total` twice ended in 503 `timeout`.

@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/wide_shops::an_actor_can_be_read_after_an_upgrade_to_typescript_whatever_its_branches_own`
 
+Found by an independent check of [balance-out-of-fuel](balance-out-of-fuel.md).
+
 ## How it showed
 
 A branch took in 20,000 assets, which the home then spent. The shop owned nothing. After the upgrade its view ran out of fuel.

@@ -2,6 +2,8 @@
 
 Reproduction: none with real nodes. The tests below show it.
 
+Who found it is not recorded.
+
 ## How it showed
 
 Lost batches had carried out a buyer's call and passed it on to the seller, but their ack never reached the contract. After the vouch the call was delivered

@@ -2,6 +2,8 @@
 
 Reproduction: none with real processes. The simulator story below shows it with six nodes.
 
+Found by an independent check of [uncommitted-message-dropped](uncommitted-message-dropped.md).
+
 ## How it showed
 
 As in [uncommitted-message-dropped](uncommitted-message-dropped.md), the surviving log ended in batches that were never committed, and one of them sent 100 to another kernel. Here a later one had also taken in that peer's

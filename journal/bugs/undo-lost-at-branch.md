@@ -2,6 +2,8 @@
 
 Reproduction: `undo-lost-at-branch`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `escrow.apply(..).await; undo(me.change(..)); fail` was `failed` while its actor was whole. At a branch that had to ask the home, it was `stalled` and the change stayed.

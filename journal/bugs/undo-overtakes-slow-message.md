@@ -2,6 +2,8 @@
 
 Reproduction: `undo-overtakes-slow-message`, which was a kernel test and has no script
 
+Found by an independent check of [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md).
+
 ## How it showed
 
 `b.pay(5).send(); undo(b.add(-5)); sleep; fail` was answered `failed`. The handler of `pay` waited and then failed, so -5 was left. These left an effect behind `failed` too:

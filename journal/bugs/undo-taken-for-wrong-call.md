@@ -2,6 +2,8 @@
 
 Reproduction: `undo-taken-for-wrong-call`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `b.add(1).await; b.add(5).send(); undo(b.add(-5)); undo(b.add(-1)); fail` was answered `failed`, and left -4.

@@ -2,6 +2,8 @@
 
 Reproduction: none with real nodes. The tests below show it.
 
+Found by an independent check of [hold-open-for-ever](hold-open-for-ever.md).
+
 ## How it showed
 
 No batch was lost. A handler at a branch asked the home for a hold, and then one of three things happened: it failed while it waited for something else, it

@@ -2,6 +2,8 @@
 
 Reproduction: none but the tests. It is what was left of [bad-sector-crash-loop](bad-sector-crash-loop.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 An archive whose store failed to list `history/` returned the error that stops a node. So did the sweep of drafts at a start. A read error in the first copy of the map or of the identity

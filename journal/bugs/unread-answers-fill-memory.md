@@ -2,6 +2,8 @@
 
 Reproduction: `unread-answers-fill-memory`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 One firm sent 1.7 MB of reads of its own balance, and took no answers. The node grew by 2.5 GB.

@@ -2,6 +2,8 @@
 
 Reproduction: none but the test. It came with the fix of [bad-sector-crash-loop](bad-sector-crash-loop.md).
 
+Found by an independent check of [bad-sector-crash-loop](bad-sector-crash-loop.md).
+
 ## How it showed
 
 A lone replica had one read error on a segment that no shared store held. The error passed, the replica was erased, and the whole segment went with it.

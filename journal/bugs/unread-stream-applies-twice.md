@@ -2,6 +2,8 @@
 
 Reproduction: `absences::a_trade_that_waited_in_a_stream_which_the_node_did_not_read_does_not_settle_again`
 
+Found by an independent check of [paused-node-applies-twice](paused-node-applies-twice.md).
+
 ## How it showed
 
 A node stopped reading a stream, because too many of its answers were unread. A trade waited in the socket, and was repeated elsewhere under the same key.

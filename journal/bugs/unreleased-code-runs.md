@@ -2,6 +2,8 @@
 
 Reproduction: `unreleased-code-runs`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 An app's first deploy was cut short before its release. Calls from another app then ran its module, and left state that the mended version could not read.

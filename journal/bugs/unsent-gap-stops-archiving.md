@@ -2,6 +2,8 @@
 
 Reproduction: none but the tests. It is what was left of [courier-stops-silently](courier-stops-silently.md).
 
+Who found it is not recorded.
+
 ## How it showed
 
 Every replica lost a segment before any had sent it. The store got nothing later, and the disks pruned nothing.

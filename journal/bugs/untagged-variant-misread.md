@@ -2,6 +2,8 @@
 
 Reproduction: none but its test.
 
+Who found it is not recorded.
+
 ## How it showed
 
 One actor sent another a `Sell { qty }`, which arrived as a `Buy { qty }`. The request was confirmed.

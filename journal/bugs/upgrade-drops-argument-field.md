@@ -2,6 +2,8 @@
 
 Reproduction: `upgrade-drops-argument-field`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A version renamed the field of a refund. An old task's undo then refunded nothing, and its client heard `failed`. A field that one version dropped and the next brought back as text failed an old timer.

@@ -2,6 +2,8 @@
 
 Reproduction: `upgrade-forgets-setting`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A client set its limit to 0, which was the first value. After an upgrade, its limit was 1,000.

@@ -2,6 +2,8 @@
 
 Reproduction: `upgrade-narrows-map-keys`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A field went from `BTreeMap<u64, _>` to `BTreeMap<u16, _>` with no migration, and an actor with a larger key could no longer be read.

@@ -2,6 +2,8 @@
 
 Reproduction: `upgrade-narrows-string`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A field went from `String` to `IpAddr` with no migration, and an actor whose value did not parse could no longer be read.

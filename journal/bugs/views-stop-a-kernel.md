@@ -2,6 +2,8 @@
 
 Reproduction: `views-stop-a-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A thousand views that each ran out of fuel stopped a kernel for over a minute, long after they had timed out. The token could not be revoked meanwhile.

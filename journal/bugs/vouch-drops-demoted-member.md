@@ -2,6 +2,8 @@
 
 Reproduction: the story `vouching::a_survivor_that_had_just_skipped_goes_on_from_its_own_checkpoint`. It failed once [another fix](refusal-late-after-resignation.md) had shifted its timing.
 
+Found by a test that failed.
+
 ## How it showed
 
 The survivor had been away, and last knew itself as demoted. It had dropped its log, and the other two disks were wiped. After the vouch the group took the survivor's checkpoint and history,

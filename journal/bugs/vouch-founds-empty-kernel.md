@@ -2,6 +2,8 @@
 
 Reproduction: `vouch-founds-empty-kernel`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Two voters lost their disks while the third was to move to another node. The three wanted nodes were all blank, and began the kernel again

@@ -2,6 +2,8 @@
 
 Reproduction: `lost_disks::with_two_disks_wiped_it_goes_on_from_the_third` and `with_every_log_lost_it_goes_on_from_a_checkpoint` failed on a busy machine.
 
+Found by two tests that failed.
+
 ## How it showed
 
 After 15 s the command failed, and suggested stopping the node that was loading and vouching again. That would have given up the last copy. The vouch itself still stood, and took effect once the load had ended.

@@ -2,6 +2,8 @@
 
 Reproduction: three real nodes ran 150 costly messages with no checkpoint, two were wiped, and `crank vouch` had a timeout of two seconds.
 
+Who found it is not recorded.
+
 ## How it showed
 
 The command failed with "kernel 0 has not reopened yet" and "did not answer". The vouch had taken effect, and the kernel served a second later.

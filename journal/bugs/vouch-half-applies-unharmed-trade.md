@@ -2,6 +2,8 @@
 
 Reproduction: `vouch-half-applies-unharmed-trade`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A trade waited at a paused seller. A third kernel was vouched for, and 30 seconds later the buyer was told that its call had stalled. The seller made its leg when it was resumed.

@@ -2,6 +2,8 @@
 
 Reproduction: `vouch-ignores-learner`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Two voters lost their disks while a learner that had caught up was taking the third one's place. `crank vouch` listed the learner as a source,

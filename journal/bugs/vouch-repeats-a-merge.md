@@ -2,6 +2,8 @@
 
 Reproduction: `vouch-repeats-a-merge`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 No trade was lost. But all that a branch had earned since its split was counted twice, or was gone.

@@ -2,6 +2,8 @@
 
 Reproduction: `vouch-reuses-node-number`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A node joined, and was down when the control kernel lost the batch that had admitted it. The next newcomer got the same number, and both ran.

@@ -2,6 +2,8 @@
 
 Reproduction: `vouch-settles-unpaid`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A buyer held 1,000 for a trade that was waiting. Another kernel was vouched for, the buyer spent the same 1,000 again, and the first trade was answered `settled`.

@@ -2,6 +2,8 @@
 
 Reproduction: `vouch-splits-brain`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 Two of three voters were cut off and went on serving. On the other side one wiped voter and one newcomer were vouched for, and elected a leader too.

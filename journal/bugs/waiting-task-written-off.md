@@ -2,6 +2,8 @@
 
 Reproduction: none with real nodes. The test below shows it.
 
+Found by an independent check of [undo-overtakes-slow-message](undo-overtakes-slow-message.md).
+
 ## How it showed
 
 A buyer waited for a paused seller. The buyer's kernel lost a batch that had nothing to do with it, and the trade was written off. The seller made its leg when it was resumed.

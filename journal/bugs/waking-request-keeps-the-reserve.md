@@ -2,6 +2,8 @@
 
 Reproduction: `kernel/quotas::a_timer_gives_way_though_its_request_wakes_every_ten_minutes`
 
+Found by an independent check of [put-off-timers-never-give-way](put-off-timers-never-give-way.md).
+
 ## How it showed
 
 A kernel's room and its [reserve](own-flood-fails-a-request.md#the-same-method-and-actor) were spent. One request had a timer that found no room, and a task that woke every ten minutes. The timer should have failed

@@ -2,6 +2,8 @@
 
 Reproduction: `what-if-says-same`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 `what-if --check` passed a candidate that closed a method to its caller, and one that cancelled the wrong timer.

@@ -2,6 +2,8 @@
 
 Reproduction: none but the test.
 
+Found by an independent check of [restore-needs-all-history-on-disk](restore-needs-all-history-on-disk.md).
+
 ## How it showed
 
 A restored cluster had no control plane yet, because one node was still restoring. A lone replica confirmed a request, lost its disk, restored the export again, and served without that request.

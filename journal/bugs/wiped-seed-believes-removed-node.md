@@ -2,6 +2,8 @@
 
 Reproduction: none but its test. `removed-node-comes-back` had left it open.
 
+Found by an independent check of [removed-node-comes-back](removed-node-comes-back.md).
+
 ## How it showed
 
 While no other seed answered, a wiped seed joined through a node that had only a certificate and a join secret that had been replaced. That is all that the thief of a removed

@@ -2,6 +2,8 @@
 
 Reproduction: `wrong-clock-locks-out-a-principal`
 
+Found by the review of `72f2b53`.
+
 ## How it showed
 
 A principal was revoked through a node whose clock was three hours ahead. No new token of that principal worked for three hours.
