@@ -110,6 +110,9 @@ def main():
             node.kill()
         for node in nodes:
             node.wait()
+        # CRANK_KEEP keeps the nodes' disks, about 20 MB each. Off because nothing then removes
+        # them. Set it to look into a run that failed. No gain was measured, and there is no journal
+        # entry.
         if not os.environ.get("CRANK_KEEP"):
             shutil.rmtree(options.dir)
 

@@ -12,6 +12,9 @@ const PROGRAMS: [&str; 2] = ["crank", "tidewater"];
 
 #[derive(clap::Args)]
 pub struct Options {
+    // Gains a cold build of about 4 minutes, against 7 min 27 s. Off because the full build saves
+    // about a tenth of the CPU. Turn it on while working on the code. See
+    // journal/compiler-options.md.
     /// Build sooner, above all after a change, but make a slower `crank`
     #[arg(long)]
     quick: bool,

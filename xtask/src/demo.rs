@@ -22,6 +22,8 @@ pub struct Options {
     /// Requests a second [default: 500 a core, and at most 10,000]
     #[arg(long)]
     rate: Option<usize>,
+    // Gains a cluster to look at. Off because the demo then never ends by itself. Turn it on to try
+    // the console. No gain was measured, and there is no journal entry.
     /// Afterwards keep the cluster up and trading, to be looked at in the console, until interrupted
     #[arg(long)]
     stay: bool,

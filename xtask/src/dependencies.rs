@@ -9,6 +9,8 @@ const PROGRAM: &str = "target/tools/bin/cargo-deny";
 
 #[derive(clap::Args)]
 pub struct Options {
+    // Gains a check that needs no network. Off because it misses the advisories. Turn it on where
+    // their database cannot be fetched. No gain was measured, and there is no journal entry.
     /// Leave out the advisories, whose database is fetched from the network
     #[arg(long)]
     pub offline: bool,

@@ -16,6 +16,8 @@ const EVERYTHING: [&str; 2] = ["--workspace", "--locked"];
 
 #[derive(clap::Args)]
 pub struct Options {
+    // Gains a shorter run. Off because it runs no test. Turn it on for a quick look before the full
+    // run. No gain was measured, and there is no journal entry.
     /// Check the format and the lints, and run no test
     #[arg(long)]
     lints_only: bool,

@@ -23,6 +23,9 @@ export interface Read {
   id: string;
   view: string;
   args?: unknown;
+  // Gains an answer from any replica, even one without a majority. Off because the read is then not
+  // linearizable. Turn it on when an older state will do. No gain was measured, and there is no
+  // journal entry.
   minBatch?: number;
 }
 

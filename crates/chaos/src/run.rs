@@ -39,9 +39,13 @@ pub struct Run {
     /// Kernels
     #[arg(long, default_value_t = 6)]
     pub kernels: u32,
+    // Gains faults under TLS and tokens; no gain was measured, and no reason for the default is
+    // recorded. Turn it on after a change to security. journal/chaos.md has such runs.
     /// With TLS and tokens
     #[arg(long)]
     pub secure: bool,
+    // Gains faults during moves; no gain was measured, and no reason for the default is recorded.
+    // Turn it on after a change to membership. journal/chaos.md has such runs.
     /// Move a replica to another node while faults strike
     #[arg(long)]
     pub moves: bool,

@@ -21,6 +21,8 @@ pub struct Call {
     /// The idempotency key. It may have been sent before, so most refusals then leave the outcome unknown [default: a fresh one]
     #[arg(long)]
     key: Option<String>,
+    // Gains an earlier answer. Off because that has no result. Turn it on when it is enough to know
+    // that the call is saved. No gain was measured, and there is no journal entry.
     /// Return once the call is saved, with its request id in place of its result
     #[arg(long = "async")]
     until_saved: bool,
@@ -37,6 +39,9 @@ pub struct Read {
     /// The argument [default: null]
     #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
     argument: Option<Box<RawValue>>,
+    // Gains an answer from any replica, even one without a majority. Off because the read is then
+    // not linearizable. Turn it on when an older state will do. No gain was measured, and there is
+    // no journal entry.
     /// Let any replica answer that has reached this batch [default: a linearizable read]
     #[arg(long, value_name = "BATCH")]
     min_batch: Option<u64>,

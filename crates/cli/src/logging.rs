@@ -7,10 +7,16 @@ use tracing_subscriber::prelude::*;
 
 #[derive(clap::Args)]
 pub struct Logging {
+    // `spans=info` gains a line for each sampled request; no gain was measured. Off because most
+    // tracing libraries sample everything, which would log each settlement. Turn it on to follow
+    // clients' traces into a node. See journal/metrics.md.
     /// What to log, such as `debug` or `info,crank_server::peer=debug`. `spans=info` adds a line for
     /// each request that has a sampled traceparent
     #[arg(long, env = "CRANK_LOG", value_name = "FILTER", default_value = "warn,crank=info")]
     log: Targets,
+    // `json` gains lines that a program can parse. Turn it on where a collector reads the log, as
+    // the files in deploy/ do. No gain was measured, no reason for the default is recorded, and
+    // there is no journal entry.
     /// How to write each line
     #[arg(long, env = "CRANK_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     log_format: Format,

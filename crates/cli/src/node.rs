@@ -37,6 +37,10 @@ pub struct Options {
     /// The cluster's name. Nodes and data folders of another name are refused
     #[arg(long, env = "CRANK_CLUSTER", value_name = "NAME", default_value = "crankworks")]
     cluster: String,
+    // Gains replicas that outlast a rack or a site: when one of three sites was lost, the longest
+    // wait was 1,614 ms (docs/scale.md; no run without zones is given). Off because only the
+    // operator knows what fails together. Set it if there are such groups, best three or more. See
+    // journal/control-plane.md.
     /// What this node may fail together with, such as its rack. Replicas are spread over zones
     #[arg(long, env = "CRANK_ZONE", value_name = "NAME")]
     zone: Option<String>,
@@ -53,6 +57,8 @@ pub struct Options {
     /// Where peers dial this node, and so who it is if its disk is lost [default: found out]
     #[arg(long, env = "CRANK_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
     advertise: Option<String>,
+    // Gains a way to peers through a proxy. Off because it needs the proxy's addresses. Set it when
+    // peers cannot be dialled directly. No gain was measured, and there is no journal entry.
     /// Dial the second address to reach the node at the first, as through a proxy
     #[arg(long, env = "CRANK_VIA", value_name = "HOST:PORT=HOST:PORT,..")]
     #[arg(value_delimiter = ',', value_parser = detour)]
@@ -60,9 +66,13 @@ pub struct Options {
     /// Where clients are told to find this node [default: from --http]
     #[arg(long, env = "CRANK_NODE_URL")]
     url: Option<String>,
+    // Gains a key that outlasts the disk; no gain was measured. Off because a lost key is harmless.
+    // Set it to spare auditors a new key after a disk is replaced. See journal/signatures.md.
     /// Keep the key that signs history here, so that it outlasts the disk [default: in the data folder]
     #[arg(long, env = "CRANK_SIGNING_KEY", value_name = "FILE")]
     signing_key: Option<PathBuf>,
+    // Gains a way to rehearse a halt. Off because it lets an operator corrupt or stop a replica.
+    // Turn it on for rehearsals and tests. No gain was measured, and there is no journal entry.
     /// Let operators inject faults
     #[arg(long, env = "CRANK_ALLOW_FAULTS")]
     allow_faults: bool,

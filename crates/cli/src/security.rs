@@ -11,10 +11,16 @@ use crate::report::Usage;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
 pub struct SecurityFlags {
+    // Gains TLS and tokens, for 5% more CPU by the medians on a shared machine. Off because it
+    // needs an authority's files. Turn it on for any node that listens beyond loopback. See
+    // journal/who-is-let-in.md.
     /// Turns on TLS and tokens. `crank authority new` makes the file. A seed also needs the
     /// authority.key beside it
     #[arg(long, env = "CRANK_JOIN_SECRET", value_name = "FILE")]
     join_secret: Option<PathBuf>,
+    // Gains a cluster of several machines with no authority, and saves the 5% of CPU that security
+    // cost by the medians (journal/who-is-let-in.md). Off because whoever reaches a node can do
+    // anything. Turn it on only where all who can reach it are trusted.
     /// Listen beyond loopback with no TLS and no tokens, so that anyone there can do anything
     #[arg(long, env = "CRANK_INSECURE", conflicts_with = "join_secret")]
     insecure: bool,
@@ -36,6 +42,8 @@ pub struct SecurityLimits {
     /// How long the certificates that a seed issues last, such as 12h [default: 30d]
     #[arg(long, env = "CRANK_CERTIFICATE_LIFETIME", value_name = "TIME", value_parser = span)]
     certificate_lifetime: Option<Duration>,
+    // Gains calls to the outside; no gain was measured. Off because it needs the servers' names.
+    // Set it when an app needs one. See journal/the-world-outside.md.
     /// Servers that actors may call, such as https://api.example.com or shop=http://10.0.0.7:8080. The same on all
     /// nodes [default: none]
     #[arg(

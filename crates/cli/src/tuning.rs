@@ -43,9 +43,14 @@ pub struct Tuning {
     /// Take a checkpoint once the batches since the last have spent this much
     #[arg(long, env = "CRANK_CHECKPOINT_FUEL", value_name = "FUEL")]
     checkpoint_fuel: Option<NonZeroU64>,
+    // Gains history that outlasts the cluster, and disks that can be pruned; no gain was measured.
+    // Off because it needs a store. Set it when history must survive the nodes, or would fill their
+    // disks. See journal/shared-store.md.
     /// Carry history to this s3://BUCKET/PREFIX, or to a folder that all nodes share
     #[arg(long, env = "CRANK_ARCHIVE", value_name = "URL", value_parser = crate::export::location)]
     archive: Option<String>,
+    // Gains a cluster that goes on from an export; no gain was measured. Off because it needs that
+    // export. Set it to found a cluster in place of a lost one. See journal/shared-store.md.
     /// Found the cluster on this export, instead of empty. A cluster that exists takes no notice
     #[arg(long, env = "CRANK_RESTORE", value_name = "SOURCE", value_parser = crate::export::location)]
     pub restore: Option<String>,

@@ -23,8 +23,13 @@ pub struct Request {
     args: Option<Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<String>,
+    // Gains an earlier answer. Off because that has no result. Turn it on when it is enough to know
+    // that the call is saved. No gain was measured, and there is no journal entry.
     #[serde(rename = "async", skip_serializing_if = "std::ops::Not::not")]
     until_saved: bool,
+    // Gains an answer from any replica, even one without a majority. Off because the read is then
+    // not linearizable. Turn it on when an older state will do. No gain was measured, and there is
+    // no journal entry.
     #[serde(skip_serializing_if = "Option::is_none")]
     min_batch: Option<u64>,
     /// How many attempts of it and of its clones may have been saved. Nobody knows that of a caller's own key.

@@ -31,7 +31,9 @@ impl Default for Policy {
             // Less than one zone in three, which is likely to come back whole.
             outage_percent: 25,
             balance: true,
-            // A halt is a bug or bad hardware, and someone should look.
+            // Gains a halted replica's rebuilding with no operator. Off because a halt is a bug or
+            // bad hardware, and someone should look. Turn it on where nobody can do so soon; the
+            // evidence stays on the disk. No gain was measured, and there is no journal entry.
             repair_halted: false,
             // Those that kernels are born under.
             rules: 1,

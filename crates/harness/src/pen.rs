@@ -33,6 +33,8 @@ impl Pen {
         let folder = tempfile::Builder::new().prefix("crank-").tempdir_in(parent);
         let folder =
             folder.with_context(|| format!("cannot write in {}", parent.display()))?.keep();
+        // CRANK_KEEP keeps the nodes' disks. Off because nothing then removes them. Set it to look
+        // into a run that failed. No gain was measured, and there is no journal entry.
         let keep = std::env::var_os("CRANK_KEEP").is_some();
         if keep {
             eprintln!("keeping {}", folder.display());

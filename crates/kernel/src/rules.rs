@@ -27,6 +27,9 @@ pub(crate) struct Rules {
 const VERSIONS: [Rules; 2] = [
     Rules { alarm_fuel: 0 },
     // Many timers that fall due together no longer make a batch outlast its budget.
+    // That gain was not measured. Kernels are born under version 1, so that any test can cross
+    // over. Turn this on with `crank rules 2` once every node knows it; there is no way back. See
+    // journal/levers.md.
     Rules { alarm_fuel: 1_000 },
 ];
 

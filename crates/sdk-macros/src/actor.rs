@@ -21,7 +21,15 @@ const SPLIT_ABOVE: u64 = 1_000;
 pub struct Options {
     name: Option<String>,
     vats: Option<NonZeroU32>,
+    // Placing saves the commits of a call between two kernels; that gain was not measured alone.
+    // Off because the actors then share one core, and no upgrade can change it. Turn it on for two
+    // that nearly always work together. See journal/settlement.md and
+    // journal/handing-out-rights.md.
     beside: Option<Type>,
+    // Splitting took the p99 at 150,000 requests a second from 59 to 30 ms. Off because it suits
+    // only amounts, and its reads need every kernel; with thin funds, at 60,000 a second, the p99
+    // was 93 ms against 58. Turn it on for one hot actor whose amounts are large beside single
+    // changes. See journal/handing-out-rights.md.
     /// The rate at which it splits, if it has an escrow.
     split_above: Option<u64>,
     migrations: Vec<Type>,

@@ -36,12 +36,16 @@ struct Arguments {
     /// Use this cluster, with the production limits, instead of drawing one.
     #[arg(long, num_args = 3, value_names = ["NODES", "KERNELS", "REPLICAS"])]
     cluster: Option<Vec<u32>>,
+    // Gains requests that fail midway. Off because it takes the place of the trades. Turn it on
+    // after a change to undos. No gain was measured, and there is no journal entry.
     /// Run the app of sagas, and not Tidewater.
     #[arg(long)]
     sagas: bool,
     /// Stop after so many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
+    // Gains proof that the rare paths were reached; no gain was measured. Off because a short sweep
+    // misses some, and would fail. Turn it on for one of 20,000 seeds. See journal/simulator.md.
     /// Print how many seeds reached each probe, and fail if none reached one.
     #[arg(long)]
     probes: bool,

@@ -42,6 +42,9 @@ impl Simulation {
         Self(Hello { seeds, ..self.0 })
     }
 
+    // Lets a seed pass that leaves dead letters or stalled tasks. Off because the test then misses
+    // those. Turn it on in a test that means to leave them. No gain was measured, and there is no
+    // journal entry.
     /// Lets a seed pass although it leaves dead letters or stalled tasks.
     pub fn allow_incidents(self) -> Self {
         Self(Hello { allows_incidents: true, ..self.0 })

@@ -102,6 +102,10 @@ function describeClass(checker, node, complaints) {
   if (options.vats !== undefined && !(Number.isInteger(options.vats) && options.vats > 0 && options.vats < 2 ** 32)) {
     throw new Mistake("`vats` is how many there are in the pool: a whole number from 1 up");
   }
+  // In Tidewater, which is in Rust, splitting took the p99 at 150,000 requests a second from 59 to
+  // 30 ms. Off because it suits only amounts, and its reads need every kernel; with thin funds, at
+  // 60,000 a second, the p99 was 93 ms against 58. Turn it on for one hot actor whose amounts are
+  // large beside single changes. See journal/handing-out-rights.md.
   const splitAbove = options.splitAbove ?? (options.split ? SPLIT_ABOVE : undefined);
   if (splitAbove !== undefined && (!Number.isSafeInteger(splitAbove) || splitAbove < 0 || options.split === false)) {
     throw new Mistake("`splitAbove` is how many changes a second split an actor: a whole number, in a type that may split");
@@ -129,6 +133,10 @@ function describeClass(checker, node, complaints) {
     fields: new Set(fields.map((field) => field.name)),
     exportedAs: has(node, ModifierFlags.Default) ? "default" : node.name.text,
     methods,
+    // Placing saves the commits of a call between two kernels; that gain was not measured alone.
+    // Off because the actors then share one core, and no upgrade can change it. Turn it on for two
+    // that nearly always work together. See journal/settlement.md and
+    // journal/handing-out-rights.md.
     beside: options.beside,
     description: {
       name,

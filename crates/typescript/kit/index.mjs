@@ -11,6 +11,9 @@ export class Failure extends Error {}
 /** Tests take turns, so that their stories do not mingle. */
 let turn = Promise.resolve();
 
+// `allowIncidents` lets a seed pass that leaves dead letters or stalled tasks. Off because the test
+// then misses those. Turn it on in a test that means to leave them. No gain was measured, and there
+// is no journal entry.
 export function simulate(name, test, { seeds = 100, allowIncidents = false } = {}) {
   if (!name.includes(process.argv[2] ?? "")) return;
   turn = turn.then(async () => {

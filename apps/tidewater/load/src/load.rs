@@ -50,9 +50,15 @@ pub struct Load {
     /// How long to measure.
     #[arg(long, default_value_t = 10)]
     pub seconds: u32,
+    // Keeps the first seconds out of the figures. Set it to measure a cluster that has settled
+    // down. No gain was measured, no reason for the default is recorded, and there is no journal
+    // entry.
     /// Seconds of traffic before that, checked but not measured.
     #[arg(long, default_value_t = 0)]
     pub warmup: u32,
+    // A skew, like --funding and --reads, gains a harder workload, and no speed. No reason is
+    // recorded for the plain defaults. Set them to try hot firms, scarce funds and their reads. See
+    // journal/load-and-checker.md and, for figures, journal/handing-out-rights.md.
     /// How trades fall on firms.
     #[arg(long, value_enum, default_value_t = Skew::Uniform)]
     pub skew: Skew,
@@ -65,12 +71,16 @@ pub struct Load {
     /// What the reads ask for.
     #[arg(long, value_enum, default_value_t = Reads::Even, conflicts_with = "settle_only")]
     pub reads: Reads,
+    // This and --contracts-on show who feels whom. Off because the market then uses only some
+    // kernels. Set them for runs side by side. No gain was measured, and there is no journal entry.
     /// Keep the firms to these kernels, with commas between them.
     #[arg(long, value_delimiter = ',', value_name = "KERNELS")]
     pub firms_on: Vec<u32>,
     /// Keep the contracts to these kernels. They then have plain ids.
     #[arg(long, value_delimiter = ',', value_name = "KERNELS")]
     pub contracts_on: Vec<u32>,
+    // Gains a second at another rate. Set it to see how a cluster takes a burst. No gain was
+    // measured, no reason for the default is recorded, and there is no journal entry.
     /// Send at --surge-rate instead during this measured second, counting from 0.
     #[arg(long, requires = "surge_rate", value_name = "SECOND")]
     pub surge_at: Option<u32>,
@@ -80,6 +90,8 @@ pub struct Load {
     /// Decides the actors' names, their data and the traffic [default: a fresh one].
     #[arg(long)]
     pub seed: Option<u64>,
+    // Gains a load of trades alone. Off because the usual workload has one read in ten requests.
+    // Turn it on when only settlements matter. No gain was measured, and there is no journal entry.
     /// Send no reads.
     #[arg(long)]
     pub settle_only: bool,

@@ -37,6 +37,8 @@ pub struct Storm {
     /// How long the storm lasts.
     #[arg(long, default_value_t = 2)]
     pub seconds: u32,
+    // Lets a script choose when the storm begins. Off because it waits for input. Turn it on to
+    // time the storm against another load. No gain was measured, and there is no journal entry.
     /// Once the settlements are made, wait for a line on standard input before beginning.
     #[arg(long)]
     pub on_cue: bool,

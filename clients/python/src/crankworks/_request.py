@@ -51,6 +51,9 @@ class Read:
     id: str
     view: str
     args: Any = None
+    # Gains an answer from any replica, even one without a majority. Off because the read is then
+    # not linearizable. Turn it on when an older state will do. No gain was measured, and there is
+    # no journal entry.
     min_batch: int | None = None
 
 

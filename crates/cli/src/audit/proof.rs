@@ -39,6 +39,9 @@ pub struct Verify {
 /// What an auditor knows apart from the history.
 #[derive(clap::Args)]
 pub struct Against {
+    // This and --receipts gain proof that the history is the one that happened; no gain was
+    // measured. Off because they need files from outside it. Give them whenever the history's
+    // keeper is not trusted. See journal/signatures.md.
     /// Require a majority's signatures, made with the public keys in this file (`crank history keys`)
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,

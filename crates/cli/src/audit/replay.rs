@@ -21,6 +21,9 @@ pub struct Options {
     /// Run every batch from the first. This is the default
     #[arg(long, overrides_with = "quick")]
     from_start: bool,
+    // Gains a shorter replay; no gain was measured. Off because a check whose default skips nearly
+    // all of the history is a trap. Turn it on when the checkpoint can be trusted and the streams
+    // need no proof. See journal/explaining.md.
     /// Trust the last checkpoint, and run only the batches after it
     #[arg(long)]
     quick: bool,

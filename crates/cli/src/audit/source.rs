@@ -40,6 +40,9 @@ pub struct Machine {
     #[arg(long, env = "CRANK_MEMORY_MIB", value_name = "MIB", display_order = 91)]
     #[arg(default_value_t = Budget::default().memory_bytes >> 20)]
     memory_mib: u64,
+    // Leaves the CPU and memory to other programs. Off because it can fail a command for lack of
+    // memory. Turn it on beside a node, as a node does for its own child. No gain was measured. See
+    // journal/explaining.md.
     /// Yield to other programs as `nice` would, and fail rather than use more than --memory-mib
     #[arg(long, value_name = "NICENESS", num_args = 0..=1, require_equals = true)]
     #[arg(default_missing_value = "19", display_order = 92)]

@@ -25,6 +25,9 @@ pub struct Options {
     /// Describe no more differences than this. All are counted
     #[arg(long, value_name = "N", default_value_t = 10)]
     limit: usize,
+    // Gains an exit status that a script can test. Turn it on for a change that should make no
+    // difference. No gain was measured, no reason for the default is recorded, and there is no
+    // journal entry.
     /// Fail if there is any difference, as a change that should make none would want
     #[arg(long)]
     check: bool,

@@ -62,9 +62,14 @@ pub struct Options {
     /// An app to deploy once the cluster serves [default: the project in this folder, if any]
     #[arg(long, value_name = "FILE")]
     app: Option<PathBuf>,
+    // Gains TLS and tokens, for 5% more CPU by the medians on a shared machine. No reason for the
+    // default is recorded. Turn it on to try an app with tokens and scopes. See
+    // journal/who-is-let-in.md.
     /// TLS and tokens. cluster.json has an admin's. A folder that has been secure stays so
     #[arg(long)]
     secure: bool,
+    // Gains a way to rehearse a halt. Off because it lets an operator corrupt or stop a replica.
+    // Turn it on for rehearsals and tests. No gain was measured, and there is no journal entry.
     /// Let `crank fault` inject faults
     #[arg(long)]
     allow_faults: bool,

@@ -28,6 +28,9 @@ pub enum Command {
     Remove {
         #[command(flatten)]
         nodes: Nodes,
+        // Gains a removal with no drain; no gain was measured. Off because history that only those
+        // nodes have is not waited for. Turn it on for a node that must be shut out at once. See
+        // journal/bugs/force-remove-kills-kernel.md and journal/bugs/removal-forgets-last-copy.md.
         /// Shut them out at once, one by one. Refused where a kernel would not keep a majority that serves. History that only they have is not waited for
         #[arg(long)]
         force: bool,

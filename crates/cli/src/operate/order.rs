@@ -22,6 +22,9 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(60);
 /// The flags of every such command.
 #[derive(clap::Args)]
 pub struct Orders {
+    // Gains a command that returns at once. Off because only the waiting tells whether the order
+    // was carried out. Turn it on when something else watches for that. No gain was measured, and
+    // there is no journal entry.
     /// Return once the order is saved. Otherwise this waits, for as long as the moves take
     #[arg(long)]
     no_wait: bool,

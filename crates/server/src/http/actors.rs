@@ -43,7 +43,12 @@ pub struct Wish {
 }
 
 pub enum Action {
+    // `until_saved` gains an earlier answer. Off because that has no result. Turn it on when it is
+    // enough to know that the call is saved. No gain was measured, and there is no journal entry.
     Call { method: String, key: Key, until_saved: bool },
+    // `min_batch` gains an answer from any replica, even one without a majority. Off because the
+    // read is then not linearizable. Turn it on when an older state will do. No gain was measured,
+    // and there is no journal entry.
     Read { view: String, min_batch: Option<u64> },
 }
 
