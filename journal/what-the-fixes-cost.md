@@ -34,10 +34,31 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 - A branch's [room for assets](bugs/recount-too-large.md) lasts for its actor's life. Changes to further assets go to the home.
 - Beside a flood of slow calls, a burst of its neighbours' calls [gets 429 sooner](bugs/overload-answers-nobody.md).
 - A vouch, with or without a gap, [lists most requests that were in flight](bugs/answered-request-runs-again.md), for an operator to compare.
+- A reopening after a large loss [waits while its peers search their histories](bugs/waiting-task-written-off.md), at about 64 MiB a second at most. Their checkpoints wait for each read.
+- If two operators vouch at once, [the later list voids the other's vouch](bugs/late-vouch-loses-requests.md).
+- A packet that acknowledges more than a new leader has released [waits for that leader's first batch](bugs/uncommitted-ack-hides-a-fork.md), and may have to be sent again. This was not measured.
+- A principal that is alone has [calls refused once 256 MiB of their messages wait](bugs/messages-under-way-have-no-bound.md), and from 512 MiB its timers and sleeps that send are late, [at worst for ever](bugs/timer-waits-for-its-own-flood.md).
+  If the kernel that refuses them goes down, they stay refused on all kernels until it is back or has been vouched for.
+- A request that has had [the reserve](bugs/waking-request-keeps-the-reserve.md) for its hour, while another wanted it, goes without for twenty minutes.
+- An old task that reads a row, does other work, and takes out a row with new fields after an await [pauses its vat](bugs/old-task-copies-then-removes.md), even if it would put that back.
+
+## Fuel and size
+
+These are the costs of the fixes that came with format 5. The runs above are older than all of them.
+
+| Where | Cost |
+|---|---|
+| A `get` in TypeScript, outside a view | [9% more fuel](bugs/ts-digest-too-narrow.md) for a row of 20 bytes, 10% for 200 bytes, and 60% for a text of 10,000. A watched row takes 56 bytes more in a task |
+| A TypeScript crank that ends in a wait | [11% more fuel](bugs/ts-change-behind-a-getter.md) with a small state, and 20% to 40% with a thousand objects or numbers in its fields |
+| A getter that a waiting TypeScript task has stored | About 36,000 fuel in every later crank. A task with more than 2,000 fails |
+| A TypeScript handler that stores its own value again after an await | It [asks for those rows again](bugs/ts-own-value-written-again.md) as it starts to wait, and they count towards its 4,000 |
+| A Rust argument or reply whose first reading refuses something | [One more reading and the making of its schema](bugs/mixed-keys-unsendable.md) if it does not fit, and otherwise [one more scan](bugs/number-keys-drop-a-field.md). Neither was measured |
+| Tidewater's module | [From 1.38 to 1.55 MB](bugs/plain-enum-variant-misread.md), and then [28 kB more](bugs/number-keys-drop-a-field.md) |
+| Messages | [Four more bytes](bugs/reply-finds-another-call.md) in each call and reply, and [12 more](bugs/messages-under-way-have-no-bound.md) in a reply with a result. Beyond 16 MiB of backlog, each is read twice more |
 
 ## Formats and protocols
 
-`FORMAT` went from 1 to 4, the peer protocol from 2 to 5, and the guest ABI from no number to 3. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
+`FORMAT` went from 1 to 5, the peer protocol from 2 to 6, and the guest ABI from no number to 3. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
 
 | In format 2 | Changes |
 |---|---|
@@ -73,3 +94,14 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 | Disks and the shared store | The files `stored` and `unchecked`; `former` members in the map. The folder `held-up` is gone |
 | Peers | `Stored` between archives; the orders `List` and `VouchAsListed`; a verdict names the latest revocation; the status of nodes and replicas |
 | HTTP | `former` in `/v1/cluster` |
+
+| In format 5 | Changes |
+|---|---|
+| Batches | The packets in them, and so their hashes |
+| A kernel's state | Calls, replies, open calls and repairs have a stamp. A reply with a result names its account. The head's favour, a task's taken rows, the limits that peers have told and the record of eras have new fields |
+| Streams | The same messages; two more pairs of lists in `Limits`; a tally of up to about 90 KiB more; two new packets, which ask for a search of history and answer it |
+| Results | What a vouch lists and writes off, which calls are refused and which timers put off for a backlog, who has the reserve, which undos follow a failed deposit, and which old tasks are held back |
+| Guests | Still ABI 3. The SDKs' fixes reach an app when it is built again, and the schemas of Rust's checked types and untagged enums may then differ |
+| Disks and the shared store | Nothing but the format's number, and the batches and state that they hold |
+| Peers | Protocol 6: the orders `List` and `VouchAsListed` carry a list's number, and listed incidents have their repairs' stamps |
+| HTTP | `POST .../list` and `POST .../vouch` need `?list=N`, and `as_listed` is gone |
