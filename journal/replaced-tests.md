@@ -284,6 +284,18 @@ These verdicts are those of an independent check, which also ran the tests on th
 
 An independent check read 351b1c03: it only adds tests. The later fix of [ts-change-behind-a-getter](bugs/ts-change-behind-a-getter.md) keeps its expected failure's assertion, and adds cases.
 It also lets the clock of the tests' host move as a handler waits, which no earlier assertion depends on.
+
+These verdicts on 2b787222, 149527a8 and 3a9ff9e5 are those of an independent check, which read them and ran the tests.
+
+| Change | Verdict |
+|---|---|
+| The clock of the tests' host moves by each wait | *As strict.* The replies come in the same order, and no assertion was changed. Waits that overlap are added up, so a test of those must not rely on the time |
+| The expected failure of `ts-change-behind-a-getter` must now pass | *Stricter.* It keeps its assertion, and has ten more ways |
+| The lists of handlers in `stale`, and `mistakes/refills.ts`, are longer | *Stricter.* Each earlier case and demand is still there |
+| `savesTheFirstInRounds` takes its key from its argument | *As strict.* It writes the same row twice, and must still fail. Its first form had stood for one commit |
+
+Their new actors made another test fail, which [had found a bug](bugs/ts-large-app-searches-every-crank.md) and is unchanged. That check also made the host answer a draw, which it had left unanswered.
+
 ## Flipped batches, numbered vouches and old tasks
 ## Long runs, the first run of a call, and the fuzzers
 
@@ -313,5 +325,3 @@ That check changed one thing itself: the desks of `chaos` [repeat no call after 
 
 `sandbox/tests/kept.rs` first demanded that a load keeps less than 1 MiB. It now demands that a large module keeps less than 1 MiB more than a small one. An independent check found that *the first form was wrong, and this one is as strict* about the compiler:
 every module without a maximum holds 64 MiB of pristine memory, so the first could never pass. The second fails without the fix.
-
-A second independent check read that change of the clock: *as strict*. The replies come in the same order, no assertion was changed, and the time now moves forward as it does on a kernel.

@@ -240,6 +240,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
+- [ts-large-app-searches-every-crank](ts-large-app-searches-every-crank.md): A large TypeScript app searched for cycles in every crank.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
 - [ts-client-garbles-bytes](ts-client-garbles-bytes.md): The TypeScript client sent a `Buffer` as an object.
 - [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.

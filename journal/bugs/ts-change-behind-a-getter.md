@@ -44,3 +44,6 @@ A getter is now read with the fields and the host's answers that it first found,
 The cost is that a task keeps the old values that such a getter has read.
 
 A handler that changes a closure's variable after an await, and then stores its object again, still fails, as it would with a plain object that has been frozen (read). The members lie in the task's memory, so a restart keeps them (read).
+
+A second check ran seven more handlers. A getter that draws until it has two different numbers ran out of fuel, since every draw was given the first one's answer. Draws are now answered in their order, and
+`stale::a_getter_that_is_compared_draws_a_new_number_each_time` was seen to fail without that. A change that makes a getter throw is not noticed (run), since it leaves no value that could have been stored.

@@ -16,7 +16,7 @@
   (import "engine" "JS_SetMaxStackSize" (func $JS_SetMaxStackSize (param i32 i32)))
   (import "engine" "JS_SetGCThreshold" (func $JS_SetGCThreshold (param i32 i32)))
   (import "engine" "JS_RunGC" (func $JS_RunGC (param i32)))
-  (import "engine" "qjs_get_allocated_size" (func $allocated_size (result i32)))
+  (import "engine" "JS_ComputeMemoryUsage" (func $JS_ComputeMemoryUsage (param i32 i32)))
   (import "engine" "qjs_set_runtime_and_context" (func $set_runtime_and_context (param i32 i32)))
   (import "engine" "JS_SetHostPromiseRejectionTracker" (func $JS_TrackRejections (param i32 i32 i32)))
   (import "engine" "JS_Eval" (func $JS_Eval (param i32 i32 i32 i32 i32) (result i64)))
@@ -158,7 +158,10 @@
   (func $seal
     (local $runtime i32)
     (call $JS_RunGC (local.tee $runtime (i32.load (global.get $RUNTIME))))
-    (call $JS_SetGCThreshold (local.get $runtime) (i32.add (call $allocated_size) (global.get $BYTES_BEFORE_SEARCH)))
+    ;; The first of these 26 figures is the one that the engine compares with its threshold.
+    (call $JS_ComputeMemoryUsage (local.get $runtime) (global.get $ENTRY))
+    (call $JS_SetGCThreshold (local.get $runtime) (i32.add (i32.load (global.get $ENTRY)) (global.get $BYTES_BEFORE_SEARCH)))
+    (memory.fill (global.get $ENTRY) (i32.const 0) (i32.const 208))
     (call $JS_SetMaxStackSize (local.get $runtime) (global.get $STACK_BYTES))
     (call $JS_TrackRejections (local.get $runtime) (global.get $TRACKER) (i32.const 0))
     (memory.fill (global.get $LISTS) (i32.const 0) (global.get $LISTS_BYTES))

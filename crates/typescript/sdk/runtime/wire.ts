@@ -171,9 +171,12 @@ export function begin(ask?: Ask): number {
 
 /** While this is set, an ask that it has seen gets the answer that it got then, and the host is told nothing. */
 let answers: Map<string, any> | undefined;
+/** Every draw is the same ask, so they are told apart by their order. */
+let draws = 0;
 
 export function answerFrom(earlier: Map<string, any> | undefined): void {
   answers = earlier;
+  draws = 0;
 }
 
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
@@ -184,7 +187,8 @@ export function ask(start: number): void {
 }
 
 function askOnce(start: number, answers: Map<string, Uint8Array>): number {
-  const question = digest(start, at - start), answer = answers.get(question) ?? bytes.slice(start, start + askHost(start, at - start));
+  const question = bytes[start] === Ask.Random ? `draw ${draws++}` : digest(start, at - start);
+  const answer = answers.get(question) ?? bytes.slice(start, start + askHost(start, at - start));
   answers.set(question, answer);
   bytes.set(answer, start);
   return answer.length;

@@ -100,6 +100,17 @@ fn a_waiting_task_holds_neither_its_actors_state_nor_what_it_has_dropped() {
 }
 
 #[test]
+fn a_large_app_searches_for_cycles_only_in_a_crank_that_takes_much_memory() {
+    let project = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/heavy");
+    let wasm = std::fs::read(crank_typescript::build(&project).unwrap()).unwrap();
+    let module = load(&wasm, Optimize::None);
+    let waiting = Delivery::start("atlas.waits", NONE, NONE).run(&module);
+    let (fuel, bytes) = (waiting.run.fuel_used, waiting.image().0.len());
+    assert!(fuel < 1_000_000 && bytes < 5_000, "{fuel} fuel and {bytes} bytes");
+    Delivery::start("atlas.litters", NONE, NONE).run(&module).result().unwrap();
+}
+
+#[test]
 fn a_new_actor_is_stored_by_any_method_but_a_view() {
     let module = load(&probe(), Optimize::None);
     let is_stored = |(target, argument)| {

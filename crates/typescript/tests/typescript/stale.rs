@@ -135,6 +135,12 @@ fn a_getter_may_read_what_another_handler_changes() {
 }
 
 #[test]
+fn a_getter_that_is_compared_draws_a_new_number_each_time() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    assert_eq!(Actor::new(&module, "meter").call("draws", &Value::Null).result(), Ok(Value::Null));
+}
+
+#[test]
 fn what_a_getter_reads_as_it_is_compared_is_not_read_by_the_handler() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     let run = |method| Actor::new(&module, "lamp").interrupt(method, "change").result();

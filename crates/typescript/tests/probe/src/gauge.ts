@@ -106,6 +106,15 @@ export class Meter {
     await pause();
   }
 
+  @method async draws(): Promise<void> {
+    this.dial = dialOf(() => {
+      const first = Math.random();
+      while (Math.random() === first);
+      return first;
+    });
+    await pause();
+  }
+
   @method async mixes(): Promise<void> {
     let extra = 0;
     this.dial = dialOf(() => this.count + (this.rows.get("a") ?? 0) + extra);
