@@ -97,6 +97,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
 - [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md): A dead letter is dropped because others came by way of the same actor.
 - [list-read-as-struct](list-read-as-struct.md): In Rust, a client's list arrived as an earlier variant that holds a struct.
+- [listing-order-splits-replicas](listing-order-splits-replicas.md): After a vouch, a replica that had restarted listed incidents in another order.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
 - [listing-takes-a-requests-room](listing-takes-a-requests-room.md): A vouch that lost nothing made a request stall, by listing it.
 - [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.

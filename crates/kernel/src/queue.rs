@@ -374,8 +374,11 @@ impl Queue {
         place.into_iter().flat_map(|it| self.lanes[it].messages.iter()).map(|(_, it)| &**it)
     }
 
+    /// By lane, since the table's own order differs between a replica that was restored and one that was not.
     pub fn messages(&self) -> impl Iterator<Item = &Message> {
-        self.lanes.iter().flat_map(|(_, lane)| lane.messages.iter()).map(|(_, message)| &**message)
+        let mut lanes = Vec::from_iter(self.lanes.iter());
+        lanes.sort_by_key(|(_, lane)| lane.messages.front().map(|(_, it)| it.lane));
+        lanes.into_iter().flat_map(|(_, lane)| lane.messages.iter()).map(|(_, message)| &**message)
     }
 }
 

@@ -205,6 +205,25 @@ fn a_message_in_an_outbox_is_listed_if_both_of_its_ends_may_have_lost_it() {
     cluster.assert_go_on(1, 1, "another kernel may have called the outside");
 }
 
+#[test]
+fn every_replica_lists_the_messages_of_an_outbox_in_the_same_order() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let window = QuotaChanges { window_messages: Some(4), ..Default::default() };
+    cluster.direct(1, Command::SetQuotas(window));
+    cluster.network.cut_off = Some(KernelId(0));
+    (0..4).for_each(|_| _ = cluster.tell(&b, &[Send(a.clone(), vec![Count])]));
+    for number in 0..40 {
+        let sender = cluster.id_on(1, "puppet", &format!("sender{number}-"));
+        cluster.tell(&sender, &[Send(a.clone(), vec![Count])]);
+    }
+    let survive = [0, 1].map(|kernel| cluster.batch(kernel));
+    cluster.network.cut_off = None;
+    (0..2).for_each(|kernel| cluster.lose(kernel, survive[kernel]));
+    cluster.drain();
+    assert!(cluster.incidents(1).len() >= 40);
+    cluster.assert_replays(1);
+}
+
 /// Each of the two tasks is the first on its kernel.
 #[test]
 fn a_task_is_not_doubted_for_a_call_from_another_kernels_task_of_the_same_number() {
