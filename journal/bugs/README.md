@@ -170,6 +170,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [removed-node-revives-replaced-disk](removed-node-revives-replaced-disk.md): A removed node could put a replaced disk back in its place.
 - [removing-seeds-ends-cluster](removing-seeds-ends-cluster.md): Removing the seeds ended a secure cluster some weeks later.
 - [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
+- [reopening-waits-behind-a-cut-link](reopening-waits-behind-a-cut-link.md): A reopened kernel waited for as long as one link was cut.
 - [repair-missing-from-its-trace](repair-missing-from-its-trace.md): The trace of a repair after a forced recovery did not have that repair.
 - [repair-repeats-lost-work](repair-repeats-lost-work.md): A repair after a vouch repeated what lost batches had passed on.
 - [repeat-refused-for-load](repeat-refused-for-load.md): A repeat of a known key can get 429.

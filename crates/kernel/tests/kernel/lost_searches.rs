@@ -1,5 +1,7 @@
 //! What a peer has forgotten of lost batches, or has lost itself, is looked for in its history.
 
+use std::collections::BTreeSet;
+
 use crank_kernel::{Command, Era, Input, KernelId, Remedy};
 use probe_actors::Step::{Add, Call, Count, Put, Send};
 
@@ -93,6 +95,40 @@ fn a_search_outlasts_a_further_loss_at_any_point_of_the_reopening() {
         cluster.submit_to(0, Input::Command(Command::Reopen { era: Era(2) }));
         scene.assert_only_the_untouched_goes_on();
     }
+}
+
+#[test]
+fn suspects_that_are_too_many_for_one_question_are_all_looked_for() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let [touched, _] =
+        [("touched", 100, 1), ("untouched", 6_500, 1_000)].map(|(stem, all, amount)| {
+            let local = cluster.id_on(0, "puppet", stem);
+            cluster.pull(&format!("puppet/{local}"), Command::Pause);
+            let script = [
+                Call(a.clone(), vec![Count]),
+                Call(local.clone(), vec![Send(b.clone(), vec![Add(amount)])]),
+            ];
+            for _ in 0..all {
+                cluster.begin(&a, &script);
+            }
+            format!("puppet/{local}")
+        });
+    cluster.drain();
+    let survives = cluster.batch(0);
+    cluster.pull(&touched, Command::Resume);
+    cluster.drain();
+    cluster.tell(&a, &vec![Send(b.clone(), vec![Put(1, "x".repeat(200_000))]); 4]);
+    cluster.drain();
+    cluster.lose(0, survives);
+    cluster.drain();
+    let packets = cluster.members[0].log.iter().flat_map(|it| &it.1.packets);
+    let questions = BTreeSet::from_iter(packets.filter(|it| it.is_search()).map(|it| &it.messages));
+    let asked = questions.len();
+    for stem in ["touched", "untouched"] {
+        cluster.pull(&format!("puppet/{}", cluster.id_on(0, "puppet", stem)), Command::Resume);
+    }
+    cluster.drain();
+    assert_eq!((cluster.count(&b), asked), (6_500_100, 2));
 }
 
 #[test]

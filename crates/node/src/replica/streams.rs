@@ -264,6 +264,10 @@ impl Streams {
 
     fn transmit(&mut self, cx: &mut Context, packet: Packet) {
         let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
+        if packet.is_tally() {
+            // No ack is awaited for it, so nothing else would notice that it does not arrive.
+            cx.routes.want(peer, cx.now.steady);
+        }
         match cx.routes.leader(peer) {
             Some(receiver) => {
                 stream.told = stream.told.max(packet.ack);
