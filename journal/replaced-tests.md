@@ -115,7 +115,7 @@ they still get a task that is written off with its hold. The third is *stricter*
 |---|---|
 | `lost_tasks::a_task_that_waits_for_the_outside_outlives_a_loss` was expected to fail, and demanded no incident. `lost_nothing::a_task_that_waits_for_the_outside_goes_on_and_is_listed_whatever_lost_batches_did` replaces it | [No kernel can meet that demand](bugs/waiting-task-written-off.md#what-no-fix-can-reach) and also list a task that lost batches ran on. The new test demands the usual answer, and exactly one incident, in both pasts |
 | `lost_books::write_off_a_hold` has the peer lose a batch too | It relied on the bug to have an untouched task written off. Its tests demand the same as before |
-| Later, `write_off_a_hold` also makes the peer's history unreadable | The search of that history now spares its task. Its tests' assertions are unchanged. No independent check has read this |
+| Later, `write_off_a_hold` also makes the peer's history unreadable | The search of that history now spares its task. Its tests' assertions are unchanged. An independent check read it: *as strict*. They are about a hold that has been written off, and still demand its incident, so they cannot pass if the task is spared |
 | The simulator's `check_legs` skipped a whole seed if any incident was for messages too old to be listed | It now excuses only a trade with a message that was cut in two, on that stream, and that had left by the last number which the incident names. With the room for recent messages cut to 24 KiB, 22 of 200 seeds had such an incident. One failed, since the judge's first form [went by the reopening's batch](bugs/first-lost-batch-believed.md); it now asks whether the cause survives, and 160 seeds pass, that one included |
 
 ## Requests that lost batches may have answered
@@ -310,15 +310,21 @@ These verdicts are those of an independent check.
 | `lost_disks` demands that a vouch without a list is refused | *Stricter.* Nothing else has changed |
 | `new_fields` has the way `slow sweep`, and demands again that a card which is put back is still frozen | *Stricter.* The old ways keep their demands |
 
-`read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` and the test of a confirmed batch with two flipped bits now share helpers with new tests. Their steps and demands are the same. Nobody else has checked that.
+`read_errors::a_lone_replica_that_has_lost_its_manifest_replays_the_segments_that_were_set_aside` and the test of a confirmed batch with two flipped bits now share helpers with new tests. An independent check read both: *as strict*. Their steps and demands are the same.
 
 The fix of [two-flips-stop-two-voters](bugs/two-flips-stop-two-voters.md) was undone, and two tests that came with it have changed. The case of two bits in the first row's test is now an expected failure of its own.
-`flips::a_replica_may_restart_at_any_moment_after_it_has_dropped_a_batch` is gone, since no replica drops one. The tests that forbid a drop all stay. Nobody else has checked this either.
+`flips::a_replica_may_restart_at_any_moment_after_it_has_dropped_a_batch` is gone, since no replica drops one. The tests that forbid a drop all stay.
+An independent check read this, and ran `flips`. The case of one bit is *as strict*. The cases of two bits are *weaker, and rightly so*: they demanded what the undone fix did, and the bug is listed as open.
+The expected failure accepts only its own last assertion. It leaves out the peer that restarts, which cannot be told from one that was rolled back, and the test of the remedy has that case.
+Nothing can now make `has_dropped` true in these tests, but each also demands that the log is kept or that nobody leads. The undo is complete: the four source files that the fix had changed for it are as they were before.
 | `tidewater load` sends settlements in doubt again [while it trades](bugs/doubts-outlive-their-keys.md) | *As strict* (read, and its tests run). A resend has the same key and meets the same checks as at the close. Each doubt has one owner, so it is entered in the books once, and a refusal still does not end it. Reads are then held to its outcome, which is stricter. The figures count only the first sending, so a run with no unknown outcome is measured as before, and any other bears more load than it counts |
 | The simulator counts a first run towards a trade's legs, and not towards its harm | *Stricter* (read, and seed 60 run). The cranks are the same, so both legs are still demanded once. Fewer trades count as harmed, which only adds to those that must end |
 | The fuzzers first try their inputs unbent, and `peers` has three more interventions | *Stricter* (read, and the fixed inputs run). No assertion was removed, and `export` draws as it did. Each old intervention is drawn half as often. The only kept finding is of `log`, so it still means the same |
 
 That check changed one thing itself: the desks of `chaos` [repeat no call after its key's window](bugs/chaos-repeats-expired-keys.md).
+Another independent check read that: *the first form was wrong, and this one is as strict*. An answer is noted no earlier than its outcome, so every remembered call whose key is still promised can be drawn.
+`chaos` runs with the default window, which is those 15 minutes. No judge has changed, and a shorter run draws as it did.
+
 | `lost_batches::a_reply_to_a_lost_task_decides_no_new_trade..` looks for the last number two bytes before the end of the head's record | *As strict.* Only the set-up changed. The favour that follows the number now takes one byte where it took thirteen, and the test still fails if the record has another shape |
 | Two expected failures in `kernel/quotas` must now pass | *Stricter.* Nothing else in them changed |
 ## The compiler's working memory

@@ -21,4 +21,4 @@ A desk repeats only calls whose answer it noted in the last 15 minutes. That is 
 
 ## Cost
 
-None. The change has been checked only by its author.
+None. An independent check read the change, and found it [as strict](../replaced-tests.md).

@@ -18,7 +18,8 @@ The incident is counted apart from its request (`kernel/src/doubt.rs`). It still
 
 ## Test
 
-`kernel/lost_doubts` has one for each. Both were seen to fail without the fix. No independent check has tried to break it.
+`kernel/lost_doubts` has one for each. Both were seen to fail without the fix. An independent check read the fix, and ran those tests. It found no fault in the counting, in a repair's account, or in when a doubt is forgotten.
+It noted that such an incident is known by its first words. If an app's own failure begins with `this goes on` and stalls, a retry is refused as it should be, but with the advice to discard it. That was not run, or changed.
 
 ## Cost
 

@@ -89,7 +89,13 @@ A further check of the write-off by request reproduced [requests that ran again 
 It read the following, and found no fault: work that another request's lost effects bear on, a second reopening before or after the tallies, the time by which forgotten frames had left, and a restore, which makes no reopening and cuts
 all kernels consistently. It ran none of those but the tests that were there.
 
-The search of the history was built after these checks, and has had none.
+The search of the history was built after these checks, and has had one of its own. That found two bugs nearby, which are fixed: [replicas that listed incidents in different orders](listing-order-splits-replicas.md),
+and [a reopening that waited behind a cut link](reopening-waits-behind-a-cut-link.md). It found no wrong finding, and did not try to fix what is still open.
+
+- The tests fail if every search is taken to have failed, or to have found nothing, if a failed one is believed, if only one question is asked, or if the frames that a tally names are ignored.
+- It added tests of more suspects than one question holds, of a new leader at either end, of a cut link, and of a power loss on all nodes during the search, with and without a second vouch.
+- It made four runs with five real nodes and 30,035 orphaned messages, before those two fixes. With the peer's history pruned to the shared store, only the five touched requests were written off. So it was with 10,000 untouched ones
+  waiting, when either kernel's leader was killed just after the reopening. With the store away the untouched ones were written off too, within two seconds, which is the second case that is still open.
 
 A UUIDv7 key that was made during the outage is refused as `key_expired` if a peer holds messages of lost batches. That is what `docs/recovery.md` says, and nothing that survives says when the lost batches ended. The refusal's words
 said "before its kernel lost batches", and now say "before its kernel was reopened".

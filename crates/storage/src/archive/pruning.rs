@@ -1,6 +1,6 @@
 //! Letting go of history that the shared store holds.
 //!
-//! The archive never talks to that store while it keeps a kernel, so an outage cannot slow it. It is told
+//! The archive talks to that store only for a search while it keeps a kernel, so an outage cannot slow it otherwise. It is told
 //! how far the store has come, by its own [`Courier`](crate::Courier) or by a peer, and from then on
 //! counts those batches as held. It deletes nothing on a peer's word.
 
@@ -14,7 +14,7 @@ use crate::stored::{STORED, Stored, Stretch};
 use crate::{Store, StoreError, UNREADABLE, reader};
 
 impl Archive {
-    /// Tells it of its kernel's folder in the shared store. It goes there only when it keeps no
+    /// Tells it of its kernel's folder in the shared store. It goes there for a search, and when it keeps no
     /// kernel: to rebuild a checkpoint that no disk has, for a restore, and before it is erased.
     pub fn sharing(mut self, shared: Arc<dyn Store>) -> Self {
         self.shared = Some(shared);
