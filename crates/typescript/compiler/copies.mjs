@@ -54,6 +54,7 @@ export function findStaleCopies(source, actor, complaints) {
         const copies = new Copies(complaints, unwatched);
         new Walk(source, actor, copies, isCoarse).handle(node, use !== "writes");
         if (use === "writes" && copies.rewritten.size > 0) actor.description.methods.find((it) => it.name === name).rewrites = [...copies.rewritten];
+        if (use === "writes" && copies.maybeRewritten.size > 0) actor.description.methods.find((it) => it.name === name).mayRewrite = [...copies.maybeRewritten];
         return true;
       } catch (error) {
         if (error instanceof TooLong) return false;
@@ -76,6 +77,8 @@ class Copies {
   stores = [];
   /** The fields and tables to which the handler writes a value of its own, and after a wait the same again. They are watched at run time as if it had read them. */
   rewritten = new Set();
+  /** The same where a loop makes the keys, so that only a run can tell whether one comes again. */
+  maybeRewritten = new Set();
   /** The fields and tables that work which runs beside this may read while it waits. */
   #readBeside;
   /** Whether the latest condition asked more of the present state than whether a list has items, as `if (this.day !== today)` does. */
@@ -197,11 +200,12 @@ class Copies {
     this.write(place, value, site);
     if (!this.now) return;
     const { waits } = this.now, sources = sourcesOf(value);
-    // A key that varies is another in each round, but what an outer loop has made for its item is likely to go under that item's key.
+    // A key that varies may be another in each round, but what an outer loop has made for its item is likely to go under that item's key.
     const isForSameKey = (it, thing) => !it.isOfEarlierRound || thing.round?.isOfLoop || !place.path.some(varies);
-    const isEarlier = (it) => it.waits < waits && overlaps(it.place, place) && it.sources.some((thing) => sources.includes(thing) && isForSameKey(it, thing));
     spend(this.stores.length);
-    if (!this.isRepeat && this.stores.some(isEarlier)) this.rewritten.add(place.root);
+    for (const it of this.isRepeat ? [] : this.stores.filter((it) => it.waits < waits && overlaps(it.place, place))) {
+      for (const thing of it.sources) if (sources.includes(thing)) (isForSameKey(it, thing) ? this.rewritten : this.maybeRewritten).add(place.root);
+    }
     const wasEmpty = this.now.empty.some((name) => name.startsWith(nameOf(place)));
     const [held] = site.isRow || wasEmpty || this.#mayBegin(place) || value.length > 1 ? [] : value;
     if (!this.isRepeat && sources.length > 0) this.stores.push({ place, sources, waits, held, text: site.text, unfrozen: site.isRow ? undefined : privateIn(value) });

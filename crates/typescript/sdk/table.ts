@@ -4,7 +4,7 @@ import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
 import { digest } from "./runtime/engine.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
 import { ABSENT } from "./runtime/readings.ts";
-import { changes, isRewritten, isWatched, noteChange, rowsRead } from "./runtime/state.ts";
+import { changes, isRewritten, isWatched, mayBeRewritten, noteChange, rowsRead, rowsWritten } from "./runtime/state.ts";
 import * as wire from "./runtime/wire.ts";
 
 type KeyPart = string | number | bigint | boolean;
@@ -132,6 +132,9 @@ export class Table<K extends Key, V> {
     const name = this.nameOf(key), look = () => this.look(kept);
     rowsRead.checkWrite(name, isRemoval, look);
     if (!isRemoval && isRewritten(this.name)) rowsRead.note(name, look);
+    if (!mayBeRewritten(this.name) || rowsRead.has(name)) return;
+    rowsWritten.checkWrite(name, isRemoval, look);
+    if (!isRemoval) rowsWritten.note(name, look);
   }
 
   private nameOf(key: K): string {

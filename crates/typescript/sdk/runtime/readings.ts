@@ -83,6 +83,13 @@ export class RowReadings {
   private forgotten: Map<string, boolean> | undefined = undefined;
   private justForgotten: Map<string, boolean> | undefined = undefined;
 
+  /** If it guards only the latest rows, one that has found no room may be written freely. */
+  constructor(private readonly guards: "all" | "latest" = "all") {}
+
+  has(name: string): boolean {
+    return !!(this.fresh?.has(name) || this.earlier?.has(name));
+  }
+
   note(name: string, read: string | Look): void {
     if (!isNoting) return;
     const fresh = (this.fresh ??= new Map());
@@ -124,7 +131,7 @@ export class RowReadings {
     const [name, read] = readings.entries().next().value!, table = tableOf(name);
     readings.delete(name);
     this.bytes -= ROW_BYTES + name.length;
-    tables.set(table, tables.get(table) || (typeof read === "string" ? read : read()) !== ABSENT);
+    if (this.guards === "all") tables.set(table, tables.get(table) || (typeof read === "string" ? read : read()) !== ABSENT);
   }
 }
 

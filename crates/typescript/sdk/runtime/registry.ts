@@ -19,7 +19,7 @@ export interface Description {
   splitAbove?: number;
   state: Exclude<Schema, true>;
   tables: { name: string; key: Schema; value: Schema }[];
-  methods: { name: string; use: Use; takesArgument: boolean; argument: Schema; result: Schema; rewrites?: string[] }[];
+  methods: { name: string; use: Use; takesArgument: boolean; argument: Schema; result: Schema; rewrites?: string[]; mayRewrite?: string[] }[];
   migrations: { table?: string; step: number; before: Schema; after: Schema }[];
 }
 
@@ -47,6 +47,8 @@ export interface Method extends Target {
   readonly takesArgument: boolean;
   /** The fields and tables to which it writes a value of its own, and after a wait the same again. */
   readonly rewrites?: string[];
+  /** Those to which it does so under keys that may all differ, as in a load of any size. */
+  readonly mayRewrite?: string[];
   readonly handler: Function;
 }
 

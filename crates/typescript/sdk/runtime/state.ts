@@ -35,9 +35,12 @@ let fields: any;
 let self: object | undefined;
 let standing = Standing.Absent;
 let rewrites: string[] | undefined;
+let mayRewrite: string[] | undefined;
 
 const fieldsRead = new FieldReadings((name: string) => digestOf(scene.type.fields.get(name)!, fields[name]));
 export const rowsRead = new RowReadings();
+/** The latest rows that the handler may write again. They take no room from those that it has read. */
+export const rowsWritten = new RowReadings("latest");
 
 /** Goes up whenever a table may have changed. */
 export let changes = 0;
@@ -77,6 +80,10 @@ export function isRewritten(name: string): boolean {
   return rewrites !== undefined && rewrites.includes(name);
 }
 
+export function mayBeRewritten(name: string): boolean {
+  return mayRewrite !== undefined && mayRewrite.includes(name);
+}
+
 /** An actor's fields, and what its handlers are given in their place. */
 export interface Watched {
   fields: object;
@@ -89,7 +96,7 @@ export function watched(fields: object): Watched {
 
 /** The actor, for a handler that is starting. A view can neither wait nor write, so it is not watched. */
 export function load(method: Method): object {
-  rewrites = method.rewrites;
+  ({ rewrites, mayRewrite } = method);
   standing = stored === 0 && isBranch() ? Standing.Absent : Standing.Live;
   const actor = stored === 0 && standing === Standing.Live ? watched(initial()) : scene.type.blank;
   fields = actor.fields;
@@ -135,7 +142,7 @@ export function save(): void {
 export function release(): void {
   first = undefined;
   if (self === undefined) return;
-  if (standing === Standing.Destroyed) [fieldsRead, rowsRead].forEach((readings) => readings.forget());
+  if (standing === Standing.Destroyed) [fieldsRead, rowsRead, rowsWritten].forEach((readings) => readings.forget());
   unnoted(sealAndFreeze);
   scene.type.fields.forEach(letGo);
   passed = undefined;
@@ -144,6 +151,7 @@ export function release(): void {
 function sealAndFreeze(): void {
   fieldsRead.seal();
   rowsRead.seal();
+  if (mayRewrite !== undefined) rowsWritten.seal();
   scene.type.fields.forEach((_, name) => freeze(fields[name]));
 }
 

@@ -75,6 +75,17 @@ fn a_value_of_the_handlers_own_is_not_written_again_over_a_change() {
 }
 
 #[test]
+fn a_value_is_not_written_again_over_a_change_under_keys_from_a_list() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let run = |method, other| Actor::new(&module, "orders").interrupt(method, other).result();
+    let methods = ["savesAllInRounds", "savesOneByOneInRounds"];
+    let results = methods.map(|method| run(method, "cancel"));
+    assert_eq!(format!("{results:?}").matches("read it again").count(), 2, "{results:?}");
+    assert_eq!(methods.map(|method| run(method, "idle")), [Ok(Value::Null), Ok(Value::Null)]);
+    assert_eq!(run("readsEachFirst", "cancel"), Ok(Value::Null));
+}
+
+#[test]
 fn one_value_may_be_written_to_more_rows_than_can_be_watched() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     let ids: Vec<_> = (0..6_000).map(|id| id.to_string()).collect();

@@ -233,6 +233,24 @@ export class Orders {
     }
   }
 
+  @method async savesAllInRounds(ids: string[] | null): Promise<void> {
+    const order = { id: "", status: "" };
+    for (const status of ["new", "paid"]) {
+      for (const id of ids ?? ["a"]) this.save({ ...order, id, status });
+      await pause();
+    }
+  }
+
+  @method async savesOneByOneInRounds(ids: string[] | null): Promise<void> {
+    const order = { id: "", status: "" };
+    for (const id of ids ?? ["a"]) {
+      for (const status of ["new", "paid"]) {
+        this.rows.set(id, { ...order, status });
+        await pause();
+      }
+    }
+  }
+
   @method async overwrites(): Promise<void> {
     for (const status of ["new", "paid"]) {
       this.save((this.last = { id: "a", status }));
@@ -274,6 +292,14 @@ export class Orders {
     for (let index = 0; index < ids.length; index++) {
       this.rows.set(ids[index], template);
       if (index % 500 === 0) await pause();
+    }
+  }
+
+  @method async readsEachFirst(ids: string[] | null): Promise<void> {
+    const order = { id: "", status: "" };
+    for (const status of ["new", "paid"]) {
+      for (const id of ids ?? ["a"]) if (this.rows.get(id)?.status !== status) this.rows.set(id, { ...order, status });
+      await pause();
     }
   }
 
