@@ -15,8 +15,14 @@ That fix puts off a timer or a sleep that sends, for as long as half a GiB of it
 
 ## Still open
 
-No fix was written. These were reasoned about:
+One fix was built, and not kept. The oldest crank that was put off ran anyway after ten minutes, one at a time on each kernel. The test passed with it. But the bound was gone: of 63 sleeps that each had a megabyte
+for a paused actor, all had sent it after eleven hours, and a timer that repeats would go on for ever. A long pause or outage is far likelier than this flood. A slower pace only moves the harm, since the timer that matters waits behind all older ones.
 
+No rule can keep both promises in every case. Beside such a flood, let a repeating timer start one more message going round each time. If it always runs in the end, memory has no bound, and the kernel cannot tell it from the timer that ends the flood.
+
+These were only reasoned about:
+
+- To let one crank through each time that the stopped calls' messages have all been delivered once would keep the bound for a pause or an outage, and is the best that is left to try. It needs a saved count for each of those calls, told to the peers, and an order among the cranks.
 - To let a small message through would bring back the likeliest case of the old bug: very many timers that each send a little every second, to a kernel that is down. The kernel cannot tell those from the timer that ends a flood.
 - To let it through only from a task's last crank, or into an empty lane, would leave the timer that goes on, or that writes to the flood's own receiver.
 - To count only what timers and sleeps have sent would end this, but no longer bound a timer whose small message has a handler send a large one.
