@@ -19,6 +19,7 @@ use minicbor::Decoder;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place};
+use crate::apps::Program;
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::reader::Halt;
 use crate::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
@@ -139,12 +140,15 @@ impl<'a> Branches<'a> {
 
 impl State {
     /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status, until it is to recover.
-    pub fn nearest(&self, actor: Address<'_>) -> (Location, Option<VatId>) {
+    /// It is not there for a sender whose messages are written for code without an escrow.
+    pub fn nearest(&self, sender: &Program, actor: Address<'_>) -> (Location, Option<VatId>) {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
         };
         let name = |vat, id: &str| ActorName::new(vat, Address { id, ..actor });
-        if self.actors.may_have_branch(actor) {
+        if self.actors.may_have_branch(actor)
+            && self.apps.addressee(sender, actor).is_some_and(|it| it.has_escrow(actor.actor_type))
+        {
             let branch = branch_id(actor.id, self.id.0);
             let vat = rule.vat_of(&branch);
             if !matches!(self.actors.row(&name(vat, &branch), STATUS.0, STATUS.1), Ok(None))
@@ -192,9 +196,22 @@ impl State {
         Ok(row.map(|row| Status::read(unmark(row).1, self.mail.slots.kernels)))
     }
 
-    /// Whether an actor's type has an escrow.
+    /// Whether an actor's type has an escrow, in any release that is kept.
     pub fn has_escrow(&self, actor: Address<'_>) -> bool {
         self.apps.resolve(None, actor, ESCROW_VIEW).is_ok()
+    }
+
+    /// Only the escrow library can end an actor that has split or has a hold, so that nothing of it reaches a successor.
+    pub fn check_destroy(&self, program: &Program, actor: Address<'_>) -> Result<(), Halt> {
+        if !program.has_escrow(actor.actor_type)
+            && self.escrow_status(actor)?.is_some_and(|it| it.has_split() || it.holds != 0)
+        {
+            return Err(Halt::violation(
+                "this version of the app has no escrow, so it cannot destroy an actor that has \
+                 ever split or has an open hold; use a version with `split`",
+            ));
+        }
+        Ok(())
     }
 
     /// Whether a call is of the method that the parts of an actor keep for each other.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crank_abi::{Access, ActorType, Manifest, Method, VERSION, split_version};
 use crank_sandbox::{LoadError, Module, Sandbox};
 
+use crate::branches::ESCROW_VIEW;
 use crate::encoding::decode;
 use crate::reader::describe;
 use crate::rules::MANIFEST_LIST_MAX;
@@ -42,6 +43,11 @@ impl Program {
     #[inline]
     pub fn has_migrations(&self) -> bool {
         self.has_migrations
+    }
+
+    /// Whether its code for a type has the escrow library. No other code knows of branches and holds.
+    pub fn has_escrow(&self, actor_type: &str) -> bool {
+        self.manifest.actor_type(actor_type).is_some_and(|it| it.method(ESCROW_VIEW).is_some())
     }
 
     /// The shape in which its code reads and writes a map's values or, with no map, the root value.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use crank_abi::{
     Access, ActorType, Address, Caller, Failure, FailureKind, Method, MethodKind, VatId, VatRule,
+    parse_branch_id,
 };
 
 use super::program::places;
@@ -152,6 +153,15 @@ impl Apps {
                 let message = format!("`{actor_type}` has no method or view `{name}`");
                 Failure::new(FailureKind::UnknownMethod, message)
             })?;
+        // Another app's task may have found the branch before a rollback, and an operator may name it in a repair.
+        if parse_branch_id(actor.id).is_some() && !program.has_escrow(actor_type) {
+            let message = format!(
+                "{actor_type}/{} is a branch, but this version of `{actor_type}.{name}` has no escrow; \
+                 address the actor itself",
+                actor.id
+            );
+            return Err(Failure::new(FailureKind::UnknownMethod, message));
+        }
 
         caller.map_or(Ok(()), |caller| self.check_access(caller, &entry.app, actor, method))?;
         Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor.id) })

@@ -3,7 +3,8 @@
 //! A message, a timer, an undo or a dead letter can wait for any length of time, on any kernel, while its app is
 //! upgraded and rolled back. So each names the module that it was *written for*. It runs on the latest release
 //! whose method [can stand in](super::fit::stands_in) for that module's. That is usually the active one, and at
-//! worst the module itself.
+//! worst the module itself. Code without an escrow cannot stand in for code with one: it would take a branch for an actor,
+//! and keep elsewhere what the sender has put in the escrow.
 //!
 //! A module that this kernel has not released runs only the messages that name it. Those show that another kernel has
 //! released it, since an app's first release is not announced.
@@ -46,13 +47,16 @@ pub(super) type Detours = BTreeMap<ModuleTag, BTreeMap<String, Arc<Program>>>;
 
 impl Apps {
     /// What a message from a module's code is written for. To another app, that is the module now active.
-    pub fn written_for(&self, sender: &Program, to: Address<'_>) -> ModuleTag {
+    pub fn addressee<'a>(&'a self, sender: &'a Program, to: Address<'_>) -> Option<&'a Program> {
         match sender.manifest.actor_type(to.actor_type) {
-            Some(_) => ModuleTag::of(sender.hash),
-            None => {
-                self.active_for(to.actor_type).map(|it| ModuleTag::of(it.hash)).unwrap_or_default()
-            }
+            Some(_) => Some(sender),
+            None => self.active_for(to.actor_type),
         }
+    }
+
+    /// That module, as the message names it.
+    pub fn written_for(&self, sender: &Program, to: Address<'_>) -> ModuleTag {
+        self.addressee(sender, to).map(|it| ModuleTag::of(it.hash)).unwrap_or_default()
     }
 
     /// Whether this kernel has ever had a module. If not, it cannot tell what a message for that module means.
@@ -114,7 +118,8 @@ impl Apps {
                 of_app.map(|it| &it.program)
             };
             for (number, (actor_type, method)) in methods(&own.manifest).enumerate() {
-                let mut can_run = |it: &Program| stand_ins.can_run(it, number, actor_type, method);
+                let mut can_run =
+                    |it: &Program| stand_ins.can_run(it, own, number, actor_type, method);
                 let mut runners = later().filter(|it| find(it, actor_type, method).is_some());
                 if !runners.next().map_or(is_released, |latest| can_run(latest)) {
                     let runner = runners.find(|it| can_run(it)).unwrap_or(own);
@@ -129,7 +134,7 @@ impl Apps {
             // The earliest asks least of the modules after it.
             let runs_all = |it: &&Arc<Program>| {
                 let mut all = methods(&own.manifest).enumerate();
-                all.all(|(number, (of, method))| stand_ins.can_run(it, number, of, method))
+                all.all(|(number, (of, method))| stand_ins.can_run(it, own, number, of, method))
             };
             *heir = later().rfind(runs_all).map(|it| ModuleTag::of(it.hash));
         }
@@ -145,7 +150,7 @@ impl Apps {
         let bytes: usize =
             heirless.iter().map(|it| it.manifest_bytes.max(MANIFEST_BYTES_LEAST)).sum();
         let inherits = |old: &&Arc<Program>| {
-            methods(&old.manifest).all(|(of, method)| can_run(program, of, method))
+            methods(&old.manifest).all(|(of, method)| can_run(program, old, of, method))
         };
         if bytes < HEIRLESS_BYTES_MAX || heirless.iter().any(inherits) {
             return Ok(());
@@ -165,10 +170,17 @@ impl Apps {
 pub(super) struct StandIns(BTreeMap<Hash, Vec<Option<bool>>>);
 
 impl StandIns {
-    fn can_run(&mut self, program: &Program, number: usize, of: &str, wanted: &Method) -> bool {
+    fn can_run(
+        &mut self,
+        program: &Program,
+        old: &Program,
+        number: usize,
+        of: &str,
+        wanted: &Method,
+    ) -> bool {
         let found = self.0.entry(program.hash).or_default();
         found.resize(found.len().max(number + 1), None);
-        *found[number].get_or_insert_with(|| can_run(program, of, wanted))
+        *found[number].get_or_insert_with(|| can_run(program, old, of, wanted))
     }
 }
 
@@ -181,6 +193,8 @@ fn find<'a>(program: &'a Program, actor_type: &str, like: &Method) -> Option<&'a
     program.manifest.actor_type(actor_type)?.method(&like.name)
 }
 
-fn can_run(program: &Program, actor_type: &str, wanted: &Method) -> bool {
-    find(program, actor_type, wanted).is_some_and(|own| stands_in(own, wanted))
+/// Whether a module can run what was written for a method of an old one.
+fn can_run(program: &Program, old: &Program, actor_type: &str, wanted: &Method) -> bool {
+    (program.has_escrow(actor_type) || !old.has_escrow(actor_type))
+        && find(program, actor_type, wanted).is_some_and(|own| stands_in(own, wanted))
 }

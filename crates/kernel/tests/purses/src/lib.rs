@@ -4,6 +4,7 @@
 
 mod booking;
 mod cards;
+mod escrowed;
 mod fees;
 mod first;
 mod hidden;
@@ -46,6 +47,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'C' => ("cards", Registered::of::<cards::old::Purse>()),
         b'D' => ("strict", Registered::of::<cards::strict::Purse>()),
         b'E' => ("lenient", Registered::of::<cards::lenient::Purse>()),
+        b'S' => ("whole", Registered::of::<escrowed::whole::Purse>()),
+        b'T' => ("splitting", Registered::of::<escrowed::splitting::Purse>()),
         b'a' => ("plain", Registered::of::<fees::plain::Purse>()),
         b'b' => ("with_fee", Registered::of::<fees::with_fee::Purse>()),
         b'c' => ("polite", Registered::of::<fees::polite::Purse>()),
