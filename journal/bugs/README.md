@@ -194,7 +194,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [retried-letter-escapes-the-stop](retried-letter-escapes-the-stop.md): All that came of a retried letter could leave letters without bound.
 - [revert-crosses-a-destroy](revert-crosses-a-destroy.md): A change that was taken back after a destroy gave the successor its amounts.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
+- [rollback-destroys-split-actor](rollback-destroys-split-actor.md): Code without an escrow destroyed a split actor, whose branches then sold for its successor.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
+- [rollback-runs-on-branch](rollback-runs-on-branch.md): After a rollback of the version that added `split`, confirmed calls ran at a branch as if that were an actor, and vanished.
 - [rotten-entry-pins-log](rotten-entry-pins-log.md): One rotten entry kept all later log files from being freed.
 - [rules-refused-with-an-effect](rules-refused-with-an-effect.md): New rules were called refused after the map had taken them.
 - [rust-client-drops-result](rust-client-drops-result.md): The Rust client passed a real result off as null.
@@ -217,6 +219,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
 - [slow-witnesses-keep-nodes-apart](slow-witnesses-keep-nodes-apart.md): The nodes of a secure cluster never met over slow links.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
+- [split-cancel-misses-timer](split-cancel-misses-timer.md): At a split actor, `cancel` missed its timer, or stopped another's.
 - [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.

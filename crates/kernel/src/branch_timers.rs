@@ -1,12 +1,15 @@
-//! Timers that fall due at a branch after the split in which they were set.
+//! The timers of an actor that has branches.
 //!
-//! The actor may have been destroyed since, and only its home knows that for certain. So such a timer runs at the home, and
+//! A timer stays with the part that set it, and no other part can tell at once whether it has fired. So its number names
+//! that part, and to cancel it at another fails.
+//!
+//! One may fall due at a branch after the split in which it was set. The actor may have been destroyed since, and only its home knows that for certain. So such a timer runs at the home, and
 //! names its split. The home remembers the last split before a `destroy`, which holds even if the branch has lost that news.
 //!
 //! A branch remembers its last split after it has closed, since a handler may still run there. News of a `destroy` gives it
 //! a number that comes after all of the old actor's.
 
-use crank_abi::{Address, Caller, Envelope, home_id, parse_branch_id};
+use crank_abi::{Address, Caller, Envelope, TimerId, home_id, parse_branch_id};
 
 use crate::Fault;
 use crate::actors::ActorName;
@@ -14,12 +17,40 @@ use crate::books::member;
 use crate::branches::STATUS_BYTES_MAX;
 use crate::crank::Crank;
 use crate::message::{Manner, Start};
+use crate::reader::Halt;
 use crate::shape::unmark;
 
 /// The map and key of the row in which the escrow library keeps what a branch has last heard from its home.
 const HEARD: (&str, &[u8]) = ("escrow_heard", &[0]);
 
 impl Crank<'_> {
+    /// Takes the kernel's next number that names this part.
+    pub fn new_timer(&mut self, part: Address<'_>) -> TimerId {
+        let (step, remainder) = self.timer_numbers(part);
+        let head = &mut self.state.head;
+        head.number = head.next_number().next_multiple_of(step) + remainder;
+        TimerId(head.number)
+    }
+
+    /// Fails if another part of the actor has set the timer.
+    pub fn check_cancel(&self, part: Address<'_>, timer: TimerId) -> Result<(), Halt> {
+        let (step, remainder) = self.timer_numbers(part);
+        if timer.0 % step != remainder && self.state.has_escrow(part) {
+            return Err(Halt::violation(
+                "this timer was set at another part of a split actor, and only that part can cancel \
+                 it; set and cancel it at the home, through `ctx.actor` and not `ctx.nearest`",
+            ));
+        }
+        Ok(())
+    }
+
+    /// The step between the numbers of a part's timers, and their remainder. The branches share the odd numbers. Every
+    /// other actor has even ones, since its type may come to split.
+    fn timer_numbers(&self, part: Address<'_>) -> (u64, u64) {
+        let step = 2 * u64::from(self.state.mail.slots.kernels);
+        parse_branch_id(part.id).map_or((2, 0), |(_, at)| (step, (2 * u64::from(at) + 1) % step))
+    }
+
     /// The last split that the running actor was a branch of, or 0 if it is no branch.
     pub fn split_of(&self, actor: Address<'_>) -> Result<u64, Fault> {
         if parse_branch_id(actor.id).is_none() {
