@@ -71,6 +71,8 @@ HARD_RULES = {
     "full-disks": ("full disks refuse input, and spoil no log", availability.shut("full-disks")),
     "costly-floods": ("3: a costly flood arrives in order, and neighbours have turns", observed("costly-floods")),
     "vouches": ("after a vouch across a gap, new requests are right", together(hard.after_a_vouch, observed("vouches"))),
+    "losses": ("a vouch repeats no step, lists what it cuts in two, and lets the rest go on", together(hard.under_way, observed("losses"))),
+    "large-floods": ("3: large one-way messages arrive once and in order, whoever is killed", observed("large-floods")),
     "dead-machines": ("beside a dead machine others restart, and an old disk still cannot vote", availability.shut("dead-machines")),
     "detours": ("calls and messages go round links that stay cut", observed("detours")),
     "outages": ("a dead kernel holds up a bounded number of trades, and no others", observed("outages")),

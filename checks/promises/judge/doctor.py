@@ -261,6 +261,22 @@ _spoils_sagas("teller", "sagas", "vouches")
 _spoils_sagas("clerk", "typescript")
 
 
+def _under_way(history, to):
+    scene = history.of["under way"][0]
+    saga = next(each for each in scene["sagas"] if not each["key"].startswith("key-") and scene["tallies"][each["actor"]].get(each["args"]["tag"]) == [1, 0])
+    return _changed(scene, "tallies", saga["actor"], saga["args"]["tag"], to=to)
+
+
+@forges("losses")
+def a_step_runs_again_after_a_vouch(history):
+    return _under_way(history, [2, 0])
+
+
+@forges("losses")
+def a_saga_is_cut_in_two_and_not_listed(history):
+    return _under_way(history, [0, 1])
+
+
 @forges("late-copies")
 def a_late_copy_runs_again(history):
     saga = _saga(history, "teller", 200, lambda saga: hard.had_a_late_copy(history, saga))

@@ -30,7 +30,7 @@ class Crowd(Traffic):
     def __init__(self, client, first_number=0):
         super().__init__(client)
         self.market = ForgetfulMarket(client, first_number)
-        self._tags = itertools.count()
+        self._tags, self.sagas = itertools.count(), []
 
     def open(self):
         self.market.extend()
@@ -86,8 +86,9 @@ class Crowd(Traffic):
         timeout_ms = random.randint(1, 300) if may_fail and random.random() < 0.1 else NO_TIMEOUT_MS
         return {"to": id, "timeout_ms": timeout_ms, "plan": self.plan(type, depth, may_fail)}
 
-    def saga(self, type):
-        return call(random.choice(self.tellers[type]), "run", self.plan(type, 2, may_fail=True), fresh_key())
+    def saga(self, type, teller=None):
+        self.sagas.append(saga := call(teller or random.choice(self.tellers[type]), "run", self.plan(type, 2, may_fail=True), fresh_key()))
+        return saga
 
     def follow(self, saga):
         """Once it is answered, one of its effects is read at once."""
@@ -100,10 +101,13 @@ class Crowd(Traffic):
             if seen["status"] == 200:
                 self.record.add("tally", key=saga["key"], actor=saga["actor"], tally=seen["body"]["result"])
 
+    def tallies_of(self, teller):
+        tallies, first = {}, ""
+        while page := self.client.ask("GET", f"/v1/actors/{teller}/tallies?args={quote(json.dumps(first))}")["body"]["result"]:
+            tallies |= page
+            first = page[-1][0] + " "
+        return tallies
+
     def read_tallies(self):
         for teller in itertools.chain(*self.tellers.values()):
-            tallies, first = {}, ""
-            while page := self.client.ask("GET", f"/v1/actors/{teller}/tallies?args={quote(json.dumps(first))}")["body"]["result"]:
-                tallies |= page
-                first = page[-1][0] + " "
-            self.record.add("tallies", actor=teller, tallies=tallies)
+            self.record.add("tallies", actor=teller, tallies=self.tallies_of(teller))

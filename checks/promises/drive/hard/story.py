@@ -12,7 +12,7 @@ from ..cluster import Cluster
 from ..record import Record
 from ..stage import Stage
 from ..story import Story, ignore_interruptions, leave_on_interruption
-from . import faults, meddling, sieges, tools, vouches
+from . import faults, losses, meddling, sieges, tools, vouches
 from .crowd import KEY_WINDOW_S, Crowd
 
 ORDINARY = (outages.kill_minority, outages.kill_majority, outages.kill_all, outages.partition, outages.storm)
@@ -30,6 +30,8 @@ STORIES = (
     Story("mixed", 5, 3, 4, (*MIXED, vouches.vouch_without_a_gap), key_window_ms=KEY_WINDOW_S * 1000),
     Story("meddled", 5, 3, 4, (meddling.meddle_in_a_storm,), key_window_ms=KEY_WINDOW_S * 1000, secure=True, archived=True),
     Story("vouched", 5, 3, 4, ORDINARY, key_window_ms=KEY_WINDOW_S * 1000, beforehand=(vouches.vouch_across_a_gap,)),
+    Story("bereft", 5, 3, 4, (losses.flood_with_large_messages,), key_window_ms=KEY_WINDOW_S * 1000, beforehand=(losses.vouch_after_a_large_loss,)),
+    Story("forked", 5, 3, 4, (outages.kill_all,), key_window_ms=KEY_WINDOW_S * 1000, beforehand=(losses.vouch_for_a_deposed_leader,) * 3),
     Story("besieged", 6, 3, 4, (*sieges.FAULTS, sieges.trade_beside_a_dead_kernel, sieges.rush_beside_a_costly_flood), key_window_ms=KEY_WINDOW_S * 1000),
     Story("beset", 6, 5, 3, sieges.FAULTS, key_window_ms=KEY_WINDOW_S * 1000, secure=True),
 )
@@ -88,7 +90,7 @@ def tell(story, programs, folder, seed):
         cluster.move_behind_proxies()
         if story.beforehand:
             stage = act(story.beforehand, Record(folder / "beforehand.jsonl"))
-            for scene in (vouches.close_incidents, vouches.trade_with_old_firms):
+            for scene in (losses.note_what_was_under_way, vouches.close_incidents, vouches.trade_with_old_firms):
                 play(scene, stage)
         stage = act(chance.sample(story.faults, len(story.faults)), record)
         for scene in (close_books, audit.export_and_replay):

@@ -34,6 +34,27 @@ struct Part {
     plan: Plan,
 }
 
+#[crankworks::data]
+struct Later {
+    sleep_ms: u64,
+    plan: Plan,
+}
+
+#[crankworks::data]
+struct Pour {
+    tag: String,
+    to: String,
+    parcels: u32,
+    bytes: usize,
+}
+
+#[crankworks::data]
+struct Parcel {
+    tag: String,
+    number: u32,
+    filling: String,
+}
+
 #[crankworks::actor]
 impl Teller {
     /// Counts the tag, has other tellers run the parts side by side, and sleeps.
@@ -64,6 +85,30 @@ impl Teller {
             ctx.actor::<Teller>(&part.to).revert(part.plan).await?;
         }
         Ok(())
+    }
+
+    /// Sleeps, and then runs a plan.
+    #[public]
+    async fn later(ctx: Context<Self>, later: Later) -> Result<()> {
+        ctx.sleep(Duration::from_millis(later.sleep_ms)).await;
+        ctx.me().run(later.plan).await
+    }
+
+    /// Sends another teller large one-way messages, each in a crank of its own.
+    #[public]
+    async fn pour(ctx: Context<Self>, pour: Pour) {
+        for number in 0..pour.parcels {
+            let parcel = Parcel { tag: pour.tag.clone(), number, filling: "x".repeat(pour.bytes) };
+            ctx.actor::<Teller>(&pour.to).receive(parcel).send();
+            ctx.yield_now().await;
+        }
+    }
+
+    /// Counts a parcel as done, and also as undone if it is out of order.
+    #[internal(Teller)]
+    fn receive(&mut self, parcel: Parcel) {
+        let is_next = self.tally(parcel.tag.clone()).0 == parcel.number;
+        self.count(&parcel.tag, 1, u32::from(!is_next));
     }
 
     /// How often a tag was done, and undone.
