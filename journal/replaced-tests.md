@@ -331,3 +331,8 @@ Another independent check read that: *the first form was wrong, and this one is 
 
 `sandbox/tests/kept.rs` first demanded that a load keeps less than 1 MiB. It now demands that a large module keeps less than 1 MiB more than a small one. An independent check found that *the first form was wrong, and this one is as strict* about the compiler:
 every module without a maximum holds 64 MiB of pristine memory, so the first could never pass. The second fails without the fix.
+
+## The pardon for the root value
+
+`bad_input::interludes` demanded that a write, two undos and then the root's write fail cleanly with both undos sent. That was [the bug](bugs/undo-sent-for-refused-change.md): the second undo may be for the change to come.
+That order must now stall with none sent. The order that TypeScript now gives the same handler must fail cleanly with both, and four more must stall. Nobody else has checked this.

@@ -207,6 +207,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [schema-hangs-kernel](schema-hangs-kernel.md): One deploy hung a kernel for good.
 - [schema-takes-gigabytes](schema-takes-gigabytes.md): The check of one deploy could take gigabytes.
 - [scrub-starved-by-checkpoints](scrub-starved-by-checkpoints.md): Large checkpoints kept the scrub from the history.
+- [second-change-not-taken-back](second-change-not-taken-back.md): A branch did not take back a handler's second change.
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
 - [set-aside-files-stay-away](set-aside-files-stay-away.md): Intact files did not come back from a folder that had been set aside.
@@ -270,6 +271,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [uncommitted-message-dropped](uncommitted-message-dropped.md): After a vouch, a payment left its sender and reached nobody, with no incident.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
+- [undo-sent-for-refused-change](undo-sent-for-refused-change.md): A write to a field got the undo of a refused change sent.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
 - [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that could not be listed stopped its node at every start.

@@ -17,7 +17,8 @@
 //! The escrow library ends a crank in the middle of a change if the actor is split, and not if it is whole. Two
 //! asks make a failure come out the same either way. An *interlude* keeps an undo waiting for the crank that
 //! makes the change. A *revert* takes back the home's part of a change whose crank at the branch is rolled back.
-//! If an interlude has changes of its own and also an undo that may be for the change to come, a failure stalls.
+//! If an interlude has changes of its own, each undo must follow a change and each change must be followed by an undo.
+//! Otherwise nothing says which undos are for the change to come, and a failure stalls.
 //!
 //! A branch attaches a *release* to its request for a hold. That stays until a crank has heard the home's yes and is
 //! committed, with the hold's row. If the task fails or ends before that, the release is sent.
@@ -115,6 +116,8 @@ pub(crate) struct Undos {
     must_have_effects: Vec<CallId>,
     /// Whether an undo that waits for the next commit may be for changes that are committed already.
     is_in_doubt: bool,
+    /// Whether an undo to the task's own actor was committed with nothing to cover, and so may be for a later change.
+    has_spare: bool,
 }
 
 impl Undos {
@@ -145,34 +148,35 @@ impl Undos {
     }
 
     /// Takes the undos of a crank that is being committed, and marks which of its calls they cover.
-    /// `has_changes` says whether it wrote, set a timer or emitted. Returns the place of the first.
-    pub fn commit(&mut self, crank: &mut Effects, mut has_changes: bool) -> usize {
+    /// `writes` counts its writes, timers and events. Returns the place of the first.
+    pub fn commit(&mut self, crank: &mut Effects, writes: usize) -> usize {
         for heard in crank.heard.drain(..) {
             let is_it = |it: &Undo| it.is_plain_to(Receiver::Own) && it.message.checksum() == heard;
             remove_first(&mut self.list, is_it);
         }
+        let mut has_changes = writes > 0;
         has_changes |= crank.revert.is_some() && self.cover_resuming_call(crank);
         let waiting = self.list.extract_if(.., |undo| undo.condition == Condition::NextCommit);
         let waiting: Vec<_> =
             waiting.map(|undo| Undo { condition: Condition::None, ..undo }).collect();
-        let is_any_ahead = !waiting.is_empty() || crank.own_undos.is_any_ahead();
+        let is_unclear = !waiting.is_empty() || OwnUndos::are_out_of_step(crank, writes);
         crank.undos.splice(..0, waiting);
         self.pair_with_messages(crank);
 
         has_changes |= !crank.sent_one_way.is_empty();
-        self.is_in_doubt = crank.is_interlude && (self.is_in_doubt || has_changes && is_any_ahead);
+        self.is_in_doubt = crank.is_interlude && (self.is_in_doubt || has_changes && is_unclear);
         let own = crank.undos.iter().filter(|undo| undo.is_plain_to(Receiver::Own)).count();
         self.is_beyond_undo |= has_changes && own == 0;
         for undo in crank.undos.iter_mut().filter(|undo| undo.is_plain_to(Receiver::Own)) {
             if crank.is_interlude && (self.is_in_doubt || !has_changes) {
                 undo.condition = Condition::NextCommit;
-            } else if !has_changes
-                && !self.cover_returned(|_| true)
-                && let Some(call) = cover_call(&mut crank.calls, |_| true)
-            {
-                match own == 1 && crank.calls.iter().all(|call| call.covered) {
-                    true => undo.condition = Condition::EffectOf(call),
-                    false => self.must_have_effects.push(call),
+            } else if !has_changes && !self.cover_returned(|_| true) {
+                match cover_call(&mut crank.calls, |_| true) {
+                    Some(call) if own == 1 && crank.calls.iter().all(|call| call.covered) => {
+                        undo.condition = Condition::EffectOf(call)
+                    }
+                    Some(call) => self.must_have_effects.push(call),
+                    None => self.has_spare = true,
                 }
             }
         }
@@ -302,12 +306,10 @@ impl Undos {
         crank.undos.retain(|undo| undo.condition == Condition::None);
         crank.undos.iter().for_each(|undo| *spare.entry(undo.to).or_default() -= 1);
 
-        // If this crank has no undo for the change, an earlier one may have been meant for it.
-        let has_own = |undos: &[Undo]| {
-            undos.iter().any(|undo| undo.is_plain_to(Receiver::Own) && !undo.is_release())
-        };
+        // If this crank has no undo for the change, an earlier one that covers nothing may have been meant for it.
+        let is_own = |undo: &Undo| undo.is_plain_to(Receiver::Own) && !undo.is_release();
         if let Some(revert) = crank.revert.take()
-            && (has_own(&crank.undos) || !has_own(&self.list))
+            && (crank.undos.iter().any(is_own) || !self.has_spare)
             && self.cover_resuming_call(crank)
         {
             self.list.push(revert);
@@ -359,25 +361,40 @@ impl Undos {
     }
 }
 
-/// Tells whether a crank's undos to its own actor follow the changes that they are for.
+/// Tells whether a crank's changes and its undos to its own actor take turns.
 #[derive(Default)]
 pub(crate) struct OwnUndos {
-    /// How many changes the crank had made when it registered the last.
-    changes: usize,
-    /// How many came with no change since the one before.
-    ahead: usize,
-    /// The SDKs write the root value at the end of a crank, so its undo always seems to be ahead.
-    pub has_set_root: bool,
+    /// How many changes the crank had made when it registered the last, if it has registered any.
+    changes: Option<usize>,
+    /// Whether one came with no change since the one before.
+    is_any_ahead: bool,
+    /// How many one-way messages have been followed by an undo to their receiver, which is another actor.
+    paired_sends: usize,
 }
 
 impl OwnUndos {
-    pub fn register(&mut self, changes_so_far: usize) {
-        self.ahead += usize::from(changes_so_far == self.changes);
-        self.changes = changes_so_far;
+    /// Takes note of an undo that the crank is about to register, after so many writes, timers and events.
+    pub fn register(crank: &mut Effects, undo: &Undo, writes: usize) {
+        if undo.is_plain_to(Receiver::Own) {
+            let (changes, own) = (Self::count_changes(crank, writes), &mut crank.own_undos);
+            own.is_any_ahead |= changes <= own.changes.unwrap_or(0);
+            own.changes = Some(changes);
+        } else if undo.condition == Condition::None {
+            let sends = crank.sent_one_way.iter().filter(|to| **to == undo.to).count();
+            let undos = crank.undos.iter().filter(|it| it.is_plain_to(undo.to)).count();
+            crank.own_undos.paired_sends += usize::from(sends > undos);
+        }
     }
 
-    fn is_any_ahead(&self) -> bool {
-        self.ahead > usize::from(self.has_set_root)
+    /// Whether an undo has followed no change, or the changes are no longer those that the last has followed.
+    fn are_out_of_step(crank: &Effects, writes: usize) -> bool {
+        let Self { changes, is_any_ahead, .. } = crank.own_undos;
+        is_any_ahead || changes.is_some_and(|it| it != Self::count_changes(crank, writes))
+    }
+
+    fn count_changes(crank: &Effects, writes: usize) -> usize {
+        let sends = crank.sent_one_way.len() - crank.own_undos.paired_sends;
+        writes + sends + usize::from(crank.revert.is_some())
     }
 }
 

@@ -110,6 +110,8 @@ export const ctx = {
    * use {@link Call.undoWith}.
    */
   undo(undo: Call<unknown>): void {
+    // The escrow may end this crank early, and the kernel must then know which changes each undo has followed.
+    if (!state.isBranch() && current().type.escrow?.isSplit) state.saveSoFar();
     registerUndo(Ask.Undo, undo);
   },
 

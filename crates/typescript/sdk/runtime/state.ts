@@ -27,7 +27,7 @@ let stored = 0;
 /** Where the wire has the fields as they were before this crank. */
 let beforeStart = 0;
 let beforeLength = -1;
-/** The encoding of their first values, if the actor began in this crank. */
+/** What stands in for that: the encoding of their first values if the actor began in this crank, or of those that it has stored. */
 let first: Uint8Array | undefined;
 
 /** The fields, and the handler's `this`, through which it reaches them. */
@@ -136,6 +136,21 @@ export function save(): void {
   setBookkeeping(true);
   tell(start);
   setBookkeeping(false);
+}
+
+/** Stores the fields in the middle of a crank, unless they are half changed and do not fit their types. */
+export function saveSoFar(): void {
+  if (standing !== Standing.Live || !isWatched()) return;
+  const start = begin();
+  try {
+    writeValue(scene.type.state, fields, "state");
+  } catch {
+    return;
+  }
+  const encoded = cut(start).subarray(3);
+  save();
+  seek(start);
+  first = encoded;
 }
 
 /** Lets go of the fields, as the handler starts to wait. */

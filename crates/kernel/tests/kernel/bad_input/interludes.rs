@@ -9,7 +9,12 @@ fn bookkeeping_does_not_pass_for_the_change_that_an_undo_is_for() {
     // `w` writes a row, `r` the root value, `u` registers an undo, and brackets switch bookkeeping.
     for (script, is_clean, undos) in [
         ("wuwu", true, 2),
-        ("wuur", true, 2),
+        ("wuru", true, 2),
+        ("wuur", false, 0),
+        ("ruu", false, 0),
+        ("uru", false, 0),
+        ("ur", false, 0),
+        ("wuw", false, 0),
         ("[w]wu[w]wu[r]", true, 2),
         ("[w]u[r]", true, 0),
         ("wu[w]u", false, 0),

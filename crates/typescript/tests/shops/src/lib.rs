@@ -119,6 +119,15 @@ impl Shop {
                     poll_fn(|waker| Poll::Ready(_ = hold.as_mut().poll(waker))).await;
                 }
                 "end" => return Ok(()),
+                "one" => ctx.escrow().apply([("stock", -1)]).await?,
+                "undo_one" => {
+                    let changes = vec![("stock".into(), 1)];
+                    ctx.undo(ctx.me().change(Order { changes, ..order.clone() }));
+                }
+                "visit" => ctx.with(|shop| shop.visits += 1)?,
+                "undo_visit" => ctx.undo(ctx.me().leave()),
+                "pause" => ctx.sleep(Duration::from_millis(order.pause_ms.into())).await,
+                "exists" => crankworks::ensure!(ctx.exists(), "there is no such shop"),
                 "overflow" => _ = ctx.escrow().deposit([("spare", 1), ("stock", u64::MAX / 2)]),
                 "undo" => {
                     let changes = changes.into_iter().map(|(asset, it)| (asset, -it)).collect();
@@ -133,6 +142,11 @@ impl Shop {
     #[public]
     fn visit(&mut self) {
         self.visits += 1;
+    }
+
+    #[public]
+    fn leave(&mut self) {
+        self.visits -= 1;
     }
 
     /// Its own id, and the id that a till sees when it calls.

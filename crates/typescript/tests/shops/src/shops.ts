@@ -1,6 +1,6 @@
 // The TypeScript twin of `lib.rs`. `tests/typescript/twins.rs` demands the same of both.
 
-import { actor, ctx, Failure, type Forward, type i64, method, type u32, type u64, type Undone, view } from "crankworks";
+import { actor, ctx, ensure, Failure, type Forward, type i64, method, type u32, type u64, type Undone, view } from "crankworks";
 
 interface Order {
   shop: string;
@@ -82,6 +82,12 @@ export class Shop {
       else if (step === "hold") holds.push(await ctx.escrow.hold(changes));
       else if (step === "ask") void ctx.escrow.hold(changes);
       else if (step === "end") return;
+      else if (step === "one") await ctx.escrow.apply({ stock: -1 });
+      else if (step === "undo_one") ctx.undo(ctx.me(Shop).change({ ...order, changes: [["stock", 1n]] }));
+      else if (step === "visit") this.visits++;
+      else if (step === "undo_visit") ctx.undo(ctx.me(Shop).leave());
+      else if (step === "pause") await ctx.sleep(order.pause_ms);
+      else if (step === "exists") ensure(ctx.exists, "there is no such shop");
       else if (step === "undo") ctx.undo(ctx.me(Shop).change({ ...order, changes: order.changes.map(([asset, change]) => [asset, -change]) }));
       else if (step === "overflow") {
         try {
@@ -94,6 +100,10 @@ export class Shop {
 
   @method visit(): void {
     this.visits++;
+  }
+
+  @method leave(): void {
+    this.visits--;
   }
 
   /** Its own id, and the id that a till sees when it calls. */

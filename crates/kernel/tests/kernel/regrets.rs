@@ -1,0 +1,75 @@
+//! A handler fails in a crank that it would not have if its actor were whole. Each test runs in both languages.
+
+use serde_json::Value;
+
+use crate::cluster::Cluster;
+use crate::fate::Fate;
+use crate::shops::{SHOP, order, run, shops};
+
+/// Has a shop with 100 in stock split, and take these steps with so much. Says how that ended, and what is left.
+fn regret(is_at_home: bool, taken: i64, steps: &str) -> [(Fate, i64, Cluster); 2] {
+    println!("{steps}");
+    shops(&[("stock".into(), 100)]).map(|(mut cluster, _, till)| {
+        run(&mut cluster, "split");
+        let plan = (order("stock", -taken, 0), steps.split(' ').collect::<Vec<_>>());
+        let fate = cluster.call(if is_at_home { SHOP } else { &till }, "regret", &plan);
+        cluster.drain();
+        let left = cluster.combined::<Value>(SHOP, "stock")["amounts"]["stock"].as_i64();
+        (fate, left.unwrap(), cluster)
+    })
+}
+
+#[test]
+fn a_write_to_a_field_does_not_get_the_undo_of_a_refused_change_sent() {
+    for (steps, expected) in [
+        ("undo visit apply", 100),
+        ("visit undo_visit undo apply", 100),
+        ("undo visit undo_visit apply", 100),
+        ("visit one undo_one undo apply", 99),
+    ] {
+        for (fate, left, _) in regret(true, 500, steps) {
+            assert_eq!(left, expected);
+            fate.stall();
+        }
+    }
+}
+
+#[test]
+fn a_field_whose_undo_follows_its_change_is_put_back_after_a_refusal() {
+    for steps in ["visit undo_visit apply", "visit undo_visit one undo_one visit undo_visit apply"]
+    {
+        for (fate, left, mut cluster) in regret(true, 500, steps) {
+            fate.failure();
+            assert_eq!(left, 100);
+            // There is no visit to take away.
+            cluster.call(SHOP, "leave", &()).failure();
+        }
+    }
+}
+
+#[test]
+fn a_change_after_the_last_undo_is_not_left_behind_a_failed() {
+    for is_at_home in [false, true] {
+        for (fate, ..) in regret(is_at_home, 500, "one undo_one one apply") {
+            fate.stall();
+        }
+    }
+}
+
+#[test]
+fn a_branch_takes_back_a_second_change_if_the_first_has_its_own_undo() {
+    for steps in ["one undo_one apply", "one undo_one wait apply", "undo_one one wait apply"] {
+        for (fate, left, _) in regret(false, 40, steps) {
+            fate.failure();
+            assert_eq!(left, 100);
+        }
+    }
+}
+
+#[test]
+fn a_branch_does_not_take_back_a_change_that_an_earlier_undo_may_be_for() {
+    for (fate, left, _) in regret(false, 40, "undo wait apply") {
+        fate.stall();
+        assert_eq!(left, 100);
+    }
+}
