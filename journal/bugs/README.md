@@ -58,6 +58,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [flipped-bit-poisons-history](flipped-bit-poisons-history.md): A bit that flipped in one replica's memory became history.
 - [force-remove-kills-kernel](force-remove-kills-kernel.md): A forced removal took a kernel's majority for good.
 - [forged-with-outsiders-keys](forged-with-outsiders-keys.md): Nodes that never held a kernel could sign for its history.
+- [former-branch-changes-destroyed-actor](former-branch-changes-destroyed-actor.md): A handler at a former branch changed an actor that was destroyed.
 - [former-member-halts-after-vouch](former-member-halts-after-vouch.md): A node that had given a kernel up could not take it again after a vouch.
 - [former-member-keeps-gap-open](former-member-keeps-gap-open.md): Replicas waited for ever for lost history from a former member.
 - [forwarded-results-pass-lower-quota](forwarded-results-pass-lower-quota.md): A quota that was lowered on one kernel did not bound the results that others sent it.

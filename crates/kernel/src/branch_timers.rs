@@ -6,8 +6,8 @@
 //! One may fall due at a branch after the split in which it was set. The actor may have been destroyed since, and only its home knows that for certain. So such a timer runs at the home, and
 //! names its split. The home remembers the last split before a `destroy`, which holds even if the branch has lost that news.
 //!
-//! A branch remembers its last split after it has closed, since a handler may still run there. News of a `destroy` gives it
-//! a number that comes after all of the old actor's.
+//! A branch remembers its last split after it has closed, since a handler may still run there. News of a `destroy` leaves it
+//! with a number of the old actor's, since no handler of a successor runs there until it is opened again.
 
 use crank_abi::{Address, Caller, Envelope, TimerId, home_id, parse_branch_id};
 

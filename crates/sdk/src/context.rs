@@ -80,7 +80,9 @@ impl<A: Actor> Context<A> {
 
     /// Whether the actor has state: it was constructed, or its type needs no constructor.
     pub fn exists(self) -> bool {
-        root::is_stored() || A::initial().is_some() || root::is_branch::<A>()
+        root::is_stored()
+            || A::initial().is_some()
+            || root::is_branch::<A>() && !crate::escrow::has_heard_of_destroy(A::NAME)
     }
 
     /// Removes the actor's state, maps and timers. Its name can be used again.

@@ -64,7 +64,7 @@ export const ctx = {
 
   /** Whether the actor has state: it was constructed, or its type needs no constructor. */
   get exists(): boolean {
-    return state.isStored() || !current().type.isConstructed || state.isBranch();
+    return state.isStored() || !current().type.isConstructed || (state.isBranch() && !current().type.hasHeardOfDestroy!());
   },
 
   /** Removes the actor's state, tables and timers. Its name can be used again. An actor with an escrow must be whole, and have no open hold. */

@@ -1,5 +1,6 @@
 //! The amounts and holds of a destroyed actor never reach its successor, whichever kernel loses batches. Each test runs in both languages.
 
+use crank_abi::branch_id;
 use crank_kernel::{Command, KernelId};
 
 use crate::cluster::Cluster;
@@ -161,5 +162,69 @@ fn two_losses_around_a_destroy_leave_one_actor_with_its_own_changes() {
             };
             assert_free(&mut cluster, count);
         }
+    }
+}
+
+#[test]
+fn a_handler_that_sleeps_at_a_branch_through_a_destroy_leaves_nothing_to_a_successor() {
+    // A recovery gives the branch a number that is later than the `destroy`.
+    for (step, recovers, words) in [
+        ("exists", false, "there is no such shop"),
+        ("apply", false, "the actor was destroyed"),
+        ("hold", false, "the actor was destroyed"),
+        ("apply", true, "the actor was destroyed"),
+    ] {
+        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+            run(&mut cluster, "split");
+            let plan = (order("seats", 30, 60_000), ["pause", step, "end"]);
+            let refund = cluster.start(&till, "regret", &plan);
+            cluster.drain();
+            ["merge", "close"].into_iter().for_each(|method| run(&mut cluster, method));
+            recovers.then(|| cluster.lose_a_harmless_batch(1 - away));
+            cluster.drain();
+            cluster.pass_time(60_000);
+            assert_eq!(cluster.wait(refund).failure().message, words);
+            cluster.call(SHOP, "open", &[("seats", 10)]).bytes();
+            assert_free(&mut cluster, 10);
+        }
+    }
+}
+
+#[test]
+fn nor_does_its_change_or_its_timer_reach_a_successor_that_is_open_already() {
+    for (mut cluster, _, till) in shops(&[("seats".into(), 100)]) {
+        run(&mut cluster, "split");
+        let order = order("seats", 30, 60_000);
+        let refund = cluster.start(&till, "regret", &(&order, ["pause", "apply", "end"]));
+        cluster.start(&till, "much_later", &order);
+        cluster.drain();
+        run(&mut cluster, "merge");
+        replace_the_shop(&mut cluster);
+        cluster.drain();
+        (0..2).for_each(|_| cluster.pass_time(60_000));
+        assert_eq!(seats(&cluster), 10);
+        cluster.wait(refund).failure();
+    }
+}
+
+#[test]
+fn a_change_that_waits_at_the_home_through_a_destroy_is_not_asked_of_a_successor() {
+    for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+        run(&mut cluster, "split");
+        // The home recalls the rights of its own kernel's branch, and looks less and less often.
+        let branch = format!("shop/{}", branch_id("a", 1 - away as u32));
+        cluster.pull(&branch, Command::Pause);
+        let sale = cluster.start(&till, "change", &order("seats", -90, 0));
+        (0..30).for_each(|_| cluster.step());
+        cluster.pass_time(10_000);
+        cluster.pull(&branch, Command::Resume);
+        cluster.start(SHOP, "merge", &());
+        (0..40).for_each(|_| cluster.step());
+        cluster.call(SHOP, "close", &()).bytes();
+        cluster.call(SHOP, "open", &[("seats", 1000)]).bytes();
+        cluster.call(SHOP, "split", &()).bytes();
+        cluster.pass_time(1_000);
+        assert_eq!(cluster.wait(sale).failure().message, "the actor was destroyed");
+        assert_eq!(seats(&cluster), 1000);
     }
 }

@@ -32,7 +32,7 @@ pub struct Page {
 /// What a branch has last heard from its home. It keeps that when it closes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Heard {
-    /// The number of a split, a recovery or a `destroy`. The branch's timers and changes name it.
+    /// The number of a split or a recovery. The branch's timers and changes name it.
     pub split: u64,
     /// The home's [`Status::ended`].
     pub ended: u64,

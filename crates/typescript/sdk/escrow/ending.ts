@@ -21,7 +21,13 @@ export function destroy(): void {
 export function clear(ended: number): void {
   if (store.status() !== undefined) return;
   state.destroy();
-  store.setHeard({ split: ended + 1, ended });
+  store.setHeard({ split: ended, ended });
+}
+
+/** Whether the last that the running branch has heard is that its actor was destroyed. */
+export function hasHeardOfDestroy(): boolean {
+  const { split, ended } = store.heard();
+  return isPredecessors(split, ended);
 }
 
 /** Whether the number of a split or of a recovery is that of an actor which was destroyed. */

@@ -61,7 +61,7 @@ export type ToBranch =
 
 /** What a branch has last heard from its home. It keeps that when it closes. */
 export interface Heard {
-  /** The number of a split, a recovery or a `destroy`. The branch's timers and changes name it. */
+  /** The number of a split or a recovery. The branch's timers and changes name it. */
   split: number;
   ended: number;
 }

@@ -23,6 +23,7 @@ import { total, totals } from "./totals.ts";
 
 /** The view that gives a part's status. The kernel knows a type that has an escrow by it. */
 const VIEW = "escrow_part";
+const DESTROYED = "the actor was destroyed";
 /** The shortest and the longest pause between two looks at whether a wait is over. */
 const [PAUSE_MS_MIN, PAUSE_MS_MAX] = [8, 1000];
 /** On a busy kernel a look can be late. A change allows for as much as it has waited so far, up to this. */
@@ -36,6 +37,7 @@ export function addEscrow(actorType: string): void {
   type.methods.set(VIEW, { ...common, name: VIEW, argument: NOTHING, result: ANY_STATUS, handler: showStatus });
   type.escrow = escrow;
   type.destroy = ending.destroy;
+  type.hasHeardOfDestroy = ending.hasHeardOfDestroy;
 }
 
 const escrow: Escrow = {
@@ -172,10 +174,13 @@ function hear(message: Message): Verdict | Promise<Verdict> {
     const decided = decideAtHome({ action: "apply", changes: toHome.revert.changes, reverts: toHome.revert.recovery });
     return Promise.resolve(decided).then((verdict) => ({ Ok: accept(verdict) }));
   } else if (typeof toHome === "object" && "change" in toHome) {
-    const { action, changes, lacking: place, recovery, split } = toHome.change, status = store.status();
+    const { action, changes, lacking: place, recovery, split } = toHome.change, status = store.status(), ended = status?.ended ?? 0;
     // In a recovery the branch may have lost the news, and be running a handler of the successor.
-    if (status?.stage !== "recovering" && ending.isPredecessors(split, status?.ended ?? 0)) return fail("error", "the actor was destroyed");
-    return decideAtHome({ action, changes, lacking: asker === undefined || place === null ? undefined : { branch: asker, place }, recovery });
+    if (status?.stage !== "recovering" && ending.isPredecessors(split, ended)) return fail("error", DESTROYED);
+    const decided = decideAtHome({ action, changes, lacking: asker === undefined || place === null ? undefined : { branch: asker, place }, recovery });
+    // It may have gone while the change waited, and a recovery gives even its own branches a later number.
+    const check = (verdict: Verdict) => ((store.status()?.ended ?? 0) !== ended || (ended > 0 && !ctx.exists) ? fail("error", DESTROYED) : verdict);
+    return decided instanceof Promise ? decided.then(check) : check(decided);
   } else if (typeof toHome === "object" && "corrected" in toHome) {
     return fail("error", toHome.corrected.words);
   } else {

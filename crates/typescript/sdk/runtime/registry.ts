@@ -33,6 +33,8 @@ export interface ActorType {
   escrow: Escrow | undefined;
   /** What `ctx.destroy` does, if the type has an escrow. */
   destroy?: () => void;
+  /** The same for whether a branch knows that its actor is gone. */
+  hasHeardOfDestroy?: () => boolean;
   readonly state: Codec;
   readonly fields: Map<string, Codec>;
   /** What a stored actor is read into. It is made when the app is built, so that it takes no room in a task. */
