@@ -7,7 +7,7 @@ pub enum Step {
     Check,
     Branch(u32),
     Combine,
-    /// Lifts a fence, and proves that it was still standing.
+    /// Lifts a fence, and proves that it was still standing. Its answer waits for the fences of others. At the home it only waits.
     Lift,
     /// Lifts a fence that is not needed. Nothing waits for this.
     Tidy,

@@ -7,7 +7,8 @@
 //!    that is lifted, nothing that follows from a later batch leaves the kernel: see `replica/fences.rs`.
 //! 2. When all have answered, the home's view runs with their results, as a linearizable read.
 //! 3. Each fence is lifted, by a linearizable read that says whether it was still standing. If one was not, the pass is
-//!    made again.
+//!    made again. These reads, and one more of the home's kernel, wait behind the fences of other actors. The first
+//!    two steps did not, so their results could give away what those hide.
 //!
 //! So at the moment at which the second step took effect, every branch was, to all the world, just as it was read. The
 //! whole read takes effect at that moment. No two readers disagree on the order of changes either, since a leader shows
@@ -162,7 +163,12 @@ impl CombinedReads {
                 let freshness = Freshness::Linearizable;
                 self.send(StepRead { id, kernel: read.home, query, freshness, deadline });
             }
-            Progress::Lift => self.stop_fencing(cx, id.pass, Step::Lift),
+            Progress::Lift => {
+                self.stop_fencing(cx, id.pass, Step::Lift);
+                let (id, freshness) = (StepId { step: Step::Lift, ..id }, Freshness::Linearizable);
+                let (kernel, query) = (read.home, Query::Ping);
+                self.send(StepRead { id, kernel, query, freshness, deadline });
+            }
             Progress::Again(wanted) => {
                 if id.step != Step::Check {
                     cx.remark(read.home, Remark::BranchesReadAgain);

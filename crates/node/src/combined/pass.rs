@@ -12,7 +12,7 @@ pub enum Progress {
     Wait,
     /// The home is to be read, with these.
     Combine(BranchResults),
-    /// The home has answered, so the fences are to be lifted.
+    /// The home has answered, so the fences are to be lifted, and the home asked once more.
     Lift,
     /// The readers need another pass, which reads this.
     Again(BranchRead),
@@ -105,7 +105,7 @@ impl Pass {
                 if self.fences.is_empty() {
                     return Progress::End(Reply::Combined(combined));
                 }
-                (self.unproven, self.missing) = (Some(combined), self.fences.len());
+                (self.unproven, self.missing) = (Some(combined), self.fences.len() + 1);
                 Progress::Lift
             }
             (Step::Lift, Reply::Read(Answer::Pong, _)) => {

@@ -166,9 +166,11 @@ fn a_pass_answers_those_who_waited_when_it_began_once_every_fence_is_known_to_ha
     rig.hear(&home, result(b"sum", 20));
     let lifts = rig.poll_after(0);
     assert_eq!(lifted(&lifts), [(0, 10), (2, 12)]);
-    rig.hear(&lifts[0], pong());
-    assert_eq!(rig.replies(), []);
-    rig.hear(&lifts[1], pong());
+    assert_eq!((lifts.len(), lifts[2].kernel), (3, HOME));
+    for lift in &lifts {
+        assert_eq!(rig.replies(), []);
+        rig.hear(lift, pong());
+    }
     let branches = [10, 20, 12].map(BatchIndex).into();
     let combined = Combined { result: Ok("sum".into()), batch: BatchIndex(20), branches };
     assert_eq!(rig.replies(), [1, 2].map(|reader| (reader, Reply::Combined(combined.clone()))));

@@ -21,7 +21,7 @@ const SCRUB_WORTH_A_RUN: usize = 8 * SCRUB_EACH_SECOND;
 /// Who wants a query's answer.
 pub enum Asker {
     Client(Origin),
-    /// A combined read, for a step that raises no fence.
+    /// A combined read, for its home's view.
     Step(Origin),
     /// A combined read, for a branch's view.
     Fence(Origin, Box<Wish>),
@@ -144,7 +144,7 @@ impl Executor {
 
     /// The same for a door's linearizable read.
     pub fn ask_for(&mut self, at_least: BatchIndex, query: Query, origin: Origin) {
-        let is_step = matches!(query, Query::Combine { .. } | Query::Ping);
+        let is_step = matches!(query, Query::Combine { .. });
         let asker = if is_step { Asker::Step(origin) } else { Asker::Client(origin) };
         self.ask(at_least, query, asker);
     }

@@ -2,7 +2,8 @@
 //!
 //! When the leader has answered for a branch as of some batch, it raises a fence behind that batch. Later batches are
 //! cut, saved and run as ever, but their replies and packets, and the reads that reflect them, wait here until the reader
-//! lifts the fence. So nobody can act on a later change to the branch, which is as good as if there had been none.
+//! lifts the fence, and no follower is told that they are agreed on. So nobody can act on a later change to the branch,
+//! which is as good as if there had been none.
 //!
 //! A fence also falls once its lease has run out and something waits behind it, and with its leader. The reader learns of
 //! that when it comes to lift it, and starts again. So no clock bears on the answer.
@@ -101,6 +102,11 @@ impl<T> Fences<T> {
     /// When the first thing that waits will leave at the latest.
     pub fn deadline(&self) -> Option<Instant> {
         self.before(self.waiting.front()?.0).map(|fence| fence.until).max()
+    }
+
+    /// The last batch that every fence lets pass.
+    pub fn limit(&self) -> BatchIndex {
+        self.standing.front().map_or(BatchIndex(u64::MAX), |fence| fence.batch)
     }
 
     pub fn waiting(&self) -> usize {

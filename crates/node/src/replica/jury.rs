@@ -148,10 +148,10 @@ impl Jury {
         self.agreed.iter().rev().find(was_sealed).copied()
     }
 
-    /// The released hashes that a follower can check its own against.
-    pub fn hashes_for(&mut self, node: NodeId, gate: &Gate) -> Hashes {
+    /// The released hashes that a follower can check its own against, up to a released batch.
+    pub fn hashes_for(&mut self, node: NodeId, gate: &Gate, through: BatchIndex) -> Hashes {
         let juror = self.jurors.get_mut(&node).expect("a follower");
-        juror.told_through = juror.said.hashes.last().min(gate.released());
+        juror.told_through = juror.said.hashes.last().min(through);
         let mut hashes = gate.hashes(juror.said.released, juror.told_through);
         hashes.hashes.truncate(VERDICT_HASHES);
         hashes
@@ -169,9 +169,9 @@ impl Jury {
 }
 
 impl Juror {
-    /// Whether it has run released batches that no verdict has covered.
-    pub fn awaits_verdict(&self, gate: &Gate) -> bool {
-        self.said.hashes.last().min(gate.released()) > self.told_through
+    /// Whether it has run batches up to this one that no verdict has covered.
+    pub fn awaits_verdict(&self, through: BatchIndex) -> bool {
+        self.said.hashes.last().min(through) > self.told_through
     }
 
     /// Notes how far this follower agrees, and returns where it first does not.

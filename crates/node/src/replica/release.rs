@@ -69,7 +69,7 @@ impl Replica {
     }
 }
 
-/// The steps of combined reads do not, or the reads of two actors could wait for each other's fences.
+/// The steps that a combined read makes while its own fences stand do not, or two reads could wait for each other.
 fn heeds_fences(held: &Held) -> bool {
     !matches!(
         held,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{KernelId, Key, Request};
+use crank_kernel::{BatchIndex, KernelId, Key, Request};
 use crank_node::{Freshness, NodeId, Operation, Ticket, Until};
 use serde_json::{Value, json};
 
@@ -19,6 +19,7 @@ const CASH: [&str; 2] = ["1000000", "1000100"];
 struct Floor {
     stage: Stage,
     firm: String,
+    buyer: String,
     trades: [Call; 2],
 }
 
@@ -50,7 +51,7 @@ impl Floor {
         });
         must(&format!("firm/{firm}"), "split", Value::Null);
         stage.wait(ms(500));
-        Self { stage, firm: format!("firm/{firm}"), trades }
+        Self { stage, firm: format!("firm/{firm}"), buyer: format!("firm/{buyer}"), trades }
     }
 
     fn leader(&self, kernel: u32) -> NodeId {
@@ -100,6 +101,45 @@ impl Floor {
         assert_eq!(self.next_answer(), (read, CASH[0].into()));
         self.stage.world.audit();
     }
+
+    /// Makes a sale behind a fence, and has the buyer's cash read again and again until that sale is answered.
+    fn watch_the_buyer(&mut self, node: NodeId, freshness: Freshness) {
+        (0..2).for_each(|turn| self.settle(turn));
+        let (door, link) = (self.leader(0), [(self.leader(0), self.leader(2))].into());
+        self.read(door);
+        assert_eq!(self.next_answer().1, CASH[0]);
+        self.stage.wait(ms(200));
+        self.stage.world.cut(&link);
+        self.read(door);
+        assert!(self.stage.world.advance(self.stage.world.now() + ms(10)).is_none());
+        let (sale, view) = (self.trade(2), call(&self.buyer, "cash", Value::Null).view());
+        loop {
+            let read = Operation::Read(view.clone(), freshness);
+            self.stage.world.ask(node, KernelId(1), read, PATIENCE).unwrap();
+            match self.next_answer() {
+                (ticket, _) if ticket == sale => return,
+                (_, cash) => assert_eq!(cash, "999900", "it shows a sale that a fence hides"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_follower_does_not_show_what_a_fence_hides() {
+    let mut floor = Floor::open(Shape::new(9, 3, 3));
+    let members =
+        (1..=9).map(NodeId).filter(|&it| floor.stage.world.status(it, KernelId(1)).is_some());
+    let follower = members.filter(|&node| node != floor.leader(1)).min().unwrap();
+    floor.watch_the_buyer(follower, Freshness::AtLeast(BatchIndex(1)));
+}
+
+#[test]
+fn a_read_of_another_split_firm_does_not_show_what_a_fence_hides() {
+    let mut floor = Floor::open(Shape::new(3, 3, 1));
+    let split = call(&floor.buyer, "split", Value::Null);
+    assert!(floor.stage.call(Node(NodeId(1)), split, None).ends_with("done"));
+    floor.stage.wait(ms(500));
+    floor.watch_the_buyer(floor.leader(1), Freshness::Linearizable);
 }
 
 #[test]
