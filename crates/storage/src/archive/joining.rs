@@ -8,7 +8,7 @@
 //!
 //! A segment that the chain contradicts is moved to another folder. It is the record of what was lost.
 
-use crank_kernel::{BatchIndex, Hash};
+use crank_kernel::{BatchIndex, Era, Hash};
 
 use super::{Archive, Remark, Result};
 use crate::checkpoint::landmark;
@@ -79,6 +79,19 @@ impl Archive {
             rivals.clear();
         }
         self.set_aside(&rivals)
+    }
+
+    /// Before an erasure, sets aside what may be of a past that was given up, since no peer has taken that: the segments
+    /// beyond the checkpoint and, once the kernel was reopened, those before a gap. Says whether there was room.
+    pub(super) fn set_aside_unjoined(&mut self) -> Result<bool> {
+        let kept = self.kept.checkpoint.batch;
+        let was_reopened = self.kept.summary.era != Era::default();
+        let gap = if was_reopened { self.history.last_missing(kept) } else { BatchIndex(0) };
+        let stored = self.history.stored().through();
+        let names = self.list(segment::FOLDER)?.unwrap_or_default();
+        let spans = names.iter().filter_map(|name| Span::parse(name));
+        let is_unjoined = |it: &Span| it.last > kept || (stored < it.last && it.last <= gap);
+        self.set_aside(&Vec::from_iter(spans.filter(is_unjoined)))
     }
 
     /// Says whether there was room.

@@ -63,7 +63,7 @@ impl Archive {
         self.end_check()?;
         self.delete_all(MANIFEST, &[PIECES, landmark::FOLDER, landmark::PIECES])?;
         // Otherwise the history stays, until the order is given again at the next start.
-        if self.save_unconfirmed()? {
+        if self.set_aside_unjoined()? && self.save_unconfirmed()? {
             self.delete_all(STORED, &[segment::FOLDER])?;
         }
         self.orders.pop_front();

@@ -33,6 +33,9 @@ const GAP_ROUNDS: u32 = 60;
 /// After so many rounds without a new segment, the batches since the last are sent as they are.
 const TAIL_ROUNDS: u32 = 5;
 
+/// A follower sends its tail only at every so many of those times, in case the leader cannot.
+const TAIL_TURNS_OF_A_FOLLOWER: u64 = 3;
+
 /// A tail that has not changed is compared with the store's at every so many of those times.
 const TAIL_TURNS_BETWEEN_CHECKS: u32 = 3;
 
@@ -68,6 +71,7 @@ pub struct Courier {
     pieces: BTreeSet<PieceId>,
     /// The digest of the last tail that it sent, and how many turns have passed since.
     sent_tail: (Hash, u32),
+    tail_turns: u64,
 }
 
 /// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
@@ -127,6 +131,7 @@ impl Courier {
             is_carrying: false,
             pieces: BTreeSet::new(),
             sent_tail: Default::default(),
+            tail_turns: 0,
         }
     }
 
@@ -213,8 +218,9 @@ impl Courier {
         if self.reached() == kept.checkpoint.batch {
             self.is_carrying = false;
             if self.still >= TAIL_ROUNDS {
-                self.still = 0;
-                self.deliver_tail(if leads { tail() } else { Vec::new() })?;
+                (self.still, self.tail_turns) = (0, self.tail_turns + 1);
+                let is_due = leads || self.tail_turns.is_multiple_of(TAIL_TURNS_OF_A_FOLLOWER);
+                self.deliver_tail(if is_due { tail() } else { Vec::new() })?;
             }
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! Segments of a past that a forced recovery gave up never count as history.
 
-use crank_kernel::Batch;
+use crank_kernel::{Batch, Era};
 use crank_node::archive::{Order, Recorded};
+use crank_storage::checkpoint::{MANIFEST, Manifest};
 use crank_storage::segment::Segment;
 use crank_storage::{Reader, Store, Summary};
 
@@ -123,6 +124,33 @@ fn a_replica_that_goes_on_from_its_own_checkpoint_keeps_its_given_up_segments() 
         let is_on_disk = |it: &Segment| files.values().any(|file| *file == it.encode());
         assert!(planted.iter().all(is_on_disk), "one of {ends:?} was deleted");
     }
+}
+
+#[test]
+fn an_erasure_keeps_given_up_segments_that_the_new_history_has_not_reached() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 8);
+    let planted = plant(&group, 0, &[12, 16, 20]);
+    group.restart(0, 8);
+    group.keep_until(0, 12);
+    group.order(0, Order::Erase);
+    assert_eq!((group.files(0, "given-up").len(), group.files(0, "history").len()), (3, 0));
+    let files = group.members[0].disk.memory.files();
+    assert!(planted.iter().all(|it| files.values().any(|file| *file == it.encode())));
+}
+
+#[test]
+fn an_erasure_keeps_the_segments_before_a_gap_once_the_kernel_was_reopened() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 20);
+    let disk = group.members[0].disk.clone();
+    let mut manifest = Manifest::decode(KERNEL, &disk.get(MANIFEST).unwrap().unwrap()).unwrap();
+    manifest.summary.era = Era(1);
+    disk.put(MANIFEST, manifest.encode()).unwrap();
+    disk.delete(&group.files(0, "history")[2]).unwrap();
+    group.boot(0);
+    group.order(0, Order::Erase);
+    assert_eq!(group.files(0, "given-up").len(), 2);
 }
 
 /// A former member is still asked for history. It has erased its own, and will archive no more.

@@ -307,6 +307,15 @@ fn batches_that_no_checkpoint_follows_are_sent_after_a_while_and_once() {
 }
 
 #[test]
+fn a_follower_sends_those_batches_if_the_leader_does_not() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(8);
+    (0..40).for_each(|_| depot.couriers[1].round(false, || SCRIPT[4..11].to_vec()).unwrap());
+    let tail = Segment::decode(KERNEL, &depot.shared.inventory(KERNEL).unwrap().tail.unwrap());
+    assert_eq!(tail.unwrap().batches().unwrap(), SCRIPT[8..11]);
+}
+
+#[test]
 fn a_damaged_landmark_is_thrown_away_and_holds_up_nothing() {
     let mut depot = Depot::new(1);
     depot.keep_until(40);
