@@ -1,6 +1,7 @@
 """Against a stand-in for a node, which fails at exactly the worst moments."""
 
 import json
+import os
 import pickle
 import threading
 import unittest
@@ -133,6 +134,32 @@ class Attempts(unittest.TestCase):
         self.assertEqual(ends, ["unknown", Answer, Answer, "refused"])
         keys = [json.loads(text)["key"] for text in self.got[2][1].splitlines()]
         self.assertEqual(keys, [calls[0].key, calls[3].key])
+
+    def test_a_forked_child_does_not_use_its_parents_connection(self) -> None:
+        ports: list[int] = []
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["content-length"] or 0))
+                ports.append(self.client_address[1])
+                head = f"HTTP/1.1 200 X\r\ncontent-length: {len(line(0))}\r\n\r\n"
+                self.wfile.write((head + line(0)).encode())
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", timeout_s=180)
+        for end in server.server_close, server.shutdown, client.close:
+            self.addCleanup(end)
+        client.send(Call("t", "i", "m"))
+        if (child := os.fork()) == 0:
+            try:
+                client.send(Call("t", "i", "m"))
+            finally:
+                os._exit(0)
+        os.waitpid(child, 0)
+        self.assertEqual((len(ports), len(set(ports))), (2, 2))
 
     def test_events_end_only_when_the_node_says_that_they_are_complete(self) -> None:
         client = self.serve((200, frame("1")), (200, frame("2") + ": end\n\n"))

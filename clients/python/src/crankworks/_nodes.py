@@ -1,5 +1,6 @@
 """Connections to a cluster. One node is used until it disappoints, and then the next."""
 
+import os
 import random
 import ssl
 from collections.abc import Iterator, Sequence
@@ -32,24 +33,33 @@ class Nodes:
         if not urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
             raise ValueError("give the nodes' URLs, as in https://alpha:7401, or set CRANK_URL")
         self._bearer = {b"authorization": f"Bearer {token.strip()}".encode()} if token else {}
-        verify = ssl.create_default_context(cafile=ca_cert)
-        pool = httpx.Limits(max_connections=128, max_keepalive_connections=128)
-        self._pooled = httpx.Client(verify=verify, limits=pool, trust_env=False)
-        no_pool = httpx.Limits(max_connections=None, max_keepalive_connections=0)
-        self._endless = httpx.Client(verify=verify, limits=no_pool, trust_env=False)
+        self._verify = ssl.create_default_context(cafile=ca_cert)
+        self._by_process: dict[int, tuple[httpx.Client, httpx.Client]] = {}
         self.current = random.choice(self._urls)
 
     def close(self) -> None:
-        self._pooled.close()
-        self._endless.close()
+        for client in self._clients():
+            client.close()
+
+    def _clients(self) -> tuple[httpx.Client, httpx.Client]:
+        """With a pool and without. On its parent's connections, a child would read others' answers."""
+        process = os.getpid()
+        if process not in self._by_process:
+            pool = httpx.Limits(max_connections=128, max_keepalive_connections=128)
+            no_pool = httpx.Limits(max_connections=None, max_keepalive_connections=0)
+            pooled = httpx.Client(verify=self._verify, limits=pool, trust_env=False)
+            endless = httpx.Client(verify=self._verify, limits=no_pool, trust_env=False)
+            self._by_process.setdefault(process, (pooled, endless))
+        return self._by_process[process]
 
     @contextmanager
     def attempt(self, message: Message, limit_s: float) -> Iterator[httpx.Response]:
         """One exchange whose status is good. All that goes wrong, also later, is a `Setback`."""
         url = self.current
         bearer = self._bearer if url.startswith("https://") else {}
+        pooled, endless = self._clients()
         try:
-            with (self._endless if message.is_endless else self._pooled).stream(
+            with (endless if message.is_endless else pooled).stream(
                 message.method,
                 url + message.target,
                 headers=message.headers | bearer,

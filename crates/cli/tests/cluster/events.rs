@@ -118,6 +118,9 @@ fn a_stream_is_narrowed_as_asked_and_a_cursor_that_would_skip_is_refused() {
     for (puppet, topic) in [(&a, "one"), (&b, "one"), (&b, forgery)] {
         emit(&cluster, puppet, topic);
     }
+    // Kernel 1 has had no event, and its listener gets a cursor all the same.
+    let empty = cluster.get(1, "/v1/events?kernel=1&follow=false").unwrap();
+    assert!(empty.body.starts_with(b"id: 0\n"), "{empty:?}");
     emit(&cluster, &fresh_id(&cluster, 1, "puppet"), "elsewhere");
     assert_eq!(topics(&cluster, 1, "", &[]), ["one", "one", forgery]);
     assert_eq!(topics(&cluster, 2, &format!("&type=puppet&id={b}"), &[]), ["one", forgery]);

@@ -113,8 +113,8 @@ async fn open(
     let (out, mut chunks) = mpsc::channel(1);
     let told = match since {
         Since::After(cursor) => Some(cursor),
-        Since::Oldest => Some(Cursor::default()),
-        Since::Now => None,
+        // Without a cursor, a client that connects again would begin with whatever is oldest by then.
+        Since::Oldest | Since::Now => None,
     };
     let (cursor, last_sent) = (first.after, Instant::now());
     let listener =
