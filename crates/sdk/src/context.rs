@@ -85,7 +85,8 @@ impl<A: Actor> Context<A> {
             || root::is_branch::<A>() && !crate::escrow::has_heard_of_destroy(A::NAME)
     }
 
-    /// Removes the actor's state, maps and timers. Its name can be used again.
+    /// Removes the actor's state, maps and timers. Its name can be used again. A `self` that is at hand goes
+    /// with it, whatever is done to its fields, and to write a row through it fails.
     ///
     /// An actor with an escrow must be whole, and have no open hold.
     pub fn destroy(self) {

@@ -47,6 +47,10 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
+        assert!(
+            !root::is_void(),
+            "this actor was destroyed: to begin it anew, use `ctx.with` after `ctx.destroy`"
+        );
         Encoded::of(value).checked("row");
         question::put(N::NAME, key, Some(value));
     }

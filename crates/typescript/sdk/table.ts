@@ -4,7 +4,7 @@ import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
 import { digest } from "./runtime/engine.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
 import { ABSENT } from "./runtime/readings.ts";
-import { changes, isRewritten, isWatched, mayBeRewritten, noteChange, rowsRead, rowsWritten } from "./runtime/state.ts";
+import { changes, checkAlive, isRewritten, isWatched, mayBeRewritten, noteChange, rowsRead, rowsWritten } from "./runtime/state.ts";
 import * as wire from "./runtime/wire.ts";
 
 type KeyPart = string | number | bigint | boolean;
@@ -68,6 +68,7 @@ export class Table<K extends Key, V> {
 
   /** Writes a row, over any that has the same key. */
   set(key: K, value: V): void {
+    checkAlive();
     this.checkWrite(key, false);
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(1);

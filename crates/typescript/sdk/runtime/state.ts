@@ -27,7 +27,7 @@ let stored = 0;
 /** Where the wire has the fields as they were before this crank. */
 let beforeStart = 0;
 let beforeLength = -1;
-/** What stands in for that: the encoding of their first values if the actor began in this crank, or of those that it has stored. */
+/** What stands in for that: the encoding of the fields as this crank found them, if that is not what is stored, or as it has stored them. */
 let first: Uint8Array | undefined;
 
 /** The fields, and the handler's `this`, through which it reaches them. */
@@ -101,6 +101,7 @@ export function load(method: Method): object {
   const actor = stored === 0 && standing === Standing.Live ? watched(initial()) : scene.type.blank;
   fields = actor.fields;
   if (stored !== 0) read();
+  if (stored !== 0 && method.use !== "reads") noteEncoding();
   return (self = method.use === "reads" && standing === Standing.Live ? fields : actor.proxy);
 }
 
@@ -109,7 +110,9 @@ export function reload(): void {
   changes++;
   if (self === undefined) return;
   standing = stored === 0 ? Standing.Absent : Standing.Live;
-  if (stored !== 0) read();
+  if (stored === 0) return;
+  read();
+  noteEncoding();
 }
 
 /** Runs a constructor, whose result becomes the actor. */
@@ -130,8 +133,8 @@ export function save(): void {
   writeValue(scene.type.state, fields, "state");
   const value = start + 4;
   if (at - value !== beforeLength || !same(value, beforeStart, beforeLength)) return tell(start);
-  if (stored !== 0) return seek(start);
-  // A new actor is stored even if it is as it began: the call may have set those very values, and a later
+  if (first === undefined && stored !== 0) return seek(start);
+  // A new actor or field is stored even if it is as it began: the call may have set those very values, and a later
   // version may begin with others. That is no effect of the handler's, which has nothing to undo if it fails.
   setBookkeeping(true);
   tell(start);
@@ -194,6 +197,11 @@ export function destroy(): void {
   changes++;
 }
 
+/** Fails if what is about to be written would belong to no actor. */
+export function checkAlive(): void {
+  if (standing === Standing.Destroyed) throw new TypeError("this actor was destroyed: write to it in a later message, or clear it without `destroy`");
+}
+
 /** Stands between a handler and its fields. */
 const WATCH: ProxyHandler<any> = {
   get(target, name: string, receiver) {
@@ -202,6 +210,7 @@ const WATCH: ProxyHandler<any> = {
   },
   set(target, name: string, value, receiver) {
     if (!isField(name)) return Reflect.set(target, name, value, receiver);
+    checkAlive();
     fieldsRead.checkWrite(name, value === undefined);
     if (isRewritten(name)) fieldsRead.note(name);
     return Reflect.set(target, name, value);
@@ -230,6 +239,14 @@ function read(): void {
   } finally {
     seek(resume);
   }
+}
+
+/** Other code may have stored the same values with other bytes. To store them in ours would be no change. */
+function noteEncoding(): void {
+  const start = begin(), value = start + 3;
+  writeValue(scene.type.state, fields, "state");
+  if (at - value === beforeLength && same(value, beforeStart, beforeLength)) seek(start);
+  else first = cut(start).subarray(3);
 }
 
 function initial(): object {

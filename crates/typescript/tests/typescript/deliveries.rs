@@ -131,6 +131,25 @@ fn a_new_actor_is_stored_by_any_method_but_a_view() {
 }
 
 #[test]
+fn to_store_the_same_values_with_other_bytes_is_no_effect() {
+    let module = load(&probe(), Optimize::None);
+    let asks = |root| Delivery::start("tally.idle", &root, NONE).run(&module).asks;
+    let is_bookkeeping = |ask: &[u8]| matches!(postcard::from_bytes(ask), Ok(Ask::Bookkeeping(_)));
+    let asks = asks(json!({"count": 1, "names": [], "retired": 2}));
+    let stores = asks.iter().position(|it| matches!(postcard::from_bytes(it), Ok(Ask::SetRoot(_))));
+    assert!(stores.is_some_and(|at| at > 0 && is_bookkeeping(&asks[at - 1])));
+}
+
+#[test]
+fn a_write_to_an_actor_that_its_handler_has_destroyed_fails() {
+    let module = load(&probe(), Optimize::None);
+    for with_row in [false, true] {
+        let run = Delivery::start("tally.beginsAgain", NONE, &json!(with_row)).run(&module);
+        assert!(run.result().unwrap_err().message.contains("was destroyed"));
+    }
+}
+
+#[test]
 fn a_timer_in_a_first_value_is_set_once() {
     let module = load(&probe(), Optimize::None);
     let mut trial = Actor::new(&module, "trial");

@@ -1,7 +1,7 @@
 //! Actors whose types are not what their spelling suggests.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
 use crankworks::{Answer, Context, Map};
@@ -302,4 +302,47 @@ impl Store {
     }
 }
 
-crankworks::app!("quirks": Account, Store);
+/// Its collections have another order each time that they are read.
+#[crankworks::state]
+#[derive(Default)]
+pub struct Wallet {
+    paid: HashSet<u64>,
+    rates: Map<u64, HashMap<u64, u64>>,
+    notes: Notes,
+}
+
+/// Serde does not say that this is a hash map, so it is not sorted.
+#[crankworks::data]
+#[derive(Default)]
+pub struct Notes {
+    #[serde(flatten)]
+    all: HashMap<String, u64>,
+}
+
+#[crankworks::actor]
+impl Wallet {
+    #[public]
+    fn pay(&mut self, count: u64) {
+        self.paid.extend(0..count);
+        self.rates.insert(&count, &(0..count).map(|it| (it, it)).collect());
+    }
+
+    #[public]
+    fn note(&mut self) {
+        self.notes.all.extend((0..20).map(|it| (it.to_string(), it)));
+    }
+
+    #[public]
+    async fn pay_and_fail(ctx: Context<Self>, count: u64) -> crankworks::Result<()> {
+        ctx.me().pay(count).await?;
+        crankworks::bail!("it was meant to fail")
+    }
+
+    #[public]
+    fn begin_again(&mut self, ctx: Context<Self>) {
+        ctx.destroy();
+        self.pay(1);
+    }
+}
+
+crankworks::app!("quirks": Account, Store, Wallet);

@@ -99,3 +99,30 @@ fn so_can_an_actor_in_another_language_in_its_reply() {
         assert_eq!(cluster.call("store/s/fetch_forwarded_book", ()).unwrap(), book);
     });
 }
+
+#[test]
+fn a_call_that_changes_no_value_has_no_effect_whatever_the_order_of_its_hash_maps() {
+    Simulation::new().seeds(2).run(|cluster| {
+        for count in [7, 14, 28] {
+            cluster.call("wallet/w/pay", count).unwrap();
+            let outcome = cluster.call("wallet/w/pay_and_fail", count).unwrap_err().outcome;
+            assert_eq!(outcome, Outcome::Failed);
+        }
+    });
+}
+
+#[test]
+fn to_store_the_same_values_with_other_bytes_is_no_effect() {
+    Simulation::new().seeds(2).run(|cluster| {
+        cluster.call("wallet/w/pay", 1).unwrap();
+        cluster.call("wallet/w/note", ()).unwrap();
+        assert_eq!(cluster.call("wallet/w/pay_and_fail", 1).unwrap_err().outcome, Outcome::Failed);
+    });
+}
+
+#[test]
+fn a_row_is_not_written_for_an_actor_that_its_handler_has_destroyed() {
+    Simulation::new().seeds(2).run(|cluster| {
+        assert_eq!(cluster.call("wallet/w/begin_again", ()).unwrap_err().outcome, Outcome::Failed);
+    });
+}

@@ -49,6 +49,12 @@ export class Tally {
     ctx.destroy();
   }
 
+  @method beginsAgain(withRow: boolean): void {
+    ctx.destroy();
+    if (withRow) this.rows.set(["a", "b"], 1);
+    else this.count = 1;
+  }
+
   @method async number(): Promise<void> {
     const { count } = this;
     await pause();
