@@ -98,7 +98,7 @@ These are the costs of the fixes that came with format 5. The runs above are old
 | In format 5 | Changes |
 |---|---|
 | Batches | The packets in them, and so their hashes |
-| A kernel's state | Calls, replies, open calls and repairs have a stamp. A reply with a result names its account. The head's favour, a task's taken rows, the limits that peers have told and the record of eras have new fields |
+| A kernel's state | Calls, replies, open calls and repairs have a stamp. An incident has a lineage, a count of repairs and a mark for a timer, and a repair has a hash of its command. A reply with a result names its account. The head's favour, a task's taken rows, the limits that peers have told and the record of eras have new fields |
 | Streams | The same messages; two more pairs of lists in `Limits`; a tally of up to about 90 KiB more; two new packets, which ask for a search of history and answer it |
 | Results | What a vouch lists and writes off, which calls are refused and which timers put off for a backlog, who has the reserve, which undos follow a failed deposit, and which old tasks are held back |
 | Guests | Still ABI 3. The SDKs' fixes reach an app when it is built again, and the schemas of Rust's checked types and untagged enums may then differ |

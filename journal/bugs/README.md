@@ -36,11 +36,13 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
+- [discarded-letter-runs](discarded-letter-runs.md): A dead letter ran after it was discarded.
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
+- [events-gap-from-empty-feed](events-gap-from-empty-feed.md): A consumer that had connected to an empty feed skipped events in silence.
 - [evidence-lost-at-a-kill](evidence-lost-at-a-kill.md): A replica that was killed just after it halted lost its evidence.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
 - [failed-deposit-sends-an-undo](failed-deposit-sends-an-undo.md): In Rust, a deposit that failed could have an undo sent for a change that was never made.
@@ -56,6 +58,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [first-value-forgotten](first-value-forgotten.md): A field that was set to its first value took the next version's.
 - [flapping-links](flapping-links.md): Trades waited for over five seconds while a leader's links came and went.
 - [flipped-bit-poisons-history](flipped-bit-poisons-history.md): A bit that flipped in one replica's memory became history.
+- [follower-read-passes-fence](follower-read-passes-fence.md): A read of a split actor showed an amount that it never had, once a client had read from a follower.
 - [force-remove-kills-kernel](force-remove-kills-kernel.md): A forced removal took a kernel's majority for good.
 - [forged-with-outsiders-keys](forged-with-outsiders-keys.md): Nodes that never held a kernel could sign for its history.
 - [former-branch-changes-destroyed-actor](former-branch-changes-destroyed-actor.md): A handler at a former branch changed an actor that was destroyed.
@@ -71,7 +74,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [gap-stops-healing](gap-stops-healing.md): A kernel with a gap in its history could not replace a dead member.
 - [generic-variant-misread](generic-variant-misread.md): In Rust, a variant of a generic untagged enum arrived as another.
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
+- [given-up-history-erased-at-a-move](given-up-history-erased-at-a-move.md): History that a vouch gave up was deleted when its replica moved away.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
+- [hash-map-fakes-an-effect](hash-map-fakes-an-effect.md): A call that changed nothing counted as an effect, so its undo made money.
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
 - [hidden-i128-builds](hidden-i128-builds.md): In Rust, a 128-bit integer that serde cannot read was deployed.
 - [hidden-variant-misread](hidden-variant-misread.md): In Rust, an untagged variant that an alias hid arrived as another.
@@ -79,6 +84,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
 - [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md): A flood of costly messages made the neighbours wait for seconds.
+- [hundred-repairs](hundred-repairs.md): One retry that came too early ended all repair of a task with 100 failed undos.
 - [hung-copy-waits](hung-copy-waits.md): A dead replica was not replaced if its successor's copy hung.
 - [idle-order-overtakes-nothing](idle-order-overtakes-nothing.md): An order that changed nothing was undone by an earlier one.
 - [idle-write-taken-for-torn](idle-write-taken-for-torn.md): Damage to an idle node's last write was taken for a torn tail.
@@ -92,6 +98,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [late-letter-dropped-with-flood](late-letter-dropped-with-flood.md): A dead letter that came amid a flood from many senders was dropped.
 - [late-vouch-loses-requests](late-vouch-loses-requests.md): A vouch that arrived in a later outage gave up confirmed requests.
 - [leader-cut-off](leader-cut-off.md): A leader that only its followers could reach was of no use to other nodes.
+- [leader-without-store](leader-without-store.md): If only the leader had lost the shared store, the backup stood still.
 - [leaderless-export-passes](leaderless-export-passes.md): An export of a kernel without a leader passed, though it might lack answers.
 - [leaders-never-met](leaders-never-met.md): Trades hung while the link between two leaders was cut, if one of them was new.
 - [leaders-never-stay](leaders-never-stay.md): While followers loaded behind a cut link, the lead changed hands every two seconds.
@@ -152,6 +159,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
 - [put-off-timeout-forgets-doubt](put-off-timeout-forgets-doubt.md): After a vouch, a timeout that was put off left its request unlisted.
 - [put-off-timers-never-give-way](put-off-timers-never-give-way.md): Timers that were put off waited for ever, and a sleeper did not wait at all.
+- [python-client-crosses-answers-after-fork](python-client-crosses-answers-after-fork.md): After a fork, the Python client gave a call another call's answer.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
 - [read-error-cuts-log](read-error-cuts-log.md): One read error at a start cut synced writes off the log.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
@@ -172,6 +180,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [removing-seeds-ends-cluster](removing-seeds-ends-cluster.md): Removing the seeds ended a secure cluster some weeks later.
 - [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
 - [reopening-waits-behind-a-cut-link](reopening-waits-behind-a-cut-link.md): A reopened kernel waited for as long as one link was cut.
+- [repair-by-json-pays-twice](repair-by-json-pays-twice.md): A repair that was copied from the list was not known for the listed call, and paid twice.
+- [repair-in-receivers-name](repair-in-receivers-name.md): A lost call was made again in its receiver's name.
+- [repair-key-forgotten](repair-key-forgotten.md): A repair that was sent again under its key paid twice after 1,000 other commands.
 - [repair-missing-from-its-trace](repair-missing-from-its-trace.md): The trace of a repair after a forced recovery did not have that repair.
 - [repair-repeats-lost-work](repair-repeats-lost-work.md): A repair after a vouch repeated what lost batches had passed on.
 - [repeat-refused-for-load](repeat-refused-for-load.md): A repeat of a known key can get 429.
@@ -193,6 +204,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
 - [retired-keys-in-hex](retired-keys-in-hex.md): The keys of a retired map were shown in hex.
 - [retried-letter-escapes-the-stop](retried-letter-escapes-the-stop.md): All that came of a retried letter could leave letters without bound.
+- [retry-after-restore-new-key](retry-after-restore-new-key.md): After a restore, the retry of a dead letter paid the outside again under a new key.
 - [revert-crosses-a-destroy](revert-crosses-a-destroy.md): A change that was taken back after a destroy gave the successor its amounts.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
 - [rollback-destroys-split-actor](rollback-destroys-split-actor.md): Code without an escrow destroyed a split actor, whose branches then sold for its successor.
@@ -240,6 +252,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
 - [time-step-hides-late-command](time-step-hides-late-command.md): A step of a kernel's time let a late resume lift a later pause.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
+- [timer-letter-cannot-be-retried](timer-letter-cannot-be-retried.md): The dead letter of a timer could not be retried if its method was for other callers.
 - [timer-of-a-closed-branch](timer-of-a-closed-branch.md): A timer that a closed branch had set changed a successor.
 - [timers-starve-neighbours](timers-starve-neighbours.md): One actor's due timers held up everyone's.
 - [trace-cancelled-pending](trace-cancelled-pending.md): A trace listed a cancelled timer as pending.
@@ -303,6 +316,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [what-if-says-same](what-if-says-same.md): `what-if` found no difference in a candidate that broke the recorded calls.
 - [wiped-founder-begins-again](wiped-founder-begins-again.md): A founder that was wiped began its kernel again, without a word.
 - [wiped-seed-believes-removed-node](wiped-seed-believes-removed-node.md): A seed with an empty disk took its map from a removed node.
+- [writes-after-destroy-half-kept](writes-after-destroy-half-kept.md): Rows that were written after a `destroy` were kept, while the fields were not.
 - [wrong-clock-locks-out-a-principal](wrong-clock-locks-out-a-principal.md): One wrong clock locked a principal out for hours.
 
 ## Still open, wholly or in part

@@ -207,7 +207,7 @@ impl Crank<'_> {
     fn refusal(&self, candidate: &Program, start: &Start<'_>) -> Option<Failure> {
         let (Manifest { name: app, .. }, to) = (&candidate.manifest, start.envelope.to);
         let method = candidate.manifest.actor_type(to.actor_type)?.method(start.envelope.method)?;
-        let caller = (!start.manner.is_timer()).then_some(start.caller)?;
+        let caller = self.state.caller_to_check(start)?;
         self.state.apps.check_access(caller, app, to, method).err()
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_abi::{Envelope, Failure, VatId};
+use crank_json::{Argument, write_json};
 use serde::{Deserialize, Serialize};
 
 use crate::apps::ModuleTag;
@@ -18,7 +19,9 @@ use crate::message::{Stamp, Waiter};
 use crate::rules::INCIDENT_ENTRY_BYTES;
 use crate::table::Table;
 use crate::usage::{Account, Origin, Usage};
-use crate::{ActorId, Attempt, DeliveryId, Fault, OpenHold, Outcome, RequestId, Source, Time};
+use crate::{
+    ActorId, Attempt, DeliveryId, Fault, Hash, OpenHold, Outcome, RequestId, Source, Time,
+};
 
 /// How many incidents one answer lists. It takes no further one once it has so many bytes.
 const LISTED_MAX: usize = 100;
@@ -70,7 +73,7 @@ pub struct Incident {
     pub sender: Option<ActorId>,
     /// The request that was told of it, if that is one of this kernel's.
     pub request: Option<RequestId>,
-    /// What operators have tried, oldest first.
+    /// What operators have tried, oldest first. A long list drops those that failed.
     pub repairs: Vec<Repair>,
     /// The holds that a stalled task has left open. To close the incident ends them.
     pub holds: Vec<OpenHold>,
@@ -84,6 +87,11 @@ pub struct Incident {
     pub(crate) lost_run: Option<Lineage>,
     /// Whether `delivery` is a crank that ran. A forced recovery opens incidents without one.
     pub(crate) has_delivery: bool,
+    /// Whether what failed was a timer.
+    pub(crate) is_timer: bool,
+    /// Of what failed. With the count of all its repairs, it gives that of the next.
+    pub(crate) lineage: Lineage,
+    pub(crate) repairs_made: u64,
     pub(crate) owner: Owner,
     /// From where repairs are sent.
     pub(crate) vat: VatId,
@@ -118,9 +126,24 @@ impl Incident {
         if self.has_delivery { Source::Delivery(self.delivery) } else { Source::Request(remedy) }
     }
 
+    /// The call of its own that an operator has copied from the list, or else the given one. JSON does not keep a call's bytes.
+    pub(crate) fn listed<'a>(&'a self, call: &'a Invocation) -> &'a Invocation {
+        let as_copied = |it: &Invocation| {
+            let mut text = Vec::new();
+            write_json(&mut text, &it.argument).ok()?;
+            Some(Argument::parse(&text).ok()?.0)
+        };
+        let mut own = self.failed_undos.iter().chain(&self.invocation).chain(&self.undos);
+        let is_it = |it: &&Invocation| {
+            (&it.actor, &it.method) == (&call.actor, &call.method)
+                && as_copied(it).is_some_and(|argument| argument == call.argument)
+        };
+        own.find(is_it).unwrap_or(call)
+    }
+
     /// The module that a repair's call was written for. One that an operator has written is for the active one.
     pub(crate) fn module_for(&self, kind: Kind, call: &Invocation) -> ModuleTag {
-        if kind == Kind::DeadLetter {
+        if kind == Kind::DeadLetter || self.invocation.as_ref() == Some(call) {
             return self.written_for;
         }
         let mut undos = self.undos.iter().zip(&self.undos_written_for);
@@ -138,6 +161,8 @@ pub struct Repair {
     /// How it ended, once it has. A result of over 16 KiB is left empty.
     pub outcome: Option<Outcome>,
     pub(crate) stamp: Stamp,
+    /// Of the key and the remedy that made it, which the logbook forgets in time.
+    pub(crate) command: Hash,
 }
 
 /// Which kind of incident one is.
@@ -200,6 +225,10 @@ impl Incidents {
         let found = |kind, incident: &Arc<Incident>| (kind, Incident::clone(incident));
         let dead = self.dead_letters.get(&number).map(|letter| found(Kind::DeadLetter, letter));
         dead.or_else(|| self.stalled.get(&number).map(|task| found(Kind::Stalled, task)))
+    }
+
+    pub fn dead_letter(&self, number: u64) -> Option<&Incident> {
+        self.dead_letters.get(&number).map(|letter| &**letter)
     }
 
     pub fn has_first_runs(&self) -> bool {

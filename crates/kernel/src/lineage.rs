@@ -26,6 +26,7 @@ enum Kind {
     Fetch,
     Undo,
     Forward,
+    Repair,
 }
 
 impl Lineage {
@@ -63,6 +64,11 @@ impl Lineage {
     /// Of the undo at a place in its task's list.
     pub fn undo(self, place: usize) -> Self {
         self.child(Kind::Undo, place as u64)
+    }
+
+    /// Of the nth call that operators make for this task's incident.
+    pub fn repair(self, nth: u64) -> Self {
+        self.child(Kind::Repair, nth)
     }
 
     /// Of a forwarded call. One that is only passed on stays the same, since it might have come directly.

@@ -151,8 +151,8 @@ impl State {
                 self.mail.limit_vat(self.own(vat)?, *limit);
             }
             Command::Resolve { .. } if self.logbook.has(command) => return Ok(()),
-            Command::Resolve { incident, remedy, .. } => {
-                decided = self.resolve(attempt, *incident, remedy, principal, work)?;
+            Command::Resolve { incident, key, remedy } => {
+                decided = self.resolve(attempt, *incident, (*key, remedy), principal, work)?;
             }
             Command::AdoptRules { rules } if *rules <= self.head.version() => return Ok(()),
             Command::AdoptRules { rules } => {

@@ -9,6 +9,7 @@ use crank_abi::Caller;
 use serde::{Deserialize, Serialize};
 
 use crate::doubt::GOES_ON;
+use crate::encoding::encode;
 use crate::incident::Kind;
 use crate::lineage::Lineage;
 use crate::logbook::Decision;
@@ -21,7 +22,7 @@ use crate::{
     REMEDY_BYTES_MAX, Repair,
 };
 
-/// A further repair is refused once an incident has had this many.
+/// An incident takes this many commands whose repairs have not all failed.
 const REPAIRS_MAX: usize = 100;
 
 /// One thing to do about an incident.
@@ -55,7 +56,7 @@ impl State {
         &mut self,
         attempt: Attempt,
         number: u64,
-        remedy: &Remedy,
+        (key, remedy): (u64, &Remedy),
         principal: &str,
         work: &mut Work,
     ) -> Result<Option<Decision>, Objection> {
@@ -66,10 +67,15 @@ impl State {
             let detail = format!("kernel {} has no open incident {number}", self.id);
             Problem::new(Code::UnknownIncident, detail)
         })?;
-        // A repair whose reply was lost with a kernel's batches must not keep its incident for ever.
+        let command = Hash::of(encode(&mut work.scratch, &(key, remedy)));
+        if incident.repairs.iter().any(|repair| repair.command == command) {
+            return Ok(None);
+        }
+        // A discard does not call a repair back, and a letter that was discarded must never run.
         let is_quiet = incident.repairs.iter().all(|repair| repair.outcome.is_some());
-        let advice = "a repair is still under way; wait for its outcome, or discard the incident";
-        require(is_quiet || *remedy == Remedy::Discard, Code::Conflict, advice)?;
+        let gives_up = kind == Kind::Stalled && *remedy == Remedy::Discard;
+        let advice = "a repair is under way, and cannot be called back; wait for its outcome";
+        require(is_quiet || gives_up, Code::Conflict, advice)?;
 
         if let Remedy::Decide(_) | Remedy::Discard = remedy {
             let decision = self.decide(&incident, remedy)?;
@@ -78,17 +84,22 @@ impl State {
             self.incidents.set(kind, number, None);
             return Ok(decision);
         }
+        if incident.repairs.len() >= REPAIRS_MAX {
+            incident.repairs.retain(|it| !matches!(it.outcome, Some(Outcome::Failed(_))));
+        }
+        let commands = incident.repairs.chunk_by(|one, other| one.command == other.command).count();
         let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
-        require(incident.repairs.len() < REPAIRS_MAX, Code::Conflict, advice)?;
+        require(commands < REPAIRS_MAX, Code::Conflict, advice)?;
         let is_escrows = matches!(remedy, Remedy::Call(it) if self.is_escrows_own(it));
         let advice =
             "only the escrow may send that; to end a stalled task's holds, close its incident";
         require(!is_escrows, Code::Forbidden, advice)?;
         let (sender, calls) = calls_for(kind, &incident, remedy)?;
         let caller = Caller::Actor(sender.address());
+        let checked = (kind == Kind::Stalled || !incident.is_timer).then_some(caller);
         let vats = calls.iter().map(|call| {
             let (module, to) = (incident.module_for(kind, call), call.actor.address());
-            let target = self.apps.resolve_for(module, Some(caller), to, &call.method);
+            let target = self.apps.resolve_for(module, checked, to, &call.method);
             target.map(|target| target.vat).map_err(Problem::unresolved)
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
@@ -99,9 +110,11 @@ impl State {
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
             let start = Start::new(caller, invocation.envelope(), manner);
             let written_for = incident.module_for(kind, &invocation);
-            let fresh = Lineage::fresh(work.seed, attempt, incident.repairs.len() as u64);
+            let own = incident.lineage.or(|| Lineage::fresh(work.seed, attempt, 0));
+            incident.repairs_made += 1;
             let is_again = incident.invocation.as_ref() == Some(&invocation);
-            let lineage = incident.lost_run.take_if(|_| is_again).unwrap_or(fresh);
+            let lost_run = incident.lost_run.take_if(|_| is_again);
+            let lineage = lost_run.unwrap_or(own.repair(incident.repairs_made));
             let origin = incident.origin.undoing();
             let body = Body::Start(Start { lineage, origin, written_for, ..start });
             let letter = Letter { source: incident.source(attempt), body };
@@ -117,10 +130,28 @@ impl State {
                 invocation,
                 outcome: None,
                 stamp,
+                command,
             });
         }
         self.incidents.set(kind, number, Some(incident));
         Ok(None)
+    }
+
+    /// The caller whose access to a message's method must be checked. A timer has none, and nor has its retry.
+    pub fn caller_to_check<'a>(&self, start: &Start<'a>) -> Option<Caller<'a>> {
+        let is_timer = match start.manner {
+            Manner::Call(Handle { vat, waiter: Waiter::Repair(number, ..) }) => {
+                // The retry's handler may pass its handle on, with another call.
+                let is_it = |it: &Invocation| {
+                    (it.actor.address(), &*it.method) == (start.envelope.to, start.envelope.method)
+                };
+                self.incidents.dead_letter(number).is_some_and(|letter| {
+                    letter.is_timer && letter.vat == vat && letter.invocation.iter().any(is_it)
+                })
+            }
+            manner => manner.is_timer(),
+        };
+        (!is_timer).then_some(start.caller)
     }
 
     /// Notes how a repair has ended, unless its incident was closed meanwhile.
@@ -184,7 +215,13 @@ fn calls_for(
             Ok((sender.ok_or_else(not_kept)?, vec![failed]))
         }
         (Kind::DeadLetter, _) => Err(conflict("a dead letter left nothing to mend")),
-        (Kind::Stalled, Remedy::Call(call)) => Ok((failed.actor, vec![call.clone()])),
+        (Kind::Stalled, Remedy::Call(call)) => {
+            let call = incident.listed(call);
+            // The message that failed or was lost is its sender's to make again.
+            let is_again = *call == failed && !incident.undos.contains(call);
+            let sender = incident.sender.clone().filter(|_| is_again);
+            Ok((sender.unwrap_or(failed.actor), vec![call.clone()]))
+        }
         (Kind::Stalled, _) if !incident.failed_undos.is_empty() => {
             Ok((failed.actor, incident.failed_undos.clone()))
         }

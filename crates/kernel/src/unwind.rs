@@ -147,6 +147,7 @@ impl Crank<'_> {
             delivery: self.id,
             // Every delivery costs fuel.
             has_delivery: self.fuel > 0,
+            is_timer: start.is_some_and(|start| start.manner.is_timer()),
             time: self.state.head.time,
             invocation: start.map(|start| start.envelope.into()),
             failure,
@@ -158,6 +159,8 @@ impl Crank<'_> {
             }),
             request: told.map(|(request, _)| request),
             repairs: Vec::new(),
+            repairs_made: 0,
+            lineage: task.map(|task| task.lineage).unwrap_or_default(),
             holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
             dropped: 0,
             first_run: None,

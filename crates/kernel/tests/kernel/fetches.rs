@@ -93,6 +93,23 @@ fn what_was_saved_before_a_kernel_went_back_calls_out_under_the_same_keys_again(
 }
 
 #[test]
+fn a_retry_that_is_given_again_after_a_kernel_went_back_calls_out_under_the_same_key() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    let script = vec![Step::Add(i64::MAX), Step::Add(-i64::MAX), post()];
+    cluster.tell("a", &[Step::Add(1), Step::Send("a".into(), script)]);
+    cluster.drain();
+    cluster.tell("a", &[Step::Add(-1)]);
+    let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
+    let [first, again] = [1, 2].map(|others| {
+        cluster.forget_after(0, saved);
+        (0..others).for_each(|_| drop(cluster.tell("d", &[Step::Add(1)])));
+        cluster.resolve(&letter, crank_kernel::Remedy::Retry);
+        keys(&mut cluster, 1)
+    });
+    assert_eq!(first, again);
+}
+
+#[test]
 fn a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_used_anew() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     let uuid = (u128::from(cluster.time.0) << 80 | 0x7000_8000 << 48).to_be_bytes();

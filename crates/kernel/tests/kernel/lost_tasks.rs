@@ -164,6 +164,32 @@ fn an_operator_who_makes_a_lost_call_again_does_not_repeat_what_it_had_passed_on
 }
 
 #[test]
+fn nor_does_one_who_copies_that_call_as_json() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let survives = cluster.batch(1);
+    let script = vec![Step::Remark { words: 1, by: 2 }, Add(1), Call(c.clone(), vec![Add(5)])];
+    cluster.tell(&a, &[Call(b.clone(), script)]);
+    cluster.drain();
+    cluster.lose(1, survives);
+    mend(cluster, [a, b, c], |it| crate::remedies::copied(it.invocation.as_ref().unwrap()));
+}
+
+#[test]
+fn a_lost_call_is_made_again_in_its_senders_name() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let survives = cluster.batch(1);
+    cluster.tell(&a, &[Call(b, vec![Add(1), Step::Caller])]);
+    cluster.drain();
+    cluster.lose(1, survives);
+    cluster.drain();
+    let [incident] = cluster.incidents(0).try_into().unwrap();
+    cluster.resolve(&incident, Remedy::Call(incident.invocation.clone().unwrap()));
+    cluster.drain();
+    let told = Outcome::Returned(crate::cluster::encode(&[format!("puppet/{a}")]));
+    assert_eq!(cluster.incidents(0)[0].repairs[0].outcome, Some(told));
+}
+
+#[test]
 fn an_operator_who_retries_a_written_off_timer_does_not_repeat_what_it_had_passed_on() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     let other = cluster.id_on(1, "puppet", "other");

@@ -21,6 +21,15 @@ fn perform(id: &str, script: &[Step]) -> Invocation {
     Invocation { actor, method: "perform".into(), argument: encode(&script) }
 }
 
+/// A call as an operator makes it, who has copied it from the list.
+pub fn copied(call: &Invocation) -> Remedy {
+    let mut text = Vec::new();
+    crank_json::write_json(&mut text, &call.argument).unwrap();
+    let argument = crank_json::Argument::parse(&text).unwrap().0;
+    assert_ne!(argument, call.argument);
+    Remedy::Call(Invocation { argument, ..call.clone() })
+}
+
 fn only(cluster: &mut Cluster, kernel: usize) -> Incident {
     cluster.drain();
     let [incident] = cluster.incidents(kernel).try_into().unwrap();
@@ -48,6 +57,72 @@ fn a_dead_letter_is_retried_in_its_senders_name_until_it_is_delivered_once() {
     assert_eq!((cluster.count(&b), cluster.incidents(1)), (-1, vec![]));
     assert_eq!(cluster.resolve(&letter, Remedy::Retry).refusal().code, Code::UnknownIncident);
     cluster.assert_replays(1);
+}
+
+#[test]
+fn a_dead_letter_cannot_be_discarded_while_its_retry_waits() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    cluster.tell(&a, &[Send(b.clone(), fragile())]);
+    let letter = only(&mut cluster, 1);
+    cluster.pull(&format!("puppet/{b}"), Command::Pause);
+    assert_eq!(cluster.resolve(&letter, Remedy::Retry), Fate::Done);
+    assert_eq!(cluster.resolve(&letter, Remedy::Discard).refusal().code, Code::Conflict);
+    cluster.pull(&format!("puppet/{b}"), Command::Resume);
+    assert_eq!(only(&mut cluster, 1).repairs.len(), 1);
+    assert_eq!(cluster.resolve(&letter, Remedy::Discard), Fate::Done);
+}
+
+#[test]
+fn a_timers_dead_letter_is_retried_with_a_timers_rights() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    cluster.tell(&a, &[Add(1), Remind, Sleep(10)]);
+    let letter = only(&mut cluster, 0);
+    cluster.tell(&a, &[Add(-1)]);
+    assert_eq!(cluster.resolve(&letter, Remedy::Retry), Fate::Done);
+    cluster.drain();
+    assert_eq!((cluster.count(&a), cluster.incidents(0)), (-1, vec![]));
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn a_repairs_key_outlasts_its_entry_in_the_logbook() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.perform(&a, &[Add(1), Sleep(1), Panic]).stall();
+    let (incident, remedy) = (only(&mut cluster, 0).number, Remedy::Call(perform(&b, &[Add(100)])));
+    let refund = Command::Resolve { incident, key: 7, remedy };
+    assert_eq!(cluster.direct(0, refund.clone()), Fate::Done);
+    (0..1_000).for_each(|_| cluster.pull(&format!("puppet/{a}"), |it| Command::LimitVat(it, None)));
+    assert_eq!(cluster.direct(0, refund), Fate::Done);
+    cluster.drain();
+    assert_eq!(cluster.count(&b), 100);
+}
+
+#[test]
+fn an_undo_that_was_made_by_hand_is_not_made_again_by_a_retry() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    let undo = [fragile(), vec![Remark { words: 1, by: 2 }]].concat();
+    cluster.perform(&a, &[Undo(b.clone(), undo), Sleep(1), Panic]).stall();
+    let task = only(&mut cluster, 0);
+    cluster.tell(&b, &[Add(-1)]);
+    assert_eq!(cluster.resolve(&task, copied(&task.failed_undos[0])), Fate::Done);
+    assert_eq!((only(&mut cluster, 0).failed_undos, cluster.count(&b)), (vec![], -1));
+}
+
+#[test]
+fn a_retry_that_came_too_early_does_not_end_the_repair_of_many_undos() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    let script = [vec![Undo(b.clone(), fragile()); 120], vec![Sleep(1), Panic]].concat();
+    cluster.perform(&a, &script).stall();
+    let task = only(&mut cluster, 0);
+    assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);
+    cluster.drain();
+    cluster.tell(&b, &[Add(-1)]);
+    assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);
+    assert_eq!((only(&mut cluster, 0).failed_undos, cluster.count(&b)), (vec![], -120));
+    assert_eq!(cluster.resolve(&task, Remedy::Call(perform(&b, &[Add(1)]))), Fate::Done);
 }
 
 #[test]

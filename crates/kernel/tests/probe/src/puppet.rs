@@ -113,6 +113,15 @@ pub enum Step {
     LargeSend(String, usize),
     /// Send ourselves a message of about so many bytes that does the same, unless the count is above zero.
     Circle(usize),
+    /// Set a timer for a method that only gossips may call.
+    Remind,
+    /// Do nothing. Its members are not in the order that a door gives them.
+    Remark {
+        /// Anything.
+        words: u64,
+        /// Likewise.
+        by: u64,
+    },
 }
 
 /// Follows scripts.
@@ -189,6 +198,13 @@ impl Puppet {
         vec![number.to_string()]
     }
 
+    /// Only gossips may call this. It takes one from a count that is not above zero.
+    #[internal(Gossip)]
+    fn lower(&mut self) {
+        assert!(self.count <= 0, "the count is too high");
+        self.count -= 1;
+    }
+
     /// Takes a step that needs no other actor and no waiting.
     fn take(ctx: Context<Self>, step: Step) -> Result<Option<String>> {
         let told = match step {
@@ -246,6 +262,8 @@ impl Puppet {
                     ctx.me().perform(vec![Step::Circle(bytes), load, Step::Remove(0)]).send();
                 }
             }
+            Step::Remind => _ = ctx.after(Duration::from_millis(1), |me| me.lower()),
+            Step::Remark { .. } => {}
             Step::Emit(topic) => {
                 ctx.emit(&topic, &ctx.now_ms());
                 ctx.log(LogLevel::Info, topic);

@@ -1,0 +1,27 @@
+# The dead letter of a timer could not be retried if its method was for other callers
+
+Reproduction: `timer-letter-cannot-be-retried`, with real nodes.
+
+Found by an independent tester of the operator's tools.
+
+## How it showed
+
+A timer for an `#[internal(Fan)]` method failed once. Its retry was refused as `forbidden`, so its effect was lost.
+
+## Cause
+
+A timer may run any method of its actor, but its retry was checked like a call.
+
+## Fix
+
+The incident remembers that it was a timer, and its retry is checked like one. What that handler forwards is checked as usual.
+
+The tester also saw that such a retry reaches the successor of an actor that was destroyed meanwhile. That is no bug: a retry is a new delivery by the operator, to whichever actor has the name, as that of a message is. `docs/incidents.md` now says so.
+
+## Test
+
+`remedies::a_timers_dead_letter_is_retried_with_a_timers_rights`.
+
+## Cost
+
+A stored incident has one more byte.
