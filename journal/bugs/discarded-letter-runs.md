@@ -19,6 +19,7 @@ A letter cannot be discarded until its retry has ended. The reason for allowing 
 ## Test
 
 `remedies::a_dead_letter_cannot_be_discarded_while_its_retry_waits`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

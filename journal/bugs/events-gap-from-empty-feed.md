@@ -21,6 +21,7 @@ The tester also noted that a client's `after="now"` means the moment at which it
 ## Test
 
 `events::a_stream_is_narrowed_as_asked_and_a_cursor_that_would_skip_is_refused`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

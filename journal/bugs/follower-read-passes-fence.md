@@ -20,6 +20,7 @@ Two reads cannot wait for each other, since a lift removes its own fence first.
 ## Test
 
 `stories::splits::a_follower_does_not_show_what_a_fence_hides` and `a_read_of_another_split_firm_does_not_show_what_a_fence_hides`. No test forces the case of the checkpoint.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

@@ -20,6 +20,7 @@ To keep all that lie before any gap was tried. That also kept the history of ord
 ## Test
 
 `given_up::an_erasure_keeps_given_up_segments_that_the_new_history_has_not_reached` and `an_erasure_keeps_the_segments_before_a_gap_once_the_kernel_was_reopened`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

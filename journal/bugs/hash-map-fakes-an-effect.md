@@ -21,6 +21,7 @@ To write a row with another shape than the stored one is still an effect.
 ## Test
 
 `quirks::a_call_that_changes_no_value_has_no_effect_whatever_the_order_of_its_hash_maps`, and `to_store_the_same_values_with_other_bytes_is_no_effect` for each SDK.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ Once the list has 100 entries, a further repair drops those that failed, which l
 ## Test
 
 `remedies::a_retry_that_came_too_early_does_not_end_the_repair_of_many_undos`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A follower offers its tail every 15 s. As ever, a tail replaces only one that en
 ## Test
 
 `shared::a_follower_sends_those_batches_if_the_leader_does_not`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ Each process has its own connections.
 ## Test
 
 `test_a_forked_child_does_not_use_its_parents_connection`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

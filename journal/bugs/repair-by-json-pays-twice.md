@@ -19,6 +19,7 @@ A repair is compared with what each listed call becomes as it is printed and sen
 ## Test
 
 `lost_tasks::nor_does_one_who_copies_that_call_as_json` and `remedies::an_undo_that_was_made_by_hand_is_not_made_again_by_a_retry`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ If the repair is that very message, it is sent in its sender's name.
 ## Test
 
 `lost_tasks::a_lost_call_is_made_again_in_its_senders_name`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

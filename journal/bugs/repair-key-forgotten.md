@@ -19,6 +19,7 @@ Each repair keeps a hash of its key and remedy, for as long as its incident list
 ## Test
 
 `remedies::a_repairs_key_outlasts_its_entry_in_the_logbook`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

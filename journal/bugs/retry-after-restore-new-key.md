@@ -19,6 +19,7 @@ It follows from the lineage of what failed, and from how many repairs the incide
 ## Test
 
 `fetches::a_retry_that_is_given_again_after_a_kernel_went_back_calls_out_under_the_same_key`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

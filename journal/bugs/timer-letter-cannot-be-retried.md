@@ -21,6 +21,7 @@ The tester also saw that such a retry reaches the successor of an actor that was
 ## Test
 
 `remedies::a_timers_dead_letter_is_retried_with_a_timers_rights`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ Such a write fails its crank: that of a row in both SDKs, and the assignment of 
 ## Test
 
 `quirks::a_row_is_not_written_for_an_actor_that_its_handler_has_destroyed` and `deliveries::a_write_to_an_actor_that_its_handler_has_destroyed_fails`.
+Each of these tests was seen to fail without the fix.
 
 ## Cost
 
