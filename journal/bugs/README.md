@@ -39,6 +39,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [discarded-letter-runs](discarded-letter-runs.md): A dead letter ran after it was discarded.
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
+- [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
@@ -87,6 +88,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [hundred-repairs](hundred-repairs.md): One retry that came too early ended all repair of a task with 100 failed undos.
 - [hung-copy-waits](hung-copy-waits.md): A dead replica was not replaced if its successor's copy hung.
 - [idle-order-overtakes-nothing](idle-order-overtakes-nothing.md): An order that changed nothing was undone by an earlier one.
+- [idle-undo-covers-next-call](idle-undo-covers-next-call.md): The undo of a step that changed nothing was taken for the next call's.
 - [idle-write-taken-for-torn](idle-write-taken-for-torn.md): Damage to an idle node's last write was taken for a torn tail.
 - [join-secret-read-once](join-secret-read-once.md): A node went on showing a join secret that had been replaced.
 - [kept-results-exhaust-memory](kept-results-exhaust-memory.md): Kept results had no bound.
@@ -116,6 +118,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [lost-destroy-revives-a-timer](lost-destroy-revives-a-timer.md): After lost batches, a destroyed actor's timer changed its successor.
 - [lost-trade-has-no-incident](lost-trade-has-no-incident.md): After a vouch, one leg of a trade stood, and no incident named it.
 - [lost-verdict-outlives-copy](lost-verdict-outlives-copy.md): A segment still counted as lost after a copy had turned up.
+- [message-hides-early-undo](message-hides-early-undo.md): A one-way message hid that an undo stood before its change.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
 - [mixed-keys-unsendable](mixed-keys-unsendable.md): In Rust, a client cannot send number keys beside string keys that spell numbers.

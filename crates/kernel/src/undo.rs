@@ -11,6 +11,9 @@
 //! - An undo to the task's own actor covers all of its crank's own changes. If the crank has none, it
 //!   covers one call: one that has just returned, or else one that the crank makes, to which it is then attached.
 //!
+//! An undo may also be for a step that has changed nothing: a call that has just returned, or a write that the kernel never saw.
+//! To attach such an undo to a call is a *guess*. If that call has an effect, the handler can still give it an undo, but a failure stalls.
+//!
 //! A one-way message that an undo may be for gets a *receipt*: a reply that only the kernel hears. So the undo neither
 //! overtakes that message, nor is sent if it has failed.
 //!
@@ -110,6 +113,10 @@ pub(crate) struct Undos {
     /// The calls that have just returned, with effects that nothing covers yet. A call has *just*
     /// returned until the handler next calls or sleeps, since the replies of a join come one by one.
     just_returned: Vec<(CallId, Receiver)>,
+    /// The receivers of those that have had no effect.
+    just_idle: Vec<Receiver>,
+    /// The calls in flight that are covered only by a guess.
+    guessed: Vec<CallId>,
     /// Whether there is an effect that can no longer be covered.
     is_beyond_undo: bool,
     /// The calls in flight whose undos are sent whatever comes of them, since nothing says which is whose.
@@ -148,30 +155,46 @@ impl Undos {
     }
 
     /// Takes the undos of a crank that is being committed, and marks which of its calls they cover.
-    /// `writes` counts its writes, timers and events. Returns the place of the first.
-    pub fn commit(&mut self, crank: &mut Effects, writes: usize) -> usize {
+    /// `writes` counts its writes, timers and events. `has_held` says whether the task has ever taken a hold, and `open` are
+    /// the calls of its earlier cranks. Returns the place of the first undo.
+    pub fn commit(
+        &mut self,
+        crank: &mut Effects,
+        writes: usize,
+        has_held: bool,
+        open: &[OpenCall],
+    ) -> usize {
         for heard in crank.heard.drain(..) {
             let is_it = |it: &Undo| it.is_plain_to(Receiver::Own) && it.message.checksum() == heard;
             remove_first(&mut self.list, is_it);
         }
         let mut has_changes = writes > 0;
         has_changes |= crank.revert.is_some() && self.cover_resuming_call(crank);
-        let waiting = self.list.extract_if(.., |undo| undo.condition == Condition::NextCommit);
+        // In a join, another reply may come before the one that an interlude waits for.
+        let is_waiting = |undo: &Undo| undo.condition == Condition::NextCommit;
+        let waits_on = self.list.iter().any(is_waiting)
+            && open.iter().any(|call| call.to == Receiver::Own && call.wait.is_awaited());
+        let waiting = self.list.extract_if(.., |undo| !waits_on && is_waiting(undo));
         let waiting: Vec<_> =
             waiting.map(|undo| Undo { condition: Condition::None, ..undo }).collect();
-        let is_unclear = !waiting.is_empty() || OwnUndos::are_out_of_step(crank, writes);
+        // Those that were in doubt are for changes, and so for no call.
+        has_changes |= self.is_in_doubt && !waiting.is_empty();
+        let is_unclear = !waiting.is_empty() || OwnUndos::are_out_of_step(crank, writes, has_held);
         crank.undos.splice(..0, waiting);
         self.pair_with_messages(crank);
 
         has_changes |= !crank.sent_one_way.is_empty();
-        self.is_in_doubt = crank.is_interlude && (self.is_in_doubt || has_changes && is_unclear);
+        self.is_in_doubt =
+            waits_on || crank.is_interlude && (self.is_in_doubt || has_changes && is_unclear);
         let own = crank.undos.iter().filter(|undo| undo.is_plain_to(Receiver::Own)).count();
         self.is_beyond_undo |= has_changes && own == 0;
         for undo in crank.undos.iter_mut().filter(|undo| undo.is_plain_to(Receiver::Own)) {
             if crank.is_interlude && (self.is_in_doubt || !has_changes) {
                 undo.condition = Condition::NextCommit;
             } else if !has_changes && !self.cover_returned(|_| true) {
-                match cover_call(&mut crank.calls, |_| true) {
+                let call = cover_call(&mut crank.calls, |_| true);
+                self.guessed.extend(call);
+                match call {
                     Some(call) if own == 1 && crank.calls.iter().all(|call| call.covered) => {
                         undo.condition = Condition::EffectOf(call)
                     }
@@ -185,6 +208,7 @@ impl Undos {
         if !crank.calls.is_empty() {
             self.is_beyond_undo |= !self.just_returned.is_empty();
             self.just_returned.clear();
+            self.just_idle.clear();
         }
         first
     }
@@ -276,6 +300,7 @@ impl Undos {
                 && !remove_first(&mut crank.sent_one_way, |to| *to == undo.to)
                 && let Some(call) = cover_call(&mut crank.calls, |to| to == undo.to)
             {
+                self.guessed.extend(self.just_idle.contains(&undo.to).then_some(call));
                 match counts[&undo.to] {
                     (1, 1) => undo.condition = Condition::EffectOf(call),
                     _ => self.must_have_effects.push(call),
@@ -324,6 +349,13 @@ impl Undos {
     pub fn end_call(&mut self, call: OpenCall, verdict: &Verdict<'_>, is_late: bool) {
         let attached = |undo: &Undo| undo.condition == Condition::EffectOf(call.id);
         let must_have_effects = remove_first(&mut self.must_have_effects, |id| *id == call.id);
+        let is_guessed = remove_first(&mut self.guessed, |id| *id == call.id);
+        if matches!(verdict, Verdict::Returned { effects: false, .. })
+            && (is_guessed || !call.covered)
+            && !is_late
+        {
+            self.just_idle.push(call.to);
+        }
         match verdict {
             Verdict::Returned { effects: false, .. } | Verdict::Failed(_) => {
                 self.is_beyond_undo |= must_have_effects;
@@ -334,6 +366,8 @@ impl Undos {
                     .iter_mut()
                     .filter(|undo| attached(undo))
                     .for_each(|undo| undo.condition = Condition::None);
+                self.is_beyond_undo |= is_guessed;
+                self.just_returned.extend((is_guessed && !is_late).then_some((call.id, call.to)));
             }
             Verdict::Returned { .. } if !is_late => self.just_returned.push((call.id, call.to)),
             // Nobody knows how much of a stalled call has happened, so its undo is left to an operator.
@@ -387,9 +421,11 @@ impl OwnUndos {
     }
 
     /// Whether an undo has followed no change, or the changes are no longer those that the last has followed.
-    fn are_out_of_step(crank: &Effects, writes: usize) -> bool {
+    /// The writes of a hold look like changes, though one that is released needs no undo.
+    fn are_out_of_step(crank: &Effects, writes: usize, has_held: bool) -> bool {
         let Self { changes, is_any_ahead, .. } = crank.own_undos;
-        is_any_ahead || changes.is_some_and(|it| it != Self::count_changes(crank, writes))
+        is_any_ahead
+            || changes.is_some_and(|it| has_held || it != Self::count_changes(crank, writes))
     }
 
     fn count_changes(crank: &Effects, writes: usize) -> usize {

@@ -73,3 +73,33 @@ fn a_branch_does_not_take_back_a_change_that_an_earlier_undo_may_be_for() {
         assert_eq!(left, 100);
     }
 }
+
+/// Each of these leaves 100 if the shop is whole.
+fn assert_right_or_stalled(taken: i64, steps: &str) {
+    for is_at_home in [false, true] {
+        for (fate, left, _) in regret(is_at_home, taken, steps) {
+            assert!(left <= 100, "there are {left}");
+            (left < 100).then(|| fate.stall());
+        }
+    }
+}
+
+#[test]
+fn a_message_with_its_own_undo_is_not_the_change_that_a_later_undo_is_for() {
+    assert_right_or_stalled(500, "one undo_one send undo_send undo apply");
+}
+
+#[test]
+fn nor_is_a_hold_that_was_released() {
+    assert_right_or_stalled(500, "release undo apply");
+}
+
+#[test]
+fn an_undo_that_was_in_doubt_is_not_taken_for_a_later_call() {
+    assert_right_or_stalled(500, "undo_one one try read");
+}
+
+#[test]
+fn an_undo_waits_for_its_change_though_another_part_of_a_join_ends_first() {
+    [40, 90, 500].into_iter().for_each(|taken| assert_right_or_stalled(taken, "undo join"));
+}

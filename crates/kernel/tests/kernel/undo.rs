@@ -245,6 +245,33 @@ fn an_undo_is_never_taken_for_another_effects() {
     }
 }
 
+/// It could as well stand before the next call and be for that, so nothing says whether that call has an undo.
+#[test]
+fn the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a_failed() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let idle_call = vec![Call(b.clone(), vec![Count]), Undo(b.clone(), vec![Add(0)])];
+    let idle_write = vec![Add(0), Undo(a.clone(), vec![Add(0)])];
+    for idle in [idle_call.clone(), idle_write, [idle_call.clone(), idle_call].concat()] {
+        for (rest, left) in [
+            (vec![add(&b), release(&b)], 0),
+            (vec![add(&b), release(&b), Sleep(1)], 0),
+            (vec![add(&b), release(&b), Call(b.clone(), vec![Refuse])], 0),
+            (vec![add(&b)], 1),
+        ] {
+            let (script, before) = ([idle.clone(), rest, vec![Refuse]].concat(), cluster.count(&b));
+            println!("{script:?}");
+            cluster.perform(&a, &script).stall();
+            assert_eq!(cluster.count(&b) - before, left);
+        }
+        // Nothing is in doubt if that call names its undo, or fails.
+        let before = cluster.count(&b);
+        for call in [Saga(vec![step(&b, &[Add(1)])]), Call(b.clone(), vec![Refuse])] {
+            cluster.perform(&a, &[idle.clone(), vec![call, Refuse]].concat()).failure();
+            assert_eq!(cluster.count(&b), before);
+        }
+    }
+}
+
 #[test]
 fn a_one_way_message_is_covered_by_an_undo_to_its_receiver() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);

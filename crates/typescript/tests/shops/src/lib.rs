@@ -124,6 +124,15 @@ impl Shop {
                     let changes = vec![("stock".into(), 1)];
                     ctx.undo(ctx.me().change(Order { changes, ..order.clone() }));
                 }
+                "try" => _ = ctx.escrow().apply(changes).await,
+                "release" => ctx.escrow().hold([("stock", -1)]).await?.release().await,
+                "read" => _ = ctx.actor::<Till>("mirror").caller().await?,
+                "join" => {
+                    let beside = ctx.yield_now();
+                    crankworks::join(beside, ctx.escrow().apply(changes)).await.1?
+                }
+                "send" => ctx.actor::<Till>("mirror").locate(ctx.id()).send(),
+                "undo_send" => ctx.undo(ctx.actor::<Till>("mirror").locate(ctx.id())),
                 "visit" => ctx.with(|shop| shop.visits += 1)?,
                 "undo_visit" => ctx.undo(ctx.me().leave()),
                 "pause" => ctx.sleep(Duration::from_millis(order.pause_ms.into())).await,
