@@ -19,6 +19,11 @@ Each of these left nothing while its actor was whole.
 Where the kernel would have to guess, the task stalls (`kernel/src/undo.rs`). In a task that has taken a hold, the undos of an interlude with changes are in doubt.
 Undos that were in doubt cover changes, and never a call. And undos wait, in doubt, for as long as a wait on the task's own actor is open.
 
+## What no fix can reach
+
+An undo to the task's own actor is sent if its crank was committed, even if the change that it stands before was refused. That happens to a whole actor too, if the refusal comes in a join that goes on waiting.
+It makes the same asks as the undo of a write that changed nothing, which must be sent without a stall. An undo that follows its change is safe.
+
 ## Test
 
 `kernel/regrets`, in both languages: `nor_is_a_hold_that_was_released`, `an_undo_that_was_in_doubt_is_not_taken_for_a_later_call` and

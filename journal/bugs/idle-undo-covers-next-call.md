@@ -17,6 +17,7 @@ The first undo had no effect to cover, so the kernel read it as [standing before
 
 Such a pairing is now a *guess*: when a call to that receiver has just returned with no effect, or when the undo is to the task's own actor, whose idle writes the kernel never sees.
 If the guessed call has an effect, it counts as just returned, so that the handler's next undo covers it. And a failure stalls. The example ends `stalled` and listed, with nothing charged.
+The reproduction asks for `failed`, and so still reports that.
 
 To end it as `failed` was rejected. `read().await; undo(refund(1)); charge(1).await?; undo(refund(100)); fail`, whose undos stand before their calls, makes the same asks, and there the second refund is for nothing.
 

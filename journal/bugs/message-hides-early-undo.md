@@ -15,6 +15,7 @@ The message passed for the change that the last undo followed, though it had an 
 ## Fix
 
 Such a message no longer counts, so the task stalls and that undo is not sent. This came with the fix of [undo-sent-for-refused-change](undo-sent-for-refused-change.md), which has the cost.
+At first it missed a message whose undo stands before it. The random handlers of [early-undo-at-split-actor](early-undo-at-split-actor.md) found that.
 
 ## Test
 

@@ -402,8 +402,10 @@ pub(crate) struct OwnUndos {
     changes: Option<usize>,
     /// Whether one came with no change since the one before.
     is_any_ahead: bool,
-    /// How many one-way messages have been followed by an undo to their receiver, which is another actor.
+    /// How many one-way messages to other actors have an undo to their receiver.
     paired_sends: usize,
+    /// The receivers of the undos that may be for a message to come.
+    unpaired: Vec<Receiver>,
 }
 
 impl OwnUndos {
@@ -416,8 +418,15 @@ impl OwnUndos {
         } else if undo.condition == Condition::None {
             let sends = crank.sent_one_way.iter().filter(|to| **to == undo.to).count();
             let undos = crank.undos.iter().filter(|it| it.is_plain_to(undo.to)).count();
-            crank.own_undos.paired_sends += usize::from(sends > undos);
+            match sends > undos {
+                true => crank.own_undos.paired_sends += 1,
+                false => crank.own_undos.unpaired.push(undo.to),
+            }
         }
+    }
+
+    pub fn note_send(&mut self, to: Receiver) {
+        self.paired_sends += usize::from(remove_first(&mut self.unpaired, |it| *it == to));
     }
 
     /// Whether an undo has followed no change, or the changes are no longer those that the last has followed.

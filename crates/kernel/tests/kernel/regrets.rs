@@ -87,6 +87,7 @@ fn assert_right_or_stalled(taken: i64, steps: &str) {
 #[test]
 fn a_message_with_its_own_undo_is_not_the_change_that_a_later_undo_is_for() {
     assert_right_or_stalled(500, "one undo_one send undo_send undo apply");
+    assert_right_or_stalled(500, "one undo_one undo_send send undo apply");
 }
 
 #[test]
