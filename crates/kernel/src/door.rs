@@ -71,7 +71,10 @@ impl State {
         let lineage = Lineage::of_request(claim, work.seed, attempt);
         let client = xxh3_64(principal.as_bytes());
         let trail = self.mail.jams.trail(self.id, request);
-        let origin = Origin { trail, ..Account::new(client, envelope, claim.digest).into() };
+        // An older UUIDv7 may have been sent to the cluster that was lost, and gives the same lineage.
+        let is_old = claim.made.is_some_and(|made| made < self.eras.restored_by);
+        let mark = if is_old { 0 } else { self.eras.mark };
+        let origin = Origin { trail, mark, ..Account::new(client, envelope, claim.digest).into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
         work.needs.note(vat, &body);

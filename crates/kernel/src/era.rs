@@ -71,6 +71,10 @@ pub(crate) struct Eras {
     pub ask_at: Option<Time>,
     /// A key from before this may have been used in a lost batch, with effects on other kernels.
     pub keys_lost_until: Time,
+    /// The mark of the last restore, or 0.
+    pub mark: u32,
+    /// The time of the first batch after that restore's own, or the greatest time until there is one.
+    pub restored_by: Time,
     /// The actors here of which a tally has shown a branch, until they have been told.
     pub branched: BTreeSet<ActorId>,
     /// How many messages wait here that are to be given up since lost batches had a part in them, by their checksums.

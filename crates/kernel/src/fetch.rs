@@ -43,6 +43,8 @@ pub struct Fetch {
     pub app: String,
     /// A [`crank_abi::HttpRequest`] as CBOR, unless the guest is at fault.
     pub request: Bytes,
+    /// Batches that a restore or a reopening gave up may have made it too, under the same key.
+    pub may_be_repeat: bool,
 }
 
 /// What came of a call.
@@ -158,6 +160,8 @@ impl Crank<'_> {
         task: &Task,
     ) -> Result<(), Fault> {
         self.list_call_in_doubt(task)?;
+        fetch.may_be_repeat = task.origin.mark != self.state.eras.mark
+            || self.state.eras.doubts.contains_key(&task.origin.account);
         fetch.key = self.state.fetches.unused(fetch.key);
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
@@ -171,7 +175,7 @@ impl Crank<'_> {
             return Ok(());
         }
         let is_new = matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)));
-        if is_new && !task.effects && task.calls.len() == 1 {
+        if is_new && !fetch.may_be_repeat && !task.effects && task.calls.len() == 1 {
             let words = "not sent: this kernel has too many calls to the outside under way";
             let failure = Failure::new(FailureKind::Unsent, words);
             let refusal = self.alarm(Body::Reply(waiter, Verdict::Failed(failure)));

@@ -114,6 +114,7 @@ impl State {
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
+                (self.eras.mark, self.eras.restored_by) = (*mark, crate::Time(u64::MAX));
                 return Ok(());
             }
             Command::Revise(revision) if note.is_empty() => {

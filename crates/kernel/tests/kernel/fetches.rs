@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crank_abi::{HttpAnswer, HttpResponse};
-use crank_kernel::{Answer, Fetch, FetchKey, Fetched, Input, Key, Query, Request};
+use crank_kernel::{Answer, Command, Fetch, FetchKey, Fetched, Input, Key, Query, Request};
 use probe_actors::Step;
 
 use crate::cluster::{Cluster, encode};
@@ -124,6 +124,54 @@ fn a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_us
         assert_eq!(first == again, is_same);
         cluster.drain();
     }
+}
+
+#[test]
+fn a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore() {
+    let mut cluster = Cluster::new(2, &["probe"], Weather::Calm, 1);
+    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
+    let is_repeat = |cluster: &mut Cluster| {
+        cluster.run_until(|cluster| !open(cluster).is_empty());
+        let fetch = open(cluster).remove(0);
+        answer(cluster, &fetch, "");
+        cluster.drain();
+        fetch.may_be_repeat
+    };
+    let send_under_uuid = |cluster: &mut Cluster, made_ms: u64| {
+        let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
+        let request = cluster.request(&format!("puppet/{near}"), "perform", encode(&[post()]));
+        cluster.submit(Request { key, ..request });
+    };
+    for mark in [7, 8] {
+        cluster.begin(&far, &[Step::Sleep(DAY_MS), Step::Call(near.clone(), vec![post()])]);
+        cluster.drain();
+        let before_ms = cluster.time.0;
+        cluster.pass_time(1000);
+        cluster.command(&Command::Restored { mark }).unwrap();
+        cluster.begin(&far, &[Step::Call(near.clone(), vec![post()])]);
+        assert!(!is_repeat(&mut cluster));
+        send_under_uuid(&mut cluster, before_ms);
+        assert!(is_repeat(&mut cluster));
+        let now_ms = cluster.time.0;
+        send_under_uuid(&mut cluster, now_ms);
+        assert!(!is_repeat(&mut cluster));
+        cluster.pass_time(DAY_MS);
+        assert!(is_repeat(&mut cluster));
+    }
+}
+
+#[test]
+fn a_call_may_be_a_repeat_if_lost_batches_may_have_gone_on_with_its_request() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    cluster.begin("a", &[Step::Sleep(1000), post()]);
+    cluster.drain();
+    let saved = cluster.batch(0);
+    cluster.pass_time(1000);
+    keys(&mut cluster, 1);
+    cluster.forget_after(0, saved);
+    cluster.command(&Command::Reopen { era: crank_kernel::Era(1) }).unwrap();
+    cluster.run_until(|cluster| !open(cluster).is_empty());
+    assert!(open(&cluster)[0].may_be_repeat);
 }
 
 #[test]

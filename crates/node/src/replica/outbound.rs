@@ -19,7 +19,7 @@ pub struct Outbound {
     pub term: u64,
     /// The call.
     pub fetch: Fetch,
-    /// An earlier leader may have sent it already.
+    /// An earlier leader may have sent it already, if only from batches that are lost.
     pub is_inherited: bool,
 }
 
@@ -29,7 +29,7 @@ impl Replica {
         let Some(lead) = &mut self.lead else { return };
         for fetch in fetches {
             lead.has_called_out = true;
-            let is_inherited = fetch.delivery.batch < lead.first;
+            let is_inherited = fetch.may_be_repeat || fetch.delivery.batch < lead.first;
             let call = Outbound { kernel: self.id, term: lead.term, fetch, is_inherited };
             cx.effects.push(Effect::CallOut(Box::new(call)));
         }
