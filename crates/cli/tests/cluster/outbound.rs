@@ -13,6 +13,7 @@ use crank_client::{Endpoint, Request};
 use crank_harness::{Cluster, PATIENCE};
 use serde_json::{Value, json};
 
+use crate::archive::{passes, path};
 use crate::events::{frames, perform, puppets};
 use crate::stage::{CALM, setup};
 
@@ -178,6 +179,41 @@ fn a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left() 
 
     let silent = json!({"Fetch": ["POST", server.url, 5000]});
     assert!(run(json!([silent]), &[]).unwrap()[0].starts_with("Timeout: it may have been"));
+}
+
+#[test]
+fn a_status_counts_even_if_its_response_cannot_be_read() {
+    let server = Server::start();
+    let flags = ["--allow-outbound", &server.url];
+    let mut cluster = puppets(1, 1).shape(1, 1, 1).flags(CALM).flags(flags).start().unwrap();
+    let (post, huge) = (server.fetch("POST", "/"), "x".repeat((256 << 10) + 1));
+    let declined = |_: &mut Cluster| drop(server.next().answer("402 No", &huge));
+    assert_eq!(during(&mut cluster, json!([post, "Refuse"]), declined), Err(Failed));
+    let busy_at_first = |_: &mut Cluster| {
+        server.next().answer("503 Busy", &huge);
+        server.next().answer("200 OK", "paid");
+    };
+    assert_eq!(during(&mut cluster, json!([post]), busy_at_first).unwrap(), ["200 paid"]);
+}
+
+#[test]
+fn a_call_that_the_lost_cluster_has_made_is_not_unsent_after_a_restore() {
+    let server = Server::start();
+    let flags = ["--allow-outbound", &server.url];
+    let mut old = puppets(1, 1).shape(1, 1, 1).flags(flags).start().unwrap();
+    let request =
+        perform("p", json!([server.fetch("GET", "/price"), server.fetch("POST", "/pay")]));
+    old.send(&request.clone().until_saved()).unwrap();
+    let (price, export) = (server.next(), path(&old, "export"));
+    passes(&old, &["history", "export", &export]);
+    price.answer("200 OK", "");
+    server.next().answer("200 OK", "paid");
+    old.kill(&[1]).unwrap();
+
+    // It may call nobody.
+    let new = setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export]);
+    let told: Vec<String> = new.start().unwrap().result(&request).unwrap();
+    assert!(told[1].starts_with("Timeout: it may have been"), "{told:?}");
 }
 
 #[test]

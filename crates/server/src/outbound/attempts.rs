@@ -63,7 +63,8 @@ pub struct Attempts {
 
 enum Ending {
     Answered(HttpResponse),
-    Unreadable(String),
+    /// The response without its body, and why it is not for an actor.
+    Unreadable(HttpResponse, String),
     Unsent(String),
     Unanswered(String),
 }
@@ -133,10 +134,9 @@ impl Attempts {
             last = call.attempt(client, deadline.max(Instant::now() + grace)).await;
             drop(turn);
             let (is_final, was_turned_down) = match &last {
-                Ending::Answered(it) => {
+                Ending::Answered(it) | Ending::Unreadable(it, _) => {
                     (!self.will_pass(it.status), (400..500).contains(&it.status))
                 }
-                Ending::Unreadable(_) => (true, false),
                 Ending::Unsent(_) => (false, true),
                 Ending::Unanswered(_) => (false, false),
             };
@@ -152,7 +152,7 @@ impl Attempts {
         }
         match last {
             Ending::Answered(response) => HttpAnswer::Response(response),
-            Ending::Unreadable(why) => {
+            Ending::Unreadable(_, why) => {
                 HttpAnswer::Failure(Failure::new(FailureKind::Violation, why))
             }
             Ending::Unsent(why) | Ending::Unanswered(why) => self.fail(&why),
@@ -179,7 +179,9 @@ impl Attempts {
 
 impl Ending {
     fn retry_after(&self) -> Duration {
-        let Self::Answered(response) = self else { return Duration::ZERO };
+        let (Self::Answered(response) | Self::Unreadable(response, _)) = self else {
+            return Duration::ZERO;
+        };
         let header = response.headers.iter().find(|(name, _)| name == "retry-after");
         let seconds = header.and_then(|(_, seconds)| seconds.parse::<u32>().ok());
         Duration::from_secs(seconds.unwrap_or(0).into())
@@ -188,7 +190,10 @@ impl Ending {
 
 async fn read(mut response: reqwest::Response) -> reqwest::Result<Ending> {
     let status = response.status().as_u16();
-    let unreadable = |why| Ok(Ending::Unreadable(format!("the server said {status}, but {why}")));
+    let unreadable = |headers, why| {
+        let response = HttpResponse { status, headers, body: String::new() };
+        Ok(Ending::Unreadable(response, format!("the server said {status}, but {why}")))
+    };
     let headers = response.headers().iter();
     let headers =
         headers.map(|(name, it)| (name.to_string(), String::from_utf8_lossy(it.as_bytes()).into()));
@@ -196,18 +201,18 @@ async fn read(mut response: reqwest::Response) -> reqwest::Result<Ending> {
     if headers.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
         > HEADER_BYTES_MAX
     {
-        return unreadable(format!("with over {HEADER_BYTES_MAX} bytes of headers"));
+        return unreadable(headers, format!("with over {HEADER_BYTES_MAX} bytes of headers"));
     }
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > FETCH_BYTES_MAX {
-            return unreadable(format!("with a body of over {FETCH_BYTES_MAX} bytes"));
+            return unreadable(headers, format!("with a body of over {FETCH_BYTES_MAX} bytes"));
         }
         body.extend_from_slice(&chunk);
     }
     match String::from_utf8(body) {
         Ok(body) => Ok(Ending::Answered(HttpResponse { status, headers, body })),
-        Err(_) => unreadable("its body is not UTF-8 text".to_owned()),
+        Err(_) => unreadable(headers, "its body is not UTF-8 text".to_owned()),
     }
 }
 
