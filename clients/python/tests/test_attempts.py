@@ -89,6 +89,11 @@ class Attempts(unittest.TestCase):
             self.assertEqual(caught.exception.outcome, "unknown")
         self.assertEqual(self.outcome(given, problem(400, code="bad_argument")), "refused")
 
+    def test_a_call_that_was_pickled_may_have_been_sent_by_another_process(self) -> None:
+        call = Call("t", "i", "m")
+        self.assertEqual(pickle.loads(pickle.dumps(call)), call)
+        self.assertEqual(self.outcome(call, problem(401)), "unknown")
+
     def test_streams_of_events_leave_connections_for_calls(self) -> None:
         over = threading.Event()
 

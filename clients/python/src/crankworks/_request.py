@@ -42,6 +42,12 @@ class Call:
         if not self.key or self.key != self.key.strip(" ") or not self.key.isprintable():
             raise ValueError("a key must be printable text with no space at either end")
 
+    def __getstate__(self) -> dict[str, Any]:
+        # Whoever gets the copy may send it, and this process would not know.
+        if (sends := Sends.by_key.pop(self.key, None)) is not None:
+            sends.unrefused.add(object())
+        return {name: value for name, value in vars(self).items() if name != "_sends"}
+
 
 @dataclass(frozen=True)
 class Read:

@@ -1,0 +1,28 @@
+# A Python `Call` that a worker had sent was called `refused` by its maker
+
+Reproduction: `python-call-sent-by-a-worker-refused`
+
+Found by an independent tester of the clients and SDKs.
+
+## How it showed
+
+A `Call` took effect in a `multiprocessing` pool. Its maker sent it again during an outage, and was told `refused`.
+
+## Cause
+
+The record of a key's sends was given up at a fork, but not when its `Call` was pickled.
+
+## Fix
+
+Pickling or copying a `Call` gives the record up.
+
+A `Call` cannot see that its key has been handed on as plain text. To give the record up whenever `key` is read would end `refused` for all who store or log their keys.
+The README says to give such a key as `key=`.
+
+## Test
+
+`test_a_call_that_was_pickled_may_have_been_sent_by_another_process`.
+
+## Cost
+
+A refusal of a `Call` that was pickled is `unknown`, even if nobody else has sent it.
