@@ -28,6 +28,8 @@ pub struct Receipt {
     hash: Text<Hash>,
     #[serde(default, deserialize_with = "even_if_null")]
     result: Option<Box<RawValue>>,
+    /// The result's bytes in hex, if JSON cannot hold it. `result` is then `null`.
+    result_cbor: Option<String>,
     outcome: Option<String>,
 }
 
@@ -158,6 +160,9 @@ impl Receipt {
         if hash != self.hash.0 {
             return Err(format!("a receipt has hash {}, the history {hash}", self.hash.0));
         }
+        if self.result_cbor.is_some() && self.result.as_ref().is_none_or(|it| it.get() != "null") {
+            return Err("a receipt has a `result_cbor`, but its `result` is not null".into());
+        }
         let Some(Text(request)) = self.request else {
             let is_bare = self.result.is_none() && self.outcome.is_none();
             return is_bare.then_some(()).ok_or("a receipt has an outcome but no request".into());
@@ -166,15 +171,20 @@ impl Receipt {
             format!("request {request} was neither saved nor ended in this batch")
         })?;
         match (&self.result, self.outcome.as_deref(), outcome) {
-            (Some(result), _, Some(Outcome::Returned(cbor)))
-                if is_same_json(result.get(), Json::of(cbor).text()) =>
-            {
+            (Some(result), _, Some(Outcome::Returned(cbor))) if self.has_result(result, cbor) => {
                 Ok(())
             }
             (None, Some("failed"), Some(Outcome::Failed(_)))
             | (None, Some("stalled"), Some(Outcome::Stalled(_)))
             | (None, None, _) => Ok(()),
             _ => Err(format!("request {request} ended otherwise than its answer says")),
+        }
+    }
+
+    fn has_result(&self, json: &RawValue, cbor: &[u8]) -> bool {
+        match &self.result_cbor {
+            Some(hex) => *hex == cbor.iter().map(|byte| format!("{byte:02x}")).collect::<String>(),
+            None => is_same_json(json.get(), Json::of(cbor).text()),
         }
     }
 }

@@ -60,6 +60,21 @@ fn every_digit_of_a_result_counts_but_not_how_it_is_laid_out() {
 }
 
 #[test]
+fn a_result_that_json_cannot_hold_is_compared_by_its_bytes() {
+    // {[1, 2]: 3}
+    let (record, end) = decided(b"\xa1\x82\x01\x02\x03");
+    let receipts = [
+        r#""result": null, "result_cbor": "a182010203""#,
+        r#""result": null, "result_cbor": "a182010204""#,
+        r#""result": 7, "result_cbor": "a182010203""#,
+        r#""result_cbor": "a182010204""#,
+        r#""result": null"#,
+    ];
+    let checked = record.auditor(1).check_receipts(&receipts.map(|it| receipt(&end, it)));
+    assert!(matches!(checked[..], [Ok(_), Err(_), Err(_), Err(_), Err(_)]), "{checked:?}");
+}
+
+#[test]
 fn receipts_cost_a_replay_no_batch_and_no_restore_and_are_all_checked_however_little_it_runs() {
     let cluster = tangle(&Settings::new(3), Weather::Stormy, 2);
     let mut receipts = Vec::new();

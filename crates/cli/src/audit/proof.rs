@@ -192,11 +192,21 @@ fn read_receipts(file: &Path, receipts: &mut Vec<Receipt>) -> Result<()> {
     struct Exported {
         kernels: Vec<Receipt>,
     }
+    /// The 202 of a request that was asked after. It has no hash and no outcome, so it claims nothing.
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    #[allow(dead_code, reason = "only its shape matters")]
+    struct Running {
+        request: String,
+        kernel: u32,
+        batch: u64,
+    }
     let text = fs::read_to_string(file)?;
     for object in serde_json::Deserializer::from_str(&text).into_iter::<&RawValue>() {
         let object = object?.get();
         match serde_json::from_str(object) {
             Ok(receipt) => receipts.push(receipt),
+            Err(_) if serde_json::from_str::<Running>(object).is_ok() => {}
             Err(error) => {
                 let Exported { kernels } = serde_json::from_str(object).map_err(|_| error)?;
                 receipts.extend(kernels.into_iter().filter(|end| end.batch.0 > 0));
@@ -204,4 +214,14 @@ fn read_receipts(file: &Path, receipts: &mut Vec<Receipt>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn only_the_answer_that_a_request_still_runs_needs_no_hash() {
+    let read = |rest| {
+        let (file, mut receipts) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+        fs::write(&file, format!(r#"{{"request": "r", "kernel": 0, "batch": 7{rest}}}"#)).unwrap();
+        read_receipts(file.path(), &mut receipts).ok().map(|()| receipts.len())
+    };
+    assert_eq!(["", r#", "result": null"#].map(read), [Some(0), None]);
 }
