@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_abi::{VatId, branch_id};
-use crank_kernel::{ActorId, BatchIndex, KernelId, Time};
+use crank_kernel::{ActorId, BatchIndex, Kernel, KernelId, Time};
 use serde::Serialize;
 
 use crate::escrow::Escrow;
@@ -117,18 +117,29 @@ impl Auditor<'_> {
         Ok((part, escrow))
     }
 
-    /// Where an actor lives. Any kernel can tell once its type is installed, and as a rule that is in
-    /// the first few batches, long before there is much to restore.
+    /// Where an actor lives. Any kernel can tell once its type is released, and as a rule that is in
+    /// the first few batches, long before there is much to restore. A module that is only installed
+    /// may place the type otherwise.
     pub(crate) fn locate(&self, actor: &ActorId) -> Result<(VatId, KernelId), AuditError> {
         const EARLY: BatchIndex = BatchIndex(64);
-        let mut cursor = self.cursor(KernelId(0), BatchIndex(0))?;
-        while cursor.kernel.locate(actor).is_none() && cursor.step(None)?.is_some() {
-            let newest = cursor.outline.checkpoint_by(cursor.outline.end());
-            if (EARLY..newest).contains(&cursor.batch()) {
-                cursor = self.cursor(KernelId(0), newest)?;
+        let place = |kernel: &Kernel| {
+            let mut types = kernel.manifests().filter_map(|it| it.actor_type(&actor.actor_type));
+            types.next().and_then(|_| kernel.locate(actor))
+        };
+        // A release may not have reached them all.
+        for kernel in self.kernels(None) {
+            let mut cursor = self.cursor(kernel, BatchIndex(0))?;
+            while place(&cursor.kernel).is_none() && cursor.step(None)?.is_some() {
+                let newest = cursor.outline.checkpoint_by(cursor.outline.end());
+                if (EARLY..newest).contains(&cursor.batch()) {
+                    cursor = self.cursor(kernel, newest)?;
+                }
+            }
+            if let Some(place) = place(&cursor.kernel) {
+                return Ok(place);
             }
         }
-        let words = || format!("no app in this history has the actor type `{}`", actor.actor_type);
-        cursor.kernel.locate(actor).ok_or_else(|| AuditError::Absent(words()))
+        let words = format!("no app in this history has the actor type `{}`", actor.actor_type);
+        Err(AuditError::Absent(words))
     }
 }

@@ -243,9 +243,14 @@ impl Apps {
     /// In the order of their names.
     pub fn active(&self) -> Vec<App> {
         let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
-        let app = |Kept { program, .. }: &Kept| App {
-            module: program.hash,
-            manifest: program.manifest.clone(),
+        let app = |Kept { program, .. }: &Kept| {
+            let manifest = program.manifest.clone();
+            let has_more = |other: &&Manifest| {
+                other.name == manifest.name
+                    && other.types.iter().any(|it| manifest.actor_type(&it.name).is_none())
+            };
+            let others = self.manifests().filter(has_more).cloned().collect();
+            App { module: program.hash, manifest, others }
         };
         let mut apps: Vec<_> = active.map(app).collect();
         apps.sort_by(|one, other| one.manifest.name.cmp(&other.manifest.name));

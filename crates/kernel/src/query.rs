@@ -182,4 +182,6 @@ pub struct App {
     pub module: Hash,
     /// What it says about itself.
     pub manifest: Manifest,
+    /// The same of each of its other releases that has a type which this one lacks. Such actors outlive a rollback.
+    pub others: Vec<Manifest>,
 }

@@ -164,7 +164,8 @@ impl Listing {
     /// Midway through a deploy, one kernel lacks a type that another has, so types are never forgotten.
     fn new(apps: Vec<App>, earlier: &Self) -> Self {
         let mut types = earlier.types.clone();
-        types.extend(apps.iter().flat_map(|app| app.manifest.vat_rules()));
+        let manifests = apps.iter().flat_map(|app| app.others.iter().chain([&app.manifest]));
+        types.extend(manifests.flat_map(|manifest| manifest.vat_rules()));
         Self { apps, types }
     }
 

@@ -7,6 +7,9 @@ mod cluster;
 #[path = "../../../kernel/tests/kernel/fate.rs"]
 mod fate;
 #[allow(dead_code, reason = "the kernel's tests use the rest")]
+#[path = "../../../kernel/tests/kernel/mimic.rs"]
+mod mimic;
+#[allow(dead_code, reason = "the kernel's tests use the rest")]
 #[path = "../../../kernel/tests/kernel/network.rs"]
 mod network;
 #[allow(dead_code, reason = "the kernel's tests use the rest")]

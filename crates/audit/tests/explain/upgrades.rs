@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use crank_abi::Vats;
 use crank_audit::{Paging, Period, Subject};
 use crank_kernel::{Candidate, Command, Hash, Input, KernelId};
 use parquet::file::reader::SerializedFileReader;
@@ -9,6 +10,7 @@ use probe_actors::Step::{Blind, Sleep};
 
 use crate::cluster::{Cluster, SANDBOX, actor};
 use crate::fate::Fate;
+use crate::mimic::{manifest, module, postcard};
 use crate::network::Weather::Calm;
 use crate::record::{Record, SEGMENT};
 
@@ -189,4 +191,23 @@ fn a_view_is_tried_once_though_a_task_of_an_earlier_leg_still_waits() {
         (it.same, it.different, it.skipped)
     };
     (0..10).for_each(|_| assert_eq!(tried(16), tried(1)));
+}
+
+#[test]
+fn an_actor_is_looked_for_where_a_release_puts_it_and_not_a_module_that_was_only_installed() {
+    let mut cluster = Cluster::new(4, &[], Calm, 0);
+    let mut pooled = manifest("purse");
+    pooled.types[0].vats = Vats::Pool(std::num::NonZeroU32::MIN);
+    let abandoned = module(&postcard(&pooled), "", "");
+    cluster.command(&Command::Install { module: abandoned.into() }).unwrap();
+    cluster.deploy(&version(1)).unwrap();
+    let purses = [0, 1].map(|kernel| purse(&cluster, kernel).0);
+    purses.iter().for_each(|purse| _ = cluster.call(purse, "add", &5).bytes());
+    cluster.drain();
+
+    let record = Record::of(&cluster);
+    for purse in purses {
+        let home = record.auditor(1).state(&actor(&purse), None, 9).unwrap().home;
+        assert!(home.state.is_some(), "{home:?}");
+    }
 }

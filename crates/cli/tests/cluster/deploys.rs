@@ -10,6 +10,7 @@ use crank_harness::Cluster;
 use crank_kernel::Hash;
 use serde_json::{Value, json};
 
+use crate::mimic::{manifest, module, postcard};
 use crate::stage::{CALM, Trading, body, crank, is_open, open_firm_on, problem, setup};
 
 /// Tidewater under another hash: it ends in an empty custom section with this name.
@@ -139,4 +140,19 @@ fn a_deploy_outlives_its_client_and_can_be_repeated_after_a_crash_of_every_node(
     assert!(begin_deploy(&mut cluster, &third).wait().unwrap().success());
     cluster.wait_for("every kernel to say so", |it| is_active(it, &third).then_some(())).unwrap();
     assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn an_actor_of_a_type_that_was_rolled_back_can_be_paused_after_a_restart() {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).without_app().flags(CALM).start().unwrap();
+    let (mut app, file) = (manifest("jar"), crate::archive::path(&cluster, "app.wasm"));
+    for more in [Vec::new(), manifest("drip").types] {
+        app.types.extend(more);
+        std::fs::write(&file, module(&postcard(&app), "", "")).unwrap();
+        crank(&cluster, &["deploy", &file]);
+    }
+    crank(&cluster, &["rollback", "jar"]);
+    cluster.kill(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
+    cluster.wait_until_serving().unwrap();
+    crank(&cluster, &["vat", "pause", "drip/d"]);
 }

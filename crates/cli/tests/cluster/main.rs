@@ -30,6 +30,9 @@ mod live_history;
 mod lost_disks;
 mod lost_majority;
 mod members;
+#[allow(dead_code, reason = "the kernel's tests use the rest")]
+#[path = "../../../kernel/tests/kernel/mimic.rs"]
+mod mimic;
 mod mishaps;
 mod monitoring;
 mod operations;
