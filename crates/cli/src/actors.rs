@@ -19,7 +19,7 @@ pub struct Call {
     #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
     argument: Option<Box<RawValue>>,
     /// The idempotency key. It may have been sent before, so most refusals then leave the outcome unknown [default: a fresh one]
-    #[arg(long)]
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     key: Option<String>,
     // Gains an earlier answer. Off because that has no result. Turn it on when it is enough to know
     // that the call is saved. No gain was measured, and there is no journal entry.

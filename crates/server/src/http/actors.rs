@@ -200,8 +200,9 @@ pub fn key_in(headers: &HeaderMap) -> Result<Key, ApiError> {
 pub fn key_of(text: Option<&str>) -> Result<Key, ApiError> {
     // Not version 7: a key that took its age from this node's clock could be refused for it.
     let Some(text) = text else { return Ok(Key::Uuid(Uuid::new_v4().into_bytes())) };
-    if text.len() > KEY_BYTES_MAX {
-        return Err(ApiError::bad_request(format!("a key may have at most {KEY_BYTES_MAX} bytes")));
+    // An empty one comes from a variable that was not set, and would make different calls one.
+    if !(1..=KEY_BYTES_MAX).contains(&text.len()) {
+        return Err(ApiError::bad_request(format!("a key must have 1 to {KEY_BYTES_MAX} bytes")));
     }
     Ok(match Uuid::try_parse(text) {
         Ok(uuid) if text.len() == Hyphenated::LENGTH => Key::Uuid(uuid.into_bytes()),
@@ -267,6 +268,11 @@ mod tests {
     fn a_key_has_at_most_255_bytes() {
         assert!(key_of(Some(&"k".repeat(255))).is_ok());
         assert!(key_of(Some(&"é".repeat(128))).is_err());
+    }
+
+    #[test]
+    fn an_empty_key_is_refused() {
+        assert!(key_of(Some("")).is_err());
     }
 
     #[test]

@@ -125,6 +125,9 @@ async fn resolve(
         // It may be any method of any actor, and passes the app's own checks: as good as deploying code.
         by.pass.meets(Need::Administer)?;
     }
+    if key.as_deref() == Some("") {
+        return Err(ApiError::bad_request("a key may not be empty"));
+    }
     let Hash(key) = Hash::of(key.unwrap_or_else(|| json!(by.key).to_string()).as_bytes());
     let key = u64::from_le_bytes(*key.first_chunk().expect("a hash has 32 bytes"));
     let command = Command::Resolve { incident, key, remedy: remedy.try_into()? };
