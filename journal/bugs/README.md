@@ -40,6 +40,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
+- [empty-key-joins-calls](empty-key-joins-calls.md): An empty key made two calls one.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
@@ -163,6 +164,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [put-off-timeout-forgets-doubt](put-off-timeout-forgets-doubt.md): After a vouch, a timeout that was put off left its request unlisted.
 - [put-off-timers-never-give-way](put-off-timers-never-give-way.md): Timers that were put off waited for ever, and a sleeper did not wait at all.
 - [python-client-crosses-answers-after-fork](python-client-crosses-answers-after-fork.md): After a fork, the Python client gave a call another call's answer.
+- [python-call-sent-by-a-worker-refused](python-call-sent-by-a-worker-refused.md): A Python `Call` that a worker had sent was called `refused` by its maker.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
 - [read-error-cuts-log](read-error-cuts-log.md): One read error at a start cut synced writes off the log.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
@@ -213,6 +215,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [rollback-destroys-split-actor](rollback-destroys-split-actor.md): Code without an escrow destroyed a split actor, whose branches then sold for its successor.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
 - [rollback-runs-on-branch](rollback-runs-on-branch.md): After a rollback of the version that added `split`, confirmed calls ran at a branch as if that were an actor, and vanished.
+- [rolled-back-type-cannot-be-paused](rolled-back-type-cannot-be-paused.md): After a rollback and a restart, actors of the new version's types could not be paused.
 - [rotten-entry-pins-log](rotten-entry-pins-log.md): One rotten entry kept all later log files from being freed.
 - [rules-refused-with-an-effect](rules-refused-with-an-effect.md): New rules were called refused after the map had taken them.
 - [rust-client-drops-result](rust-client-drops-result.md): The Rust client passed a real result off as null.
@@ -242,6 +245,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
 - [stalled-retry-applies-twice](stalled-retry-applies-twice.md): A retry ran again what had stalled midway.
+- [state-of-unreleased-placement](state-of-unreleased-placement.md): `crank state` looked on the wrong kernel, after a refused deploy with other `vats`.
 - [stored-values-change](stored-values-change.md): Some stored values came back as other values.
 - [stranger-fills-memory](stranger-fills-memory.md): Connections with no token filled a node's memory.
 - [strangers-fill-the-lobby](strangers-fill-the-lobby.md): Silent connections kept newcomers from a node that had no cluster yet.
@@ -262,6 +266,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trace-omits-first-run](trace-omits-first-run.md): After a vouch, a trace left out the run of a call that had moved the money.
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
+- [true-receipt-fails](true-receipt-fails.md): A true answer with `result_cbor` failed as a receipt.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-large-app-searches-every-crank](ts-large-app-searches-every-crank.md): A large TypeScript app searched for cycles in every crank.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
@@ -295,7 +300,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
 - [unread-segment-erased](unread-segment-erased.md): A segment that once failed to be read was erased with its replica.
 - [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
+- [unreadable-4xx-is-an-effect](unreadable-4xx-is-an-effect.md): A call that was turned down was undone, if the response could not be read.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
+- [unsent-after-restore](unsent-after-restore.md): After a restore, a call that had been carried out was called `unsent`.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent kept later history from the shared store.
 - [unsent-message-listed-twice](unsent-message-listed-twice.md): After two vouches, one payment was listed twice, and its repairs paid twice.
 - [untagged-variant-misread](untagged-variant-misread.md): In Rust, an untagged variant arrived as another.
