@@ -19,6 +19,7 @@ A node refuses it with 400: in the header of a call or a command, in a line of a
 ## Test
 
 `an_empty_key_is_refused`.
+The reproduction showed the bug before the fix, and no longer does. No test here was run without the fix.
 
 ## Cost
 

@@ -22,6 +22,7 @@ The README says to give such a key as `key=`.
 ## Test
 
 `test_a_call_that_was_pickled_may_have_been_sent_by_another_process`.
+The test was seen to fail without the fix, and the reproduction no longer shows the bug.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A kernel lists, with each app, its other releases that have types which the acti
 ## Test
 
 `an_actor_of_a_type_that_was_rolled_back_can_be_paused_after_a_restart`.
+The reproduction showed the bug before the fix, and no longer does. No test here was run without the fix.
 
 ## Cost
 

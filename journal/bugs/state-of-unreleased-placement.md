@@ -19,6 +19,7 @@ It waits for a release that has the type, and asks the other kernels if kernel 0
 ## Test
 
 `an_actor_is_looked_for_where_a_release_puts_it_and_not_a_module_that_was_only_installed`.
+The reproduction showed the bug before the fix, and no longer does. No test here was run without the fix.
 
 ## Cost
 

@@ -20,6 +20,7 @@ Receipts ignored `result_cbor`, so `null` was compared with the result. Such a 2
 ## Test
 
 `a_result_that_json_cannot_hold_is_compared_by_its_bytes` and `only_the_answer_that_a_request_still_runs_needs_no_hash`.
+The reproduction showed the bug before the fix, and no longer does. No test here was run without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ It keeps its status and headers, which count as any other's do. The actor still 
 ## Test
 
 `a_status_counts_even_if_its_response_cannot_be_read`.
+The reproduction showed the bug before the fix, and no longer does. No test here was run without the fix.
 
 ## Cost
 

@@ -25,6 +25,7 @@ To treat every call of a restored cluster so would be simpler, but would end `un
 
 `a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore` and `a_call_may_be_a_repeat_if_lost_batches_may_have_gone_on_with_its_request`
 in the kernel, and `a_call_that_the_lost_cluster_has_made_is_not_unsent_after_a_restore` with real processes.
+The reproduction showed the bug before the fix, and no longer does. No test here was run without the fix.
 
 ## Cost
 
