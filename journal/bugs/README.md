@@ -256,6 +256,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [suspended-node-honours-revoked-token](suspended-node-honours-revoked-token.md): A node that had been suspended honoured a revoked token.
 - [swapped-addresses](swapped-addresses.md): Nodes that came back at each other's addresses never started.
 - [tagged-variants-refused](tagged-variants-refused.md): In Rust, a tagged enum with an untagged fallback was refused.
+- [taken-map-keeps-its-rows](taken-map-keeps-its-rows.md): A `Map` that was taken out of the state kept its rows, so a payroll was paid twice.
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
 - [time-step-hides-late-command](time-step-hides-late-command.md): A step of a kernel's time let a late resume lift a later pause.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
@@ -267,6 +268,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [true-receipt-fails](true-receipt-fails.md): A true answer with `result_cbor` failed as a receipt.
+- [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a later message of the same handler overtook an awaited call.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-large-app-searches-every-crank](ts-large-app-searches-every-crank.md): A large TypeScript app searched for cycles in every crank.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
@@ -310,6 +312,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [upgrade-forgets-setting](upgrade-forgets-setting.md): In TypeScript, an upgrade forgot a setting that equalled the first value.
 - [upgrade-narrows-map-keys](upgrade-narrows-map-keys.md): An upgrade could narrow a map's keys.
 - [upgrade-narrows-string](upgrade-narrows-string.md): An upgrade could narrow a string.
+- [values-change-at-the-edge](values-change-at-the-edge.md): Values changed in silence between an actor and the outside.
 - [views-stop-a-kernel](views-stop-a-kernel.md): One burst of costly reads stopped a kernel.
 - [vouch-drops-demoted-member](vouch-drops-demoted-member.md): A vouch voted out the survivor, if that had been demoted.
 - [vouch-founds-empty-kernel](vouch-founds-empty-kernel.md): A vouch started a kernel from nothing, beside a replica that had every batch.

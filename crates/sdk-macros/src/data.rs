@@ -37,6 +37,7 @@ fn is_checked(attribute: &Attribute) -> bool {
 /// Takes each map out of the root value, and gives it its field's name as a type.
 pub fn expand_state(mut item: ItemStruct) -> TokenStream {
     let (mut names, mut maps) = (TokenStream::new(), Vec::new());
+    let (mut marks, mut checks) = (TokenStream::new(), TokenStream::new());
     for field in &mut item.fields {
         let (Some(ident), Type::Path(path)) = (&field.ident, &mut field.ty) else { continue };
         let Some(last) = path.path.segments.last_mut() else { continue };
@@ -49,6 +50,9 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         let visibility = &item.vis;
         generics.args.push(parse_quote!(#marker));
         maps.push(field.ty.clone());
+        let conditions = Vec::from_iter(field.attrs.iter().filter(|it| it.path().is_ident("cfg")));
+        marks.extend(quote!(#(#conditions)* self.#ident.mark();));
+        checks.extend(quote!(#(#conditions)* self.#ident.check();));
         field.attrs.push(parse_quote!(#[serde(skip)]));
         names.extend(quote! {
             #[doc(hidden)]
@@ -67,6 +71,10 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
             fn maps() -> ::std::vec::Vec<::crankworks::__private::abi::Map> {
                 ::std::vec![#(<#maps>::describe()),*]
             }
+
+            fn mark_maps(&mut self) { #marks }
+
+            fn check_maps(&self) { #checks }
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::{Caller, Error, Result, crank, host};
     message = "`{Self}` is not an actor",
     note = "put `#[crankworks::actor]` on the `impl` block that has its methods"
 )]
-pub trait Actor: Data + 'static {
+pub trait Actor: Data + State + 'static {
     /// The `type` of `type/id`.
     const NAME: &'static str;
 
@@ -50,6 +50,12 @@ pub trait Actor: Data + 'static {
 pub trait State {
     /// Its maps' part of the manifest.
     fn maps() -> Vec<crank_abi::Map>;
+
+    /// Marks its maps, before it is lent for writing.
+    fn mark_maps(&mut self);
+
+    /// Panics unless it still has those maps.
+    fn check_maps(&self);
 }
 
 /// The result of a handler that may leave the answering to another: see [`Call::forward`].

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::call::{Message, milliseconds};
 use crate::encoding::{decode, encode};
 use crate::task::Reply;
-use crate::{Branch, Call, Error, FailureKind, Result};
+use crate::{Branch, Call, Error, FailureKind, Result, cbor};
 
 /// A request that is written but not yet sent. Await it for the [`Response`], whatever its status.
 ///
@@ -53,9 +53,13 @@ impl Fetch {
         self
     }
 
-    /// Sets the body to a value's JSON, and says so in a header.
+    /// Sets the body to a value's JSON, and says so in a header. Panics at an infinite float or NaN, which JSON would have as `null`.
     pub fn json(self, value: &impl Serialize) -> Self {
         let text = serde_json::to_string(value).expect("the body cannot be written as JSON");
+        assert!(
+            !text.contains("null") || cbor::count_not_finite(value) == 0,
+            "JSON cannot hold an infinite float or NaN: give `None` or a string"
+        );
         self.header("content-type", "application/json").body(text)
     }
 

@@ -15,7 +15,7 @@ use crate::{Data, Key, Scan, WriteKey, key, question, root};
 /// The field holds nothing. Rows are read and written one at a time and by value, so a map of a
 /// million costs a crank no more than an empty one. `N` is the field's name, which `state` fills in.
 ///
-/// To replace the field would clear no rows, so that panics. Remove the rows instead.
+/// To replace or take the field would clear no rows, so that panics. Remove the rows instead.
 pub struct Map<K, V, N> {
     /// Whether it came with the state that is lent to a handler, and was not made by that handler.
     is_loaded: bool,
@@ -31,7 +31,7 @@ pub trait MapName {
 impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     /// The map, for a constructor to put in its field. A new actor's maps are empty.
     pub fn new() -> Self {
-        Self { is_loaded: !root::is_lent(), types: PhantomData }
+        Self { is_loaded: false, types: PhantomData }
     }
 
     /// A copy of the value under a key.
@@ -118,11 +118,20 @@ impl<K: Key, V: Data, N: MapName> Default for Map<K, V, N> {
     }
 }
 
-impl<K, V, N> Drop for Map<K, V, N> {
-    fn drop(&mut self) {
+impl<K, V, N: MapName> Map<K, V, N> {
+    /// Marks it as the one that came with the state.
+    #[doc(hidden)]
+    pub fn mark(&mut self) {
+        self.is_loaded = true;
+    }
+
+    /// Panics if a handler has put it in that one's place.
+    #[doc(hidden)]
+    pub fn check(&self) {
         assert!(
-            !(self.is_loaded && root::is_lent()),
-            "a `Map` cannot be replaced: to empty it, remove its rows"
+            self.is_loaded,
+            "a `Map` cannot be replaced or taken: to empty `{}`, remove its rows",
+            N::NAME
         );
     }
 }

@@ -1,6 +1,6 @@
 // An HTTP request to the world outside.
 
-import { type Call, milliseconds, registerUndo } from "./call.ts";
+import { Call, milliseconds, registerUndo } from "./call.ts";
 import { Failure, type FailureKind } from "./failure.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
 import { awaitReply } from "./runtime/task.ts";
@@ -12,7 +12,7 @@ export interface FetchOptions {
   method?: "GET" | "HEAD" | "POST" | "PUT" | "PATCH" | "DELETE";
   headers?: Record<string, string>;
   body?: string;
-  /** A body to be sent as JSON. A `bigint` in it is written as a number, with every digit. */
+  /** A body to be sent as JSON. A `bigint` in it is written as a number, with every digit, and bytes as a list. A `Map`, a `Set` or `NaN` throws. */
   json?: unknown;
   /** How long to keep trying: 30 seconds by default, and at most ten minutes. */
   timeoutMs?: number;
@@ -74,11 +74,19 @@ export function fetch(url: string, options: FetchOptions): Promise<FetchResponse
   });
 }
 
-/** `JSON.stringify`, which would throw at a `bigint`. */
-function stringify(value: any): string {
+/** `JSON.stringify`, which would throw at a `bigint`, and say nothing of what it loses. */
+function stringify(given: any): string {
+  if (given instanceof Date && Number.isNaN(given.getTime())) throw new TypeError("JSON cannot hold an invalid date");
+  const value = typeof given?.toJSON === "function" ? given.toJSON() : given;
   if (typeof value === "bigint") return value.toString();
-  if (typeof value !== "object" || value === null || "toJSON" in value) return JSON.stringify(value) ?? "null";
-  if (Array.isArray(value)) return `[${value.map(stringify)}]`;
+  if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON cannot hold ${value}: give \`null\` or a string`);
+  if (typeof value !== "object" || value === null) return JSON.stringify(value) ?? "null";
+  if (Array.isArray(value) || (ArrayBuffer.isView(value) && "length" in value)) return `[${Array.from(value as unknown[], stringify)}]`;
   const members = Object.entries(value).filter(([, member]) => member !== undefined);
+  const isBuiltIn = Object.prototype.toString.call(value) !== "[object Object]";
+  if (value instanceof Promise || value instanceof Call) throw new TypeError("JSON cannot hold a promise or a call: await it first");
+  if (Symbol.iterator in value || (isBuiltIn && members.length === 0)) {
+    throw new TypeError("JSON would lose what this object holds: give a plain object or an array, as `Object.fromEntries(map)` or `[...set]` is");
+  }
   return `{${members.map(([name, member]) => `${JSON.stringify(name)}:${stringify(member)}`)}}`;
 }

@@ -18,7 +18,7 @@ use std::fmt;
 
 use serde::de::{Expected, Unexpected};
 
-pub use decode::{decode, decode_sent};
+pub use decode::{count_not_finite, decode, decode_sent};
 pub use encode::encode_onto;
 pub use integers::Integers;
 

@@ -1,5 +1,7 @@
 //! The less usual forms of numbers, for the decoder.
 
+use std::str::FromStr;
+
 use serde::de::Visitor;
 
 use super::Result;
@@ -25,12 +27,18 @@ pub fn visit_integer<'de, V: Visitor<'de>>(number: i128, visitor: V) -> Result<V
     }
 }
 
+/// The integer that a key spells in the usual way. To take `01` or `+1` too would make one key of two.
+pub fn spelled<T: FromStr>(key: &str) -> Option<T> {
+    let is_usual = matches!(key.as_bytes(), [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..]);
+    key.parse().ok().filter(|_| is_usual)
+}
+
 /// Gives a visitor a key as the number that it spells, if it does.
 #[cold]
 pub fn visit_key<'de, V: Visitor<'de>>(key: &'de str, visitor: V) -> Result<V::Value> {
-    match (key.parse(), key.parse()) {
-        (Ok(number), _) => visit_integer(number, visitor),
-        (_, Ok(number)) => visitor.visit_u128(number),
+    match (spelled(key), spelled(key)) {
+        (Some(number), _) => visit_integer(number, visitor),
+        (_, Some(number)) => visitor.visit_u128(number),
         _ => visitor.visit_borrowed_str(key),
     }
 }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{Error, MAX_DEPTH, decode, encode_onto};
+use super::{Error, MAX_DEPTH, decode, decode_sent, encode_onto};
 
 fn encode(value: &impl Serialize) -> Result<Vec<u8>, Error> {
     let mut bytes = Vec::new();
@@ -129,6 +129,30 @@ fn json_has_one_kind_of_number_and_only_strings_for_keys() {
     assert_eq!(from_json(&json!([10, -3])), Ok([10.0, -3.0]));
     assert_eq!(from_json(&json!({"-7": 1})), Ok(BTreeMap::from([(-7_i32, 1_u8)])));
     assert!(from_json::<BTreeMap<u8, u8>>(&json!({"7": "1"})).is_err());
+}
+
+#[test]
+fn an_integer_key_has_one_spelling() {
+    for key in ["01", "+1", "-0", "00", "-01"] {
+        let members = json!({"0": 1, "1": 2, "-1": 3, key: 4});
+        assert!(from_json::<BTreeMap<i32, u8>>(&members).unwrap_err().contains(key));
+        assert!(from_json::<BTreeMap<i128, u8>>(&members).is_err());
+    }
+}
+
+#[test]
+fn a_float_does_not_become_infinite() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize, schemars::JsonSchema)]
+    #[serde(tag = "kind")]
+    enum Rate {
+        Narrow { rate: f32 },
+        Wide { rate: f64 },
+    }
+    let rate = |kind| decode_sent(&encode(&json!({"kind": kind, "rate": -1e300})).unwrap()).ok();
+    assert_eq!([rate("Narrow"), rate("Wide")], [None, Some(Rate::Wide { rate: -1e300 })]);
+    let narrow = |number: f64| decode_sent::<f32>(&encode(&number).unwrap()).ok();
+    let read = [1e300, 3.4028235e38, f64::INFINITY].map(narrow);
+    assert_eq!(read, [None, Some(f32::MAX), Some(f32::INFINITY)]);
 }
 
 #[test]

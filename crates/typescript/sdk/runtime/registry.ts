@@ -7,7 +7,7 @@ import { Table } from "../table.ts";
 import { refuseBranch } from "./branch.ts";
 import { type Codec, compile, type Schema } from "./codec.ts";
 import { compileKey } from "./key.ts";
-import { isLoaded, type Watched, watched } from "./state.ts";
+import { hasActor, isLoaded, type Watched, watched } from "./state.ts";
 
 /** What a method does with its actor's fields. */
 export type Use = "writes" | "reads" | "creates" | "none";
@@ -79,9 +79,14 @@ export function register(actorClass: Class, description: Description): void {
 
   for (const { name, key, value } of tables) {
     const table = Object.assign(new Table(), { name, keyCodec: compileKey(key), valueCodec: compile(value) });
+    function refuse(): never {
+      throw new TypeError(`the table \`${name}\` cannot be replaced: to empty it, delete its rows, and assign the other fields one by one`);
+    }
     // A table holds nothing, so all actors share one. The setter drops the one that a new actor is given.
     function set(this: object) {
-      if (isLoaded(this)) throw new TypeError(`the table \`${name}\` cannot be replaced: to empty it, delete its rows`);
+      if (isLoaded(this)) refuse();
+      // A second object's table would have the actor's rows, and `Object.assign` would pass over it.
+      if (hasActor()) Object.defineProperty(this, name, { get: refuse, enumerable: true });
     }
     Object.defineProperty(prototype, name, { get: () => table, set });
   }

@@ -70,6 +70,11 @@ export function isLoaded(actor: object): boolean {
   return actor === self;
 }
 
+/** Whether a handler has its actor, so that an object which is being constructed is a second one. */
+export function hasActor(): boolean {
+  return self !== undefined && standing === Standing.Live;
+}
+
 /** Whether the handler may write, and so what it reads is watched. */
 export function isWatched(): boolean {
   return self !== fields;

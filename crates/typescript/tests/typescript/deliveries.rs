@@ -150,6 +150,15 @@ fn a_write_to_an_actor_that_its_handler_has_destroyed_fails() {
 }
 
 #[test]
+fn a_new_object_cannot_be_assigned_over_an_actor_with_a_table() {
+    let module = load(&probe(), Optimize::None);
+    for root in [NONE, &json!({"count": 1, "names": []})] {
+        let run = Delivery::start("tally.resets", root, NONE).run(&module);
+        assert!(run.result().unwrap_err().message.contains("delete its rows"));
+    }
+}
+
+#[test]
 fn a_timer_in_a_first_value_is_set_once() {
     let module = load(&probe(), Optimize::None);
     let mut trial = Actor::new(&module, "trial");

@@ -5,6 +5,7 @@ mod actor;
 mod deliveries;
 mod errands;
 mod messages;
+mod post;
 mod rig;
 mod stale;
 mod twins;

@@ -94,7 +94,9 @@ impl Host for Yes {
         match postcard::from_bytes(question).unwrap() {
             Ask::Fail(_) => return Err(Stop),
             Ask::Random => answer.extend([0x80; 32]),
-            Ask::Get { .. } | Ask::Call { .. } | Ask::Sleep { .. } => answer.push(0),
+            Ask::Get { .. } | Ask::Call { .. } | Ask::Sleep { .. } | Ask::Fetch(_) => {
+                answer.push(0)
+            }
             _ => {}
         }
         Ok(0)

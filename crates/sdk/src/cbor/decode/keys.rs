@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use serde_json::Value;
 
-use super::{Decoder, Item, MAX_DEPTH, Reading, Result, decode, decode_with};
+use super::{Decoder, Item, MAX_DEPTH, Reading, Result, decode, decode_with, floats};
 use crate::cbor;
 use crate::encoding::{Data, encode_onto};
 use crate::schema::{Form, bare_schema};
@@ -23,7 +23,8 @@ thread_local! {
 /// Decodes what may have been JSON, in which a number key looks like a string.
 pub fn decode_sent<T: Data>(bytes: &[u8]) -> Result<T> {
     let first = decode(bytes);
-    if first.is_err() || HAS_REFUSED.get() { read_again(bytes, first) } else { first }
+    let read = if first.is_err() || HAS_REFUSED.get() { read_again(bytes, first) } else { first };
+    floats::check_range(bytes, read?)
 }
 
 /// Keeps the first reading, unless it failed or dropped keys that spell numbers, and the schema's reading has more of them.
@@ -50,7 +51,7 @@ fn read_again<T: Data>(bytes: &[u8], mut best: Result<T>) -> Result<T> {
     best
 }
 
-fn start(bytes: &[u8]) -> Decoder<'_> {
+pub(super) fn start(bytes: &[u8]) -> Decoder<'_> {
     Decoder { rest: bytes, depth: 0, key_at: usize::MAX, in_map: false, reading: Reading::Plain }
 }
 

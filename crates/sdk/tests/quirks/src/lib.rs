@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fmt;
+use std::{fmt, mem};
 
 use crankworks::{Answer, Context, Map};
 
@@ -342,6 +342,27 @@ impl Wallet {
     fn begin_again(&mut self, ctx: Context<Self>) {
         ctx.destroy();
         self.pay(1);
+    }
+
+    #[public]
+    async fn take_rates(ctx: Context<Self>, how: String) -> crankworks::Result<usize> {
+        let mut other = Self::default();
+        match how.as_str() {
+            "take" => other.rates = ctx.with(|it| mem::take(&mut it.rates))?,
+            "swap" => ctx.with(|it| mem::swap(it, &mut other))?,
+            _ => ctx.with(|it| other.paid = mem::take(&mut it.paid))?,
+        }
+        Ok(other.paid.len())
+    }
+
+    #[public]
+    fn read_json(text: String) -> f64 {
+        serde_json::from_str(&text).unwrap()
+    }
+
+    #[public]
+    fn write_json(ctx: Context<Self>, divisor: f64) {
+        drop(ctx.fetch("PUT", "http://example.com").json(&[None, Some(0.0 / divisor)]));
     }
 }
 

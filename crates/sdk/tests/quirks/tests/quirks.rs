@@ -126,3 +126,25 @@ fn a_row_is_not_written_for_an_actor_that_its_handler_has_destroyed() {
         assert_eq!(cluster.call("wallet/w/begin_again", ()).unwrap_err().outcome, Outcome::Failed);
     });
 }
+
+#[test]
+fn a_map_cannot_be_taken_out_of_the_state() {
+    Simulation::new().seeds(2).run(|cluster| {
+        cluster.call("wallet/w/pay", 3).unwrap();
+        for how in ["take", "swap"] {
+            let failure = cluster.call("wallet/w/take_rates", how).unwrap_err();
+            assert!(failure.detail.contains("to empty `rates`"), "{failure:?}");
+        }
+        assert_eq!(cluster.call("wallet/w/take_rates", "another field").unwrap(), 3);
+    });
+}
+
+#[test]
+fn json_does_not_change_a_float() {
+    Simulation::new().seeds(2).run(|cluster| {
+        let read = cluster.call("wallet/w/read_json", "449.49106478873813").unwrap();
+        assert_eq!(read, 449.49106478873813);
+        cluster.call("wallet/w/write_json", 1).unwrap();
+        assert!(cluster.call("wallet/w/write_json", 0).unwrap_err().detail.contains("NaN"));
+    });
+}

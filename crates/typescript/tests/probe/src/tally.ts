@@ -49,6 +49,10 @@ export class Tally {
     ctx.destroy();
   }
 
+  @method resets(): void {
+    Object.assign(this, new Tally());
+  }
+
   @method beginsAgain(withRow: boolean): void {
     ctx.destroy();
     if (withRow) this.rows.set(["a", "b"], 1);

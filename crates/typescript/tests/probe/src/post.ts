@@ -1,0 +1,51 @@
+// Handlers that send the numbers from 1 up, each in its own way, and one that sends JSON.
+
+import { actor, ctx, internal, method } from "crankworks";
+
+const note = (number: number) => ctx.actor(Post, "other").note(number);
+const awaits = async (number: number) => void (await note(number));
+const returns = async (number: number) => note(number);
+const sends = async (number: number) => note(number).send();
+
+async function guarded(number: number): Promise<void> {
+  ctx.undo(note(number));
+  await note(number + 1);
+}
+
+const WAYS: Record<string, () => unknown> = {
+  awaitThenSend: () => [awaits(1), sends(2), returns(3), sends(4)],
+  allThenSend: () => [Promise.all([note(1), note(2)]), sends(3)],
+  mixed: () => Promise.all([note(1), awaits(2), note(3), sends(4), note(5).catch(() => {}), note(6)]),
+  nested: () => Promise.allSettled([note(1), Promise.race([note(2), returns(3)]), note(4)]),
+  writtenEarly() {
+    const [fourth, third, second, first] = [4, 3, 2, 1].map(note);
+    return [first.send(), second.send(), Promise.all([third, fourth])];
+  },
+  undone: () => Promise.all([note(1).undoWith(note(2)).then(), guarded(3), note(5)]),
+  overtaken: () => Promise.all([note(1), sends(2), guarded(3)]),
+};
+
+const BODIES: Record<string, () => unknown> = {
+  fits: () => [new Uint8Array([1, 2]), [1, , 2], { toJSON: () => 5n }, new Date(0), {}],
+  map: () => new Map([["a", 1]]),
+  set: () => new Set([1]),
+  iterator: () => [1].values(),
+  promise: () => Promise.resolve(1),
+  call: () => note(1),
+  buffer: () => new ArrayBuffer(1),
+  nan: () => NaN,
+  date: () => new Date(NaN),
+};
+
+@actor
+export class Post {
+  @internal note(_number: number): void {}
+
+  @method async count(way: string): Promise<void> {
+    await WAYS[way]();
+  }
+
+  @method async put(body: string): Promise<void> {
+    await ctx.fetch("http://example.com", { json: { body: BODIES[body]() } });
+  }
+}
