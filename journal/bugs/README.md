@@ -37,6 +37,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
 - [discarded-letter-runs](discarded-letter-runs.md): A dead letter ran after it was discarded.
+- [double-vouch-repeats-work](double-vouch-repeats-work.md): After a vouch for two kernels, a third made one request's step twice.
+- [double-vouch-stalls-new-work](double-vouch-stalls-new-work.md): After a vouch for two kernels, new messages between them were given up.
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.

@@ -209,6 +209,10 @@ impl Task {
         }
     }
 
+    pub fn may_have_had_the_end_of(&self, call: CallId) -> bool {
+        self.find_call(call).is_some_and(|place| self.calls[place].past.may_have_ended)
+    }
+
     /// Whether lost batches may have had a reply before the alarm that now rings for the call at this place.
     pub fn may_have_had_a_reply_instead(&mut self, place: usize) -> bool {
         self.calls[place].past.may_have_timed_out = false;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::doubt::Doubt;
-use crate::evidence::{Evidence, Testimony};
+use crate::evidence::{Evidence, Sign, Testimony};
 use crate::lost_work::Loss;
 use crate::roll_call::RollCall;
 use crate::usage::Account;
@@ -91,6 +91,11 @@ pub(crate) struct Eras {
     pub missed: Vec<(KernelId, Loss)>,
     /// By peer, the number of the last frame that must not be acted on again, until that has come.
     pub spent: BTreeMap<KernelId, u64>,
+    /// The requests that lost batches passed on while they sent what is forgotten. These count in place of the numbers if a peer has
+    /// lost batches too, since it makes its frames anew under other numbers.
+    pub spent_requests: BTreeSet<Sign>,
+    /// The requests that a reopening has had this kernel go on with or send again. Its tallies name them.
+    pub repeated: BTreeSet<Sign>,
     /// By peer, the number of the last frame that lost batches may have had, until that has come.
     pub unacknowledged: BTreeMap<KernelId, u64>,
     /// The highest number of a roll call that a tally has named.

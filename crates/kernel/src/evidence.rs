@@ -58,6 +58,8 @@ pub(crate) struct Evidence {
     /// What those histories are being searched for, and what they have been.
     pub suspects: BTreeSet<Sign>,
     pub searched: BTreeSet<Sign>,
+    /// The requests that may come again from the peers. Lost batches may have passed them on, though they have no work here.
+    pub expected: BTreeSet<Sign>,
     /// Until this time, lost batches may have sent what nobody can name.
     pub unnamed_until: Option<Time>,
     /// The messages of surviving batches that never left, and under whose numbers a peer has others.
@@ -67,6 +69,10 @@ pub(crate) struct Evidence {
 impl Sign {
     fn of(value: &impl Serialize) -> Self {
         Self(xxh3_64(encode(&mut Vec::new(), value)) >> 8)
+    }
+
+    pub fn of_request(account: Account) -> Self {
+        Self::of(&account)
     }
 
     /// Of the request that a frame is for, or of the call that it answers.
@@ -110,6 +116,12 @@ impl Evidence {
     /// Whether a peer has a message that lost batches sent for a request, or their reply to one of these calls.
     pub fn has_trace_of(&self, account: Account, handles: &[Handle]) -> bool {
         Sign::all_of(account, handles).any(|sign| self.sent.contains(&sign))
+    }
+
+    /// Those of the expected requests that lost batches may have passed on.
+    pub fn expected_and_passed_on(&self) -> impl Iterator<Item = Sign> {
+        let may_be_sent = |it: &Sign| self.unnamed_until.is_some() || self.sent.contains(it);
+        self.expected.iter().copied().filter(may_be_sent)
     }
 
     /// Takes what a peer's history has of the suspects, or else that it lacks some of the frames.
@@ -163,6 +175,31 @@ impl State {
         Ok(Testimony { checksums, sent, missing, skipped, lost, answered })
     }
 
+    /// The requests of the messages that a peer has not acknowledged.
+    pub fn requests_under_way(&self, peer: KernelId) -> Result<Vec<Sign>, Fault> {
+        let (streams, mut signs) = (&self.mail.streams, Vec::new());
+        for message in streams.sent_to(peer, streams.position_with(peer).acked)? {
+            if let Body::Start(start) = message.open()?.body {
+                signs.push(Sign::of_request(start.origin.account));
+            }
+        }
+        Ok(signs)
+    }
+
+    /// A page of the requests that may reach a reopened kernel again from here, also by way of others that have lost batches.
+    pub fn requests_to_expect(&self, after: Option<Sign>) -> Result<Vec<Sign>, Fault> {
+        let mut signs = self.eras.repeated.clone();
+        for peer in self.peers() {
+            signs.extend(self.requests_under_way(peer)?);
+        }
+        if self.eras.is_reconciling() {
+            let unknown = Evidence { lacks_answers: true, ..Evidence::default() };
+            let requests = self.requests_in_reach(&unknown, self.head.time)?;
+            signs.extend(requests.into_keys().map(Sign::of_request));
+        }
+        Ok(signs.into_iter().filter(|it| Some(*it) > after).take(ENTRIES_MAX).collect())
+    }
+
     /// Chooses what the histories are to be searched for next, and says whether there is anything.
     pub fn choose_suspects(&mut self) -> Result<bool, Fault> {
         let evidence = &mut self.eras.evidence;
@@ -174,6 +211,7 @@ impl State {
         let requests = self.requests_in_reach(evidence, until)?;
         let untraced = requests.iter().filter(|it| !evidence.has_trace_of(*it.0, it.1));
         let signs = untraced.flat_map(|it| Sign::all_of(*it.0, it.1));
+        let signs = signs.chain(evidence.expected.difference(&evidence.sent).copied());
         let suspects = signs.filter(|it| !evidence.searched.contains(it)).take(3 * ENTRIES_MAX);
         self.eras.evidence.suspects = suspects.collect();
         Ok(!self.eras.evidence.suspects.is_empty())

@@ -5,7 +5,8 @@
 //!
 //! A message that is forgotten can no longer be recognised if it comes again. So before a peer can have forgotten
 //! anything, it is told how far this kernel has [taken in](Frame::Taken) all its streams. Should that
-//! be lost, the peer gives it back, and nothing up to there is run a second time.
+//! be lost, the peer gives it back, and nothing up to there is run a second time. Where a sender has lost batches too, its numbers
+//! say nothing, and that goes by request.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -22,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::{append, decode};
 use crate::era::{Era, Recovery, Tally};
+use crate::evidence::{ENTRIES_MAX, Sign};
 use crate::lost_splits::BRANCHED_MAX;
 use crate::lost_work::Loss;
 use crate::parcel::Frame;
@@ -38,12 +39,15 @@ const ASK_AGAIN_MS: u64 = 500;
 /// kernel uses this many in a second, so the skip passes all that the lost batches gave out.
 const NUMBERS_PER_ERA: u64 = 1 << 30;
 
-/// What a reopened kernel says as it asks: where its streams with the peer stand, and the last branched actor that it has been told of.
-type Question = (StreamPosition, Option<ActorId>);
+/// What a reopened kernel says as it asks: where its streams with the peer stand, and the last branched actor and request that it has been told of.
+type Question = (StreamPosition, Option<ActorId>, Option<Sign>);
 
 /// A peer's answer: the era that asked, its tally, its releases, its last roll call, the branches that it has of this
-/// kernel's actors, and the losses that it has told of.
-type Account = (Era, Tally, Vec<(String, Release)>, u32, Vec<ActorId>, Vec<(u64, Loss)>);
+/// kernel's actors, the losses that it has told of, and the requests that may come again.
+type Account = (Era, Tally, Vec<(String, Release)>, u32, Vec<ActorId>, Vec<(u64, Loss)>, Expected);
+
+/// A page of requests, and the one that it was to come after.
+type Expected = (Vec<Sign>, Option<Sign>);
 
 impl State {
     /// Begins a new era, unless it has begun already.
@@ -90,7 +94,7 @@ impl State {
                 return Ok(());
             }
             let listens = self.eras.roll_call.as_ref().is_some_and(|call| call.listens_to(peer));
-            let is_spent = self.eras.spent.contains_key(&peer);
+            let is_spent = self.may_get_spent_from(peer);
             let repeats = self.eras.unacknowledged.contains_key(&peer);
             let news = self.mail.receive(packet, &mut work.needs, listens || is_spent || repeats);
             if is_spent {
@@ -118,14 +122,19 @@ impl State {
                 self.resume_if_reconciled(at, work)?;
             }
         } else if packet.probe {
-            let Some((theirs, after)) = decode::<Question>(&packet.messages) else { return Ok(()) };
+            let Some((theirs, after, known)) = decode::<Question>(&packet.messages) else {
+                return Ok(());
+            };
+            let under_way = self.requests_under_way(peer)?;
+            self.eras.repeated.extend(under_way);
             let mut tally = Vec::new();
             append(&mut tally, &(packet.era, self.tally(peer, theirs)?, self.apps.releases()));
             let branched = self.branched_on(peer, after)?;
             let told = self.eras.told.get(&peer).map_or(&[][..], Vec::as_slice);
             append(&mut tally, &(self.eras.roll_number, branched, told));
+            append(&mut tally, &(self.requests_to_expect(known)?, known));
             work.packets.push(Packet { messages: tally.into(), ..self.tally_packet(peer) });
-        } else if let Some((era, tally, releases, roll_number, branched, told)) =
+        } else if let Some((era, tally, releases, roll_number, branched, told, (expected, known))) =
             decode::<Account>(&packet.messages)
             && era == self.eras.own
             && self.eras.is_reconciling()
@@ -133,10 +142,14 @@ impl State {
             && self.eras.recovery().awaited.contains(&peer)
             && tally.is_possible()
         {
-            let last = branched.get(BRANCHED_MAX - 1).cloned();
+            // The pages of requests come first, and then those of actors.
+            let (has_more, known) =
+                (expected.len() == ENTRIES_MAX, expected.last().copied().or(known));
+            let last = branched.get(BRANCHED_MAX - 1).filter(|_| !has_more).cloned();
+            self.eras.evidence.expected.extend(expected);
             self.eras.branched.extend(branched);
-            if last.is_some() {
-                work.packets.push(self.question(peer, last));
+            if has_more || last.is_some() {
+                work.packets.push(self.question(peer, last, known));
                 return Ok(());
             }
             let (sent, forgotten, taken) = (tally.sent, tally.forgotten, tally.taken.clone());
@@ -168,7 +181,7 @@ impl State {
         self.eras.ask_at = Some(Time(self.head.time.0.saturating_add(ASK_AGAIN_MS)));
         let awaited = self.eras.recovery().awaited.clone().into_iter();
         awaited
-            .map(|peer| self.search_of(peer).unwrap_or_else(|| self.question(peer, None)))
+            .map(|peer| self.search_of(peer).unwrap_or_else(|| self.question(peer, None, None)))
             .collect()
     }
 
@@ -203,6 +216,11 @@ impl State {
         let has_gaps = !gaps.is_empty();
         let evidence = mem::take(&mut self.eras.evidence);
         let passed_on = self.doubt(&evidence)?;
+        let doubted = Vec::from_iter(self.eras.doubts.keys().copied().map(Sign::of_request));
+        self.eras.repeated.extend(doubted);
+        if losses.values().any(|loss| loss.suspect_from.is_some()) {
+            self.note_spent_requests(&passed_on, &evidence);
+        }
         if !has_gaps {
             self.eras.branched.clear();
             return self.list_outboxes_in_doubt(work);
@@ -239,9 +257,9 @@ impl State {
         (0..kernels).map(KernelId).filter(move |&peer| peer != me && me.0 < kernels)
     }
 
-    fn question(&self, peer: KernelId, after: Option<ActorId>) -> Packet {
+    fn question(&self, peer: KernelId, after: Option<ActorId>, known: Option<Sign>) -> Packet {
         let mut question = Vec::new();
-        append(&mut question, &(self.mail.streams.position_with(peer), after));
+        append(&mut question, &(self.mail.streams.position_with(peer), after, known));
         Packet { probe: true, messages: question.into(), ..self.tally_packet(peer) }
     }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use crank_abi::{Failure, FailureKind, VatId};
 
 use crate::crank::Crank;
+use crate::evidence::{Evidence, Sign};
 use crate::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::state::State;
 use crate::task::{Phase, Task};
@@ -100,18 +101,69 @@ impl State {
         }
     }
 
+    /// Notes which requests they had passed on, of those that have work here or may come again.
+    pub fn note_spent_requests(&mut self, passed_on: &BTreeSet<Account>, evidence: &Evidence) {
+        let own = passed_on.iter().copied().map(Sign::of_request);
+        self.eras.spent_requests.extend(own.chain(evidence.expected_and_passed_on()));
+        // What the kernel does of its own accord is no one request.
+        self.eras.spent_requests.remove(&Sign::of_request(Account::default()));
+    }
+
+    /// Whether a peer may still send what is spent. One that was ever reopened may make it anew at any time.
+    pub fn may_get_spent_from(&self, peer: KernelId) -> bool {
+        let eras = &self.eras;
+        match eras.has_lost_with_a_peer() {
+            true => {
+                !eras.spent_requests.is_empty()
+                    && (eras.peers.contains_key(&peer) || eras.unacknowledged.contains_key(&peer))
+            }
+            false => eras.spent.contains_key(&peer),
+        }
+    }
+
+    fn is_spent(&self, peer: KernelId, number: u64, message: &Message) -> Result<bool, Fault> {
+        let eras = &self.eras;
+        if !eras.has_lost_with_a_peer() {
+            return Ok(number <= eras.spent[&peer]);
+        }
+        let is_old = eras.unacknowledged.get(&peer).is_some_and(|last| number <= *last);
+        let account = match message.open()?.body {
+            // An operator must be able to mend what was given up.
+            Body::Start(Start { manner: Manner::Call(handle), .. })
+                if !is_old && matches!(handle.waiter, Waiter::Repair(..)) =>
+            {
+                None
+            }
+            Body::Start(start) => Some(start.origin.account),
+            Body::Reply(Waiter::Task(task, call) | Waiter::Receipt(task, call), _) => {
+                let task = self.tasks.get(&task).filter(|it| it.may_have_had_the_end_of(call.id));
+                task.map(|task| task.origin.account)
+            }
+            Body::Reply(..) | Body::Wake(..) => None,
+        };
+        Ok((is_old || eras.peers.contains_key(&peer))
+            && account.is_some_and(|it| eras.spent_requests.contains(&Sign::of_request(it))))
+    }
+
     /// Has such messages given up as they come again, since nobody would recognise what they send.
     #[cold]
     pub fn mark_spent(&mut self, peer: KernelId, messages: &[(u64, Message)]) -> Result<(), Fault> {
-        let last = self.eras.spent[&peer];
-        for (_, message) in messages.iter().filter(|(number, _)| *number <= last) {
+        for (number, message) in messages {
             // The escrow's recovery accounts for what the parts say to each other.
-            if !matches!(message.open()?.body, Body::Start(start) if self.is_between_parts(start)) {
+            if self.is_spent(peer, *number, message)?
+                && !matches!(message.open()?.body, Body::Start(start) if self.is_between_parts(start))
+            {
                 *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
             }
         }
-        if self.mail.streams.received(peer) >= Some(last) {
+        if !self.eras.has_lost_with_a_peer()
+            && self.mail.streams.received(peer) >= Some(self.eras.spent[&peer])
+        {
             self.eras.spent.remove(&peer);
+            // All has come again, so a peer that loses batches later finds its traces here.
+            if self.eras.spent.is_empty() {
+                self.eras.spent_requests.clear();
+            }
         }
         Ok(())
     }
@@ -147,7 +199,8 @@ impl Crank<'_> {
         let checksum = message.letter.checksum();
         let Some(count) = self.state.eras.orphans.remove(&checksum) else { return Ok(false) };
         let Letter { source, body } = message.open()?;
-        let words = "batches that are lost had sent it or taken it in, and what they did is gone";
+        let words =
+            "batches that are lost may have sent it or taken it in, and what they did is gone";
         let failure = Failure::new(FailureKind::Stalled, words);
         if let Body::Reply(waiter, _) = body {
             if let Waiter::Client(key) = waiter {
