@@ -1,5 +1,7 @@
 //! Actors whose types are not what their spelling suggests.
 
+#![allow(clippy::disallowed_types, reason = "an app may keep a hash map")]
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::{fmt, mem};
