@@ -19,11 +19,13 @@ Such a pairing is now a *guess*: when a call to that receiver has just returned 
 If the guessed call has an effect, it counts as just returned, so that the handler's next undo covers it. And a failure stalls. The example ends `stalled` and listed, with nothing charged.
 The reproduction asks for `failed`, and so still reports that.
 
+Random handlers then found a sibling. One undo before two calls to its receiver was taken for the first, and sent although it was for the second, which had failed. That is a guess too.
+
 To end it as `failed` was rejected. `read().await; undo(refund(1)); charge(1).await?; undo(refund(100)); fail`, whose undos stand before their calls, makes the same asks, and there the second refund is for nothing.
 
 ## Test
 
-`undo::the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a_failed`. It was seen to fail without the fix.
+`undo::the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a_failed` and `an_undo_before_two_calls_is_not_taken_for_the_first`. Each was seen to fail without the fix.
 
 ## Cost
 

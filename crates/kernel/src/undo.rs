@@ -12,7 +12,8 @@
 //!   covers one call: one that has just returned, or else one that the crank makes, to which it is then attached.
 //!
 //! An undo may also be for a step that has changed nothing: a call that has just returned, or a write that the kernel never saw.
-//! To attach such an undo to a call is a *guess*. If that call has an effect, the handler can still give it an undo, but a failure stalls.
+//! To attach such an undo to a call is a *guess*, as it is if another call to that receiver is left without one.
+//! If that call has an effect, the handler can still give it an undo, but a failure stalls.
 //!
 //! A one-way message that an undo may be for gets a *receipt*: a reply that only the kernel hears. So the undo neither
 //! overtakes that message, nor is sent if it has failed.
@@ -295,17 +296,22 @@ impl Undos {
         for call in crank.calls.iter().filter(|call| !call.covered) {
             counts.entry(call.to).or_default().1 += 1;
         }
+        let mut paired = Vec::new();
         for undo in crank.undos.iter_mut().filter(|undo| is_loose(undo)) {
             if !self.cover_returned(|to| to == undo.to)
                 && !remove_first(&mut crank.sent_one_way, |to| *to == undo.to)
                 && let Some(call) = cover_call(&mut crank.calls, |to| to == undo.to)
             {
-                self.guessed.extend(self.just_idle.contains(&undo.to).then_some(call));
+                paired.push((call, undo.to));
                 match counts[&undo.to] {
                     (1, 1) => undo.condition = Condition::EffectOf(call),
                     _ => self.must_have_effects.push(call),
                 }
             }
+        }
+        for (call, to) in paired {
+            let has_rival = crank.calls.iter().any(|call| !call.covered && call.to == to);
+            self.guessed.extend((has_rival || self.just_idle.contains(&to)).then_some(call));
         }
     }
 

@@ -309,6 +309,13 @@ fn an_undo_that_stands_before_its_call_is_not_sent_for_a_call_that_did_nothing()
 }
 
 #[test]
+fn an_undo_before_two_calls_is_not_taken_for_the_first() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let both = Join(vec![(b.clone(), vec![Add(4)]), (b.clone(), vec![Add(1), Refuse])]);
+    cluster.perform(&a, &[release(&b), both, Undo(b.clone(), vec![Add(-4)]), Panic]).stall();
+}
+
+#[test]
 fn the_undo_of_a_message_that_is_a_dead_letter_waits_for_an_operator() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     cluster.tell(&b, &[Add(1)]);
