@@ -16,6 +16,7 @@ A segment was [set aside](given-up-history-deleted.md) only once the new history
 
 An erasure first sets aside each segment that the kept checkpoint does not vouch for: those beyond it and, if the kernel was ever reopened, those before a gap.
 To keep all that lie before any gap was tried. That also kept the history of ordinary replicas that had one unreadable segment.
+At first each such segment was logged as of a past that was given up. The simulator's seeds 179, 226 and 249 showed that to be untrue of what a crash leaves, so nothing is said of them.
 
 ## Test
 

@@ -91,14 +91,19 @@ impl Archive {
         let names = self.list(segment::FOLDER)?.unwrap_or_default();
         let spans = names.iter().filter_map(|name| Span::parse(name));
         let is_unjoined = |it: &Span| it.last > kept || (stored < it.last && it.last <= gap);
-        self.set_aside(&Vec::from_iter(spans.filter(is_unjoined)))
+        // Most are only what a crash has left, so none is said to be of another past.
+        for span in spans.filter(is_unjoined) {
+            if !self.copy_aside_by_digest(span)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Says whether there was room.
     pub(super) fn set_aside(&mut self, spans: &[Span]) -> Result<bool> {
         for &span in spans {
-            let digest = self.read_segment(span)?.map(|(_, it)| it.digest().to_string());
-            if !self.copy_aside(span, digest.as_deref().unwrap_or("damaged"))? {
+            if !self.copy_aside_by_digest(span)? {
                 // Even one that is damaged is still in the way.
                 self.history.insert(span);
                 return Ok(false);
@@ -109,6 +114,11 @@ impl Archive {
             self.remark(Remark::SetAside(span.name()));
         }
         Ok(true)
+    }
+
+    fn copy_aside_by_digest(&mut self, span: Span) -> Result<bool> {
+        let digest = self.read_segment(span)?.map(|(_, it)| it.digest().to_string());
+        self.copy_aside(span, digest.as_deref().unwrap_or("damaged"))
     }
 
     /// Gives a segment a second name, outside the history. Says whether there was room.
