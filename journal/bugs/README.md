@@ -41,6 +41,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [double-vouch-stalls-new-work](double-vouch-stalls-new-work.md): After a vouch for two kernels, new messages between them were given up.
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
+- [early-retry-pays-twice](early-retry-pays-twice.md): A repair that failed at once made the next one pay twice after a vouch or a restore.
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
 - [empty-key-joins-calls](empty-key-joins-calls.md): An empty key made two calls one.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.

@@ -14,7 +14,7 @@ A repair's lineage came from the batch that logged it, unlike [that of other cal
 
 ## Fix
 
-It follows from the lineage of what failed, and from how many repairs the incident has had. So the nth retry has the same key each time. A later one has another, as it must: an earlier one may have been undone.
+It follows from the lineage of what failed, and from how many repairs the incident has had. So the nth retry has the same key each time. A later one has another, as it must: an earlier one may have been undone. That was [not enough](early-retry-pays-twice.md).
 
 ## Test
 

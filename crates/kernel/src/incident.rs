@@ -1,6 +1,6 @@
 //! Failures that an operator must be able to find: dead letters and stalled tasks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -8,10 +8,12 @@ use bytes::Bytes;
 use crank_abi::{Envelope, Failure, VatId};
 use crank_json::{Argument, write_json};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::apps::ModuleTag;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::dead_letters::{Culprits, DeadLetters};
+use crate::encoding::encode;
 use crate::keys::Owner;
 use crate::lineage::Lineage;
 use crate::lost_work::FirstRun;
@@ -89,9 +91,10 @@ pub struct Incident {
     pub(crate) has_delivery: bool,
     /// Whether what failed was a timer.
     pub(crate) is_timer: bool,
-    /// Of what failed. With the count of all its repairs, it gives that of the next.
+    /// Of what failed. It gives those of its repairs.
     pub(crate) lineage: Lineage,
-    pub(crate) repairs_made: u64,
+    /// How often each call has been made as a repair, by its [name](Self::name_of). One that failed at once does not count.
+    pub(crate) attempts: BTreeMap<u64, u64>,
     pub(crate) owner: Owner,
     /// From where repairs are sent.
     pub(crate) vat: VatId,
@@ -124,6 +127,18 @@ impl Incident {
     /// What a message is put down to that a remedy sends, so that a request's trace has its repairs.
     pub(crate) fn source(&self, remedy: Attempt) -> Source {
         if self.has_delivery { Source::Delivery(self.delivery) } else { Source::Request(remedy) }
+    }
+
+    /// A number for a call that is made as a repair, which is 0 for what has failed.
+    pub(crate) fn name_of(&self, kind: Kind, call: &Invocation) -> u64 {
+        let is_again = kind == Kind::DeadLetter || self.invocation.as_ref() == Some(call);
+        if is_again { 0 } else { xxh3_64(encode(&mut Vec::new(), call)) }
+    }
+
+    /// The lineage of an attempt at that call, counted from 1.
+    pub(crate) fn lineage_of(&self, name: u64, nth: u64) -> Lineage {
+        let lost_run = self.lost_run.filter(|_| (name, nth) == (0, 1));
+        lost_run.unwrap_or(self.lineage.repair(name).repair(nth))
     }
 
     /// The call of its own that an operator has copied from the list, or else the given one. JSON does not keep a call's bytes.

@@ -66,7 +66,7 @@ impl Lineage {
         self.child(Kind::Undo, place as u64)
     }
 
-    /// Of the nth call that operators make for this task's incident.
+    /// Of something that operators do about this task's incident.
     pub fn repair(self, nth: u64) -> Self {
         self.child(Kind::Repair, nth)
     }

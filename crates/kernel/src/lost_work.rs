@@ -368,5 +368,13 @@ fn replies_in(messages: &[Message]) -> Result<Replies<'_>, Fault> {
 }
 
 fn did_nothing(reply: Option<&(Source, Verdict<'_>)>) -> bool {
-    matches!(reply, Some((_, Verdict::Failed(_) | Verdict::Returned { effects: false, .. })))
+    matches!(
+        reply,
+        Some((
+            _,
+            Verdict::Failed(_)
+                | Verdict::FailedAtOnce(..)
+                | Verdict::Returned { effects: false, .. }
+        ))
+    )
 }

@@ -193,4 +193,6 @@ pub(crate) enum Verdict<'a> {
     },
     Failed(Failure),
     Stalled(Failure),
+    /// A repair has failed before it sent anything, so its lineage can be used again.
+    FailedAtOnce(Failure, Lineage),
 }

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::doubt::GOES_ON;
 use crate::encoding::encode;
 use crate::incident::Kind;
-use crate::lineage::Lineage;
 use crate::logbook::Decision;
-use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Waiter};
+use crate::message::{
+    Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Verdict, Waiter,
+};
 use crate::obey::{Objection, require};
 use crate::state::State;
 use crate::work::Work;
@@ -110,11 +111,9 @@ impl State {
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
             let start = Start::new(caller, invocation.envelope(), manner);
             let written_for = incident.module_for(kind, &invocation);
-            let own = incident.lineage.or(|| Lineage::fresh(work.seed, attempt, 0));
-            incident.repairs_made += 1;
-            let is_again = incident.invocation.as_ref() == Some(&invocation);
-            let lost_run = incident.lost_run.take_if(|_| is_again);
-            let lineage = lost_run.unwrap_or(own.repair(incident.repairs_made));
+            let name = incident.name_of(kind, &invocation);
+            let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
+            let lineage = incident.lineage_of(name, nth);
             let origin = incident.origin.undoing();
             let body = Body::Start(Start { lineage, origin, written_for, ..start });
             let letter = Letter { source: incident.source(attempt), body };
@@ -155,10 +154,18 @@ impl State {
     }
 
     /// Notes how a repair has ended, unless its incident was closed meanwhile.
-    pub fn end_repair(&mut self, number: u64, (place, stamp): (u32, Stamp), mut outcome: Outcome) {
+    pub fn end_repair(&mut self, number: u64, (place, stamp): (u32, Stamp), verdict: Verdict<'_>) {
         let Some((kind, mut incident)) = self.incidents.find(number) else { return };
-        let repair = incident.repairs.get_mut(place as usize).filter(|it| it.stamp == stamp);
-        let Some(repair) = repair else { return };
+        let repair = incident.repairs.get(place as usize).filter(|it| it.stamp == stamp);
+        let Some(name) = repair.map(|it| incident.name_of(kind, &it.invocation)) else { return };
+        if let Verdict::FailedAtOnce(_, lineage) = verdict
+            && let Some(&nth) = incident.attempts.get(&name)
+            && nth > 0
+            && incident.lineage_of(name, nth) == lineage
+        {
+            incident.attempts.insert(name, nth - 1);
+        }
+        let (repair, mut outcome) = (&mut incident.repairs[place as usize], verdict.into());
         if let Outcome::Returned(result) = &mut outcome {
             if kind == Kind::DeadLetter {
                 return self.incidents.set(kind, number, None);

@@ -293,7 +293,7 @@ impl From<Verdict<'_>> for Outcome {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
             Verdict::Returned { result, .. } => Self::Returned(Bytes::copy_from_slice(result)),
-            Verdict::Failed(failure) => Self::Failed(failure),
+            Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) => Self::Failed(failure),
             Verdict::Stalled(failure) => Self::Stalled(failure),
         }
     }

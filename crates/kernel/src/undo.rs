@@ -363,7 +363,9 @@ impl Undos {
             self.just_idle.push(call.to);
         }
         match verdict {
-            Verdict::Returned { effects: false, .. } | Verdict::Failed(_) => {
+            Verdict::Returned { effects: false, .. }
+            | Verdict::Failed(_)
+            | Verdict::FailedAtOnce(..) => {
                 self.is_beyond_undo |= must_have_effects;
                 self.list.retain(|undo| !attached(undo));
             }

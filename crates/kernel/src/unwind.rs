@@ -12,12 +12,13 @@ use crank_abi::{CallId, Caller, Failure};
 
 use crate::chain::Link;
 use crate::crank::Crank;
+use crate::lineage::Lineage;
 use crate::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
 use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::undo::Condition;
 use crate::write_off::written_off;
-use crate::{ActorId, Fault, Incident, Invocation};
+use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
 impl Crank<'_> {
     /// Fails a task whose crank has been rolled back.
@@ -116,6 +117,10 @@ impl Crank<'_> {
         } else if task.effects {
             self.list_answer_in_doubt(task)?;
         }
+        let is_repair = matches!(task.handle, Some(Handle { waiter: Waiter::Repair(..), .. }));
+        if is_repair && task.offspring == Default::default() && task.undos.list().is_empty() {
+            return self.reply(task.handle, Verdict::FailedAtOnce(failure, task.lineage));
+        }
         self.reply(task.handle, Verdict::Failed(failure))
     }
 
@@ -142,6 +147,8 @@ impl Crank<'_> {
             task.filter(|task| matches!(task.phase, Phase::New) && failure == written_off());
         let number = self.state.head.next_number();
         self.observe(|trace| trace.incidents.push(number));
+        let at = Attempt { batch: self.id.batch, position: u32::MAX };
+        let fresh = || Lineage::fresh(self.work.seed, at, number);
         Ok(Incident {
             number,
             delivery: self.id,
@@ -159,8 +166,8 @@ impl Crank<'_> {
             }),
             request: told.map(|(request, _)| request),
             repairs: Vec::new(),
-            repairs_made: 0,
-            lineage: task.map(|task| task.lineage).unwrap_or_default(),
+            attempts: Default::default(),
+            lineage: task.map(|task| task.lineage).unwrap_or_default().or(fresh),
             holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
             dropped: 0,
             first_run: None,

@@ -110,6 +110,32 @@ fn a_retry_that_is_given_again_after_a_kernel_went_back_calls_out_under_the_same
 }
 
 #[test]
+fn a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_called_out_does() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    let pay = Step::Post("http://outside/".into(), vec![]);
+    let undo = || Step::Undo("a".into(), vec![]);
+    let script = vec![Step::Add(i64::MAX), undo(), Step::Add(-i64::MAX), undo(), pay, Step::Refuse];
+    cluster.tell("a", &[Step::Add(1), Step::Send("a".into(), script)]);
+    cluster.drain();
+    let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
+    let retry = |cluster: &mut Cluster| {
+        assert_eq!(cluster.resolve(&letter, crank_kernel::Remedy::Retry), crate::fate::Fate::Done);
+        cluster.drain();
+    };
+    let [first, again] = [0, 2].map(|too_early| {
+        cluster.forget_after(0, saved);
+        (0..too_early).for_each(|_| retry(&mut cluster));
+        cluster.tell("a", &[Step::Add(-1)]);
+        retry(&mut cluster);
+        keys(&mut cluster, 1)
+    });
+    assert_eq!(first, again);
+    cluster.drain();
+    retry(&mut cluster);
+    assert_ne!(keys(&mut cluster, 1), first);
+}
+
+#[test]
 fn a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_used_anew() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     let uuid = (u128::from(cluster.time.0) << 80 | 0x7000_8000 << 48).to_be_bytes();

@@ -164,6 +164,25 @@ fn an_operator_who_makes_a_lost_call_again_does_not_repeat_what_it_had_passed_on
 }
 
 #[test]
+fn nor_does_one_whose_first_attempt_fails_at_once() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    let survives = cluster.batch(1);
+    cluster.tell(&b, &[Add(-1)]);
+    let script = vec![Add(i64::MAX), Add(1 - i64::MAX), Call(c.clone(), vec![Add(5)])];
+    cluster.tell(&a, &[Call(b.clone(), script)]);
+    cluster.drain();
+    cluster.lose(1, survives);
+    cluster.drain();
+    let again = |incident: &Incident| Remedy::Call(incident.invocation.clone().unwrap());
+    let incident = cluster.all_incidents().remove(0);
+    cluster.resolve(&incident, again(&incident));
+    cluster.drain();
+    cluster.tell(&b, &[Add(-1)]);
+    mend(cluster, [a, b, c], again);
+}
+
+#[test]
 fn nor_does_one_who_copies_that_call_as_json() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     let survives = cluster.batch(1);
