@@ -282,8 +282,10 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-early-rows-unwatched](ts-early-rows-unwatched.md): In TypeScript, a stale row could be written back if many were read after it.
 - [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
 - [ts-frozen-in-part](ts-frozen-in-part.md): In TypeScript, a write was lost inside an object that its author had frozen.
+- [ts-large-state-overruns](ts-large-state-overruns.md): A TypeScript call answered 200 and stored garbage in place of a large state.
 - [ts-own-value-written-again](ts-own-value-written-again.md): In TypeScript, a row of the handler's own making was written again over a change.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
+- [ts-row-outlives-destroy](ts-row-outlives-destroy.md): A TypeScript handler wrote a row for an actor that was destroyed while it waited.
 - [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md): In TypeScript, a stale copy could be written back by another function.
 - [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
 - [ts-stale-list-refilled](ts-stale-list-refilled.md): In TypeScript, a list could be emptied and filled again from a stale copy.

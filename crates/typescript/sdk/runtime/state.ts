@@ -7,11 +7,11 @@
 import { Failure } from "../failure.ts";
 import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
-import { same } from "./engine.ts";
+import { digest, same } from "./engine.ts";
 import { digestOf, FieldReadings, RowReadings, unnoted } from "./readings.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
-import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell } from "./wire.ts";
+import { Ask, at, begin, readByte, readVarint, seek, setBookkeeping, skip, tell } from "./wire.ts";
 
 const enum Standing {
   /** Its fields are written back. */
@@ -27,8 +27,14 @@ let stored = 0;
 /** Where the wire has the fields as they were before this crank. */
 let beforeStart = 0;
 let beforeLength = -1;
-/** What stands in for that: the encoding of the fields as this crank found them, if that is not what is stored, or as it has stored them. */
-let first: Uint8Array | undefined;
+/**
+ * What stands in for that: the digest of the fields as this crank found them, if that is not what is stored, or as it has stored them.
+ * The wire has no room for another copy.
+ */
+let first: string | undefined;
+/** Stands for fields that could not be stored as they are. */
+const UNFIT = "unfit";
+let isBeginning = false;
 
 /** The fields, and the handler's `this`, through which it reaches them. */
 let fields: any;
@@ -129,15 +135,9 @@ export function create(construct: () => object): void {
 
 export function save(): void {
   if (standing !== Standing.Live) return;
-  if (first !== undefined) {
-    beforeStart = at;
-    beforeLength = first.length;
-    paste(first);
-  }
   const start = begin(Ask.SetRoot);
   writeValue(scene.type.state, fields, "state");
-  const value = start + 4;
-  if (at - value !== beforeLength || !same(value, beforeStart, beforeLength)) return tell(start);
+  if (first === undefined ? !isAsStored(start + 4) : digestFrom(start + 4) !== first) return tell(start);
   if (first === undefined && stored !== 0) return seek(start);
   // A new actor or field is stored even if it is as it began: the call may have set those very values, and a later
   // version may begin with others. That is no effect of the handler's, which has nothing to undo if it fails.
@@ -153,12 +153,12 @@ export function saveSoFar(): void {
   try {
     writeValue(scene.type.state, fields, "state");
   } catch {
-    return;
+    return seek(start);
   }
-  const encoded = cut(start).subarray(3);
-  save();
+  const now = digestFrom(start + 3);
   seek(start);
-  first = encoded;
+  save();
+  first = now;
 }
 
 /** Lets go of the fields, as the handler starts to wait. */
@@ -202,8 +202,9 @@ export function destroy(): void {
   changes++;
 }
 
-/** Fails if what is about to be written would belong to no actor. */
+/** Fails if what is about to be written would belong to no actor. A table may have been kept across a wait. */
 export function checkAlive(): void {
+  if (self !== undefined && !isBeginning) beginIfAbsent();
   if (standing === Standing.Destroyed) throw new TypeError("this actor was destroyed: write to it in a later message, or clear it without `destroy`");
 }
 
@@ -229,11 +230,20 @@ const WATCH: ProxyHandler<any> = {
 /** A handler may well finish without its actor. One that is absent begins anew, if it can, only once a field or a table is used. */
 function isField(name: string): boolean {
   const { type } = scene, isField = type.fields.has(name);
-  if (standing === Standing.Absent && (isField || type.tables.includes(name))) {
-    Object.assign(fields, initial());
-    standing = Standing.Live;
-  }
+  if (standing === Standing.Absent && (isField || type.tables.includes(name))) beginIfAbsent();
   return isField;
+}
+
+function beginIfAbsent(): void {
+  if (standing !== Standing.Absent) return;
+  // Its first values may come with rows.
+  isBeginning = true;
+  try {
+    Object.assign(fields, initial());
+  } finally {
+    isBeginning = false;
+  }
+  standing = Standing.Live;
 }
 
 function read(): void {
@@ -248,10 +258,24 @@ function read(): void {
 
 /** Other code may have stored the same values with other bytes. To store them in ours would be no change. */
 function noteEncoding(): void {
-  const start = begin(), value = start + 3;
-  writeValue(scene.type.state, fields, "state");
-  if (at - value === beforeLength && same(value, beforeStart, beforeLength)) seek(start);
-  else first = cut(start).subarray(3);
+  const start = begin();
+  try {
+    writeValue(scene.type.state, fields, "state");
+    if (!isAsStored(start + 3)) first = digestFrom(start + 3);
+  } catch {
+    // An upgrade may have made them too large, and this handler may make them smaller.
+    first = UNFIT;
+  }
+  seek(start);
+}
+
+/** Whether the value that has just been written there is the stored one. */
+function isAsStored(value: number): boolean {
+  return at - value === beforeLength && same(value, beforeStart, beforeLength);
+}
+
+function digestFrom(value: number): string {
+  return digest(value, at - value);
 }
 
 function initial(): object {
@@ -260,7 +284,8 @@ function initial(): object {
   if (type.isConstructed) throw new Failure(`${type.name}/${id} does not exist`);
   const made = new (type.class as new () => object)(), start = begin();
   writeValue(type.state, made, "state");
-  first = cut(start).subarray(3);
+  first = digestFrom(start + 3);
+  seek(start);
   return made;
 }
 

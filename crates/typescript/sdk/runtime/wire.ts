@@ -143,7 +143,15 @@ export function openLength(): number {
   return at;
 }
 
+/** Bytes that found no room were dropped, so what was written since `start` must not be used. */
+function checkRoom(start: number): void {
+  if (at <= bytes.length) return;
+  seek(start);
+  throw new RangeError("there is no room for this much beside the actor's fields and its message");
+}
+
 export function closeLength(start: number): void {
+  checkRoom(start);
   const length = at - start;
   bytes[start - 3] = length | 0x80;
   bytes[start - 2] = (length >> 7) | 0x80;
@@ -152,6 +160,7 @@ export function closeLength(start: number): void {
 
 /** Takes a copy of what was written since `start`, and goes back there. */
 export function cut(start: number): Uint8Array {
+  checkRoom(start);
   const copy = bytes.slice(start, at);
   seek(start);
   return copy;
@@ -191,6 +200,7 @@ export function answerFrom(earlier: Map<string, any> | undefined): void {
 
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
 export function ask(start: number): void {
+  checkRoom(start);
   const end = start + (answers === undefined ? askHost(start, at - start) : askOnce(start, answers));
   seek(end);
   seek(start);
@@ -206,6 +216,7 @@ function askOnce(start: number, answers: Map<string, Uint8Array>): number {
 
 /** Puts an ask that has no answer. */
 export function tell(start: number): void {
+  checkRoom(start);
   if (answers === undefined) askHost(start, at - start);
   if (at > reached) reached = at;
   at = start;

@@ -141,6 +141,40 @@ fn to_store_the_same_values_with_other_bytes_is_no_effect() {
 }
 
 #[test]
+fn the_largest_state_takes_the_largest_argument_whatever_its_stored_bytes() {
+    let module = load(&probe(), Optimize::None);
+    // The share is stored in four bytes and written in eight, which takes the second over the limit.
+    for (before, after) in [(1_000_000, 1_000_000), ((1 << 20) - 22, 1)] {
+        let (root, text) =
+            (json!({"share": 65_537.5, "text": "a".repeat(before)}), "b".repeat(after));
+        let run = Delivery::start("essay.swap", &root, &json!(text)).run(&module);
+        run.result().unwrap();
+        let Ok(Ask::SetRoot(root)) = postcard::from_bytes(&run.asks[0]) else { panic!("no root") };
+        assert!(serde_cbor_2::from_slice::<Value>(root).unwrap()["text"] == text);
+    }
+}
+
+#[test]
+fn what_finds_no_room_is_not_sent() {
+    let module = load(&probe(), Optimize::None);
+    let run = Delivery::start("essay.shout", NONE, &json!(3_300_000)).run(&module);
+    assert!(run.result().unwrap_err().message.contains("no room"));
+}
+
+#[test]
+fn a_table_that_was_kept_across_a_destroy_begins_its_actor_anew_or_fails() {
+    let module = load(&probe(), Optimize::None);
+    let mut folder = Actor::new(&module, "folder");
+    folder.call("open", NONE).result().unwrap();
+    let failure = folder.interrupt("note", "end").result().unwrap_err();
+    assert!(failure.message.contains("does not exist"), "{failure:?}");
+
+    let mut pad = Actor::new(&module, "pad");
+    pad.interrupt("note", "end").result().unwrap();
+    assert_eq!(pad.root(), json!({}));
+}
+
+#[test]
 fn a_write_to_an_actor_that_its_handler_has_destroyed_fails() {
     let module = load(&probe(), Optimize::None);
     for with_row in [false, true] {
