@@ -309,7 +309,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
 - [unreadable-4xx-is-an-effect](unreadable-4xx-is-an-effect.md): A call that was turned down was undone, if the response could not be read.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
+- [unsent-after-double-vouch](unsent-after-double-vouch.md): After a vouch for two kernels, a payment that had been made was called `unsent`.
 - [unsent-after-restore](unsent-after-restore.md): After a restore, a call that had been carried out was called `unsent`.
+- [unsent-after-restore-resent](unsent-after-restore-resent.md): After a restore, a payment that was sent again under its UUIDv7 was still called `unsent`.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent kept later history from the shared store.
 - [unsent-message-listed-twice](unsent-message-listed-twice.md): After two vouches, one payment was listed twice, and its repairs paid twice.
 - [untagged-variant-misread](untagged-variant-misread.md): In Rust, an untagged variant arrived as another.

@@ -20,6 +20,7 @@ One that has sent something still counts, even if that had no effect: a server m
 ## Test
 
 `lost_tasks::nor_does_one_whose_first_attempt_fails_at_once` and `fetches::a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_called_out_does`.
+Both were seen to fail without the fix.
 
 ## Cost
 

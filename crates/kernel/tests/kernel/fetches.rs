@@ -187,6 +187,37 @@ fn a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore() {
 }
 
 #[test]
+fn a_call_may_be_a_repeat_if_its_key_was_made_between_the_cut_and_the_restore() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    cluster.command(&Command::Restored { mark: 7 }).unwrap();
+    let (member, election) = (&mut cluster.members[0], crank_kernel::Batch::default());
+    let outputs = member.kernel.run(&election).unwrap();
+    member.log.push((election, outputs));
+    let made_ms = cluster.time.0 + 1000;
+    cluster.time.0 += 2000;
+    let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
+    let request = cluster.request("puppet/a", "perform", encode(&[post()]));
+    cluster.submit(Request { key, ..request });
+    cluster.run_until(|cluster| !open(cluster).is_empty());
+    assert!(open(&cluster)[0].may_be_repeat);
+}
+
+#[test]
+fn a_call_may_be_a_repeat_if_its_own_kernel_and_its_callers_have_both_lost_batches() {
+    let (mut cluster, [a, b, _]) = stage(Weather::Calm, 0);
+    cluster.begin(&b, &[Step::Sleep(1000), Step::Sleep(1000), Step::Call(a, vec![post()])]);
+    cluster.drain();
+    let survive = [0, 1].map(|kernel| cluster.batch(kernel));
+    (0..2).for_each(|_| cluster.pass_time(1000));
+    keys(&mut cluster, 1);
+    (0..2).for_each(|kernel| cluster.lose(kernel, survive[kernel]));
+    cluster.drain();
+    cluster.pass_time(1000);
+    cluster.run_until(|cluster| !open(cluster).is_empty());
+    assert!(open(&cluster)[0].may_be_repeat);
+}
+
+#[test]
 fn a_call_may_be_a_repeat_if_lost_batches_may_have_gone_on_with_its_request() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     cluster.begin("a", &[Step::Sleep(1000), post()]);
