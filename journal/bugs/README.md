@@ -271,7 +271,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [true-receipt-fails](true-receipt-fails.md): A true answer with `result_cbor` failed as a receipt.
-- [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a later message of the same handler overtook an awaited call.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-large-app-searches-every-crank](ts-large-app-searches-every-crank.md): A large TypeScript app searched for cycles in every crank.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
@@ -343,5 +342,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
+- [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a helper in a list overtakes the bare calls before it.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -14,17 +14,29 @@ A `Call` was sent by its `then`, which `await` and `Promise.all` call only in a 
 
 ## Fix
 
-The engine looks `then` up at once, so the look sends the call. While another call is written but not yet spent, messages wait in an outbox, and `Promise.all`, `allSettled`, `race` and `any` put
-their leading calls ahead of those that were written later. The outbox is emptied before any ask whose order matters, such as an undo. If that has let a later message to the same actor leave, the list throws, and says what to write.
-
+The engine looks `then` up at once, so the look sends the call. That fixes the first form.
 A call's undo is now also attached where it is awaited, and `timeout` or `undoWith` on a call that has been sent throws, where it did nothing.
 
-To sort a crank's messages by when they were written would have broken `b.send(); a.send()`.
+## Still open
+
+In a list of `Promise.all`, `allSettled`, `race` or `any`, what a helper, a `.catch(..)` or an inner list sends still overtakes the bare calls before it. `call.then()` sends a call where it stands.
+
+## What was tried, and undone
+
+Messages waited in an outbox while another call was written but not yet spent, and a list put its leading calls ahead of those that were written later. If an undo, a timer or a request had already let
+a later message to the same actor leave, the list threw. An independent tester of that fix found that it caused two bugs, which were no better than the old one:
+
+- `ts-list-overtakes-sent-message`: in `const sweep = w.sweep(); w.credit(10).send(); await Promise.race([sweep, ctx.sleep(5000)])`, the sweep overtook a credit that had already been sent.
+- `ts-ordinary-list-throws`: `Promise.all([w.balance(), this.peek(id), ctx.fetch(url)])` threw, which stalled a request that had had an effect.
+
+At run time, `const c = a(); b().send(); all([c, p])` looks the same as `all([a(), helperThatSendsB()])`, so no outbox can be right in both. To sort a crank's messages by when they were written would break `b.send(); a.send()`.
+The compiler could tell them apart, and send the calls of a list literal where they stand. That has not been tried.
 
 ## Test
 
-`post::no_message_overtakes_a_call_that_was_awaited_before_it`.
+In `post`, `no_message_overtakes_one_that_was_sent_or_awaited_before_it` and `a_list_may_hold_calls_beside_a_request_or_an_undo`.
+`a_list_of_calls_and_helpers_is_sent_in_the_order_written` shows what is open, and is expected to fail. Its forms passed, or threw, with the outbox. Nobody else has checked the undoing.
 
 ## Cost
 
-One more copy of each message inside the guest, which was not measured. Code that only asks whether a call has a `then` sends it.
+Code that only asks whether a call has a `then` sends it.

@@ -22,6 +22,9 @@ Found by an independent tester of the clients and SDKs.
 2. The SDK and the Rust client ask for the feature.
 3. An integer key has one spelling. An argument or a reply is refused if it holds more infinite floats once it is read than it was sent with, which also holds inside `tag` and `flatten`.
 
+An independent tester of the first fix found that it caused two bugs, both fixed. A `bigint` went through an app's `BigInt.prototype.toJSON` (`ts-bigint-follows-tojson`), which is now never asked.
+And an iterable object with ordinary fields was refused: its fields are sent again, unless it is a `Map` or a `Set`.
+
 ## Test
 
 `post::a_request_is_not_sent_with_less_than_its_body_holds`, `quirks::json_does_not_change_a_float`, and in `cbor::tests`, `an_integer_key_has_one_spelling` and `a_float_does_not_become_infinite`.

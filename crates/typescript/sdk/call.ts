@@ -2,7 +2,7 @@
 
 import { writeMessage } from "./runtime/blame.ts";
 import { type Codec, writeValue } from "./runtime/codec.ts";
-import * as outbox from "./runtime/outbox.ts";
+import { awaitReply } from "./runtime/task.ts";
 import { Ask, begin, cut, paste, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
 
 /** Any class. */
@@ -66,7 +66,7 @@ export class Undone extends Ending {
  * A message that is written but not yet sent, to a method that answers with a `T`.
  *
  * Await it for the answer, {@link send} it one way, or {@link forward} it. To have several under way at
- * once, await them together with `Promise.all`, which sends them in the order written.
+ * once, await them together with `Promise.all`, which sends them in the order written, but after what any helper in the list sends.
  */
 export class Call<T> implements PromiseLike<T> {
   /** Encoded at once, so that a later change to the value does not reach it. Gone once it is sent. */
@@ -74,13 +74,11 @@ export class Call<T> implements PromiseLike<T> {
   private timeoutMs: number | undefined;
   private undo: Call<unknown> | undefined;
   private reply: Promise<T> | undefined;
-  private readonly written: number;
 
   constructor(private readonly target: Target, private readonly id: string, argument: unknown) {
     const start = begin();
     writeValue(target.argument, argument, "argument");
     this.argument = cut(start);
-    this.written = outbox.noteWritten();
   }
 
   /** Sends the message and forgets it. If its delivery fails it becomes a dead letter. */
@@ -88,7 +86,7 @@ export class Call<T> implements PromiseLike<T> {
     if (this.timeoutMs !== undefined || this.undo !== undefined) {
       throw new TypeError("only a call that is awaited can have a timeout or an undo");
     }
-    outbox.post({ written: this.written, to: this.to, ask: cut(this.dispatch(Ask.Send)) });
+    tell(this.dispatch(Ask.Send));
   }
 
   /** Return this from a handler, and the receiver's result goes straight to our caller. */
@@ -125,7 +123,7 @@ export class Call<T> implements PromiseLike<T> {
   static {
     const { value } = Object.getOwnPropertyDescriptor(this.prototype, "then")!;
     function get(this: Call<unknown>) {
-      if (this.reply === undefined) outbox.post(this.asAwaited());
+      if (this.reply === undefined) this.sendForReply();
       return value;
     }
     Object.defineProperty(this.prototype, "then", { get });
@@ -134,21 +132,6 @@ export class Call<T> implements PromiseLike<T> {
   /** Sends it, and handles its failure. */
   catch<B>(failed: (reason: any) => B | PromiseLike<B>): Promise<T | B> {
     return this.then(undefined, failed);
-  }
-
-  /** Sends the calls in a list that precede work which has already begun, ahead of that work's messages. */
-  static sendLeading(items: unknown[]): void {
-    const isUnsent = (item: unknown): item is Call<unknown> => item instanceof Call && item.argument !== undefined;
-    let end = items.length;
-    while (end > 0 && isUnsent(items[end - 1])) end--;
-    if (end === 0) return;
-    const calls = [...new Set(items.slice(0, end).filter(isUnsent))];
-    const late = calls.find((call) => outbox.isOvertaken(call.written, call.to));
-    if (late !== undefined) {
-      const { name } = late.target;
-      throw new TypeError(`a later message to ${late.to} has left before \`${name}\`: write \`.${name}(..).then()\`, which sends it where it stands`);
-    }
-    if (calls.length > 0) outbox.postAhead(calls.map((call) => call.asAwaited()));
   }
 
   /** Writes the bare message, for the uses in which nobody here waits for its reply. */
@@ -173,30 +156,18 @@ export class Call<T> implements PromiseLike<T> {
     call.spend();
   }
 
-  private get to(): string {
-    return `${this.target.actorType}/${this.id}`;
-  }
-
-  /** Spends this on a message whose reply it will give. */
-  private asAwaited(): outbox.Message {
+  private sendForReply(): void {
     const start = this.dispatch(Ask.Call);
     writeByte(this.timeoutMs === undefined ? 0 : 1);
     if (this.timeoutMs !== undefined) writeVarint(this.timeoutMs);
-    const message: outbox.Message = { written: this.written, to: this.to, ask: cut(start) };
-    if (this.undo !== undefined) {
-      writeByte(Ask.AttachUndo);
-      Call.writeEnvelope(this.undo);
-      message.undo = cut(start);
-      this.undo = undefined;
-    }
-    this.reply = new Promise((resolve, reject) => void (message.waiter = { resolve, reject, result: this.target.result, isNeeded: true }));
-    return message;
+    this.reply = awaitReply(start, this.target.result);
+    if (this.undo !== undefined) registerUndo(Ask.AttachUndo, this.undo);
+    this.undo = undefined;
   }
 
-  /** Writes the ask that sends this, to be cut. */
+  /** Begins the ask that sends this. */
   private dispatch(ask: Ask): number {
-    const start = begin();
-    writeByte(ask);
+    const start = begin(ask);
     writeString(this.target.actorType);
     writeString(this.id);
     this.spend();
@@ -208,21 +179,11 @@ export class Call<T> implements PromiseLike<T> {
     writeString(this.target.name);
     paste(this.argument!);
     this.argument = undefined;
-    outbox.noteSpent();
   }
 
   private checkUnsent(): void {
     if (this.argument === undefined) throw new TypeError("the call was already sent: write a new one");
   }
-}
-
-for (const name of ["all", "allSettled", "race", "any"] as const) {
-  const join: Function = Promise[name];
-  Promise[name] = function (this: PromiseConstructor, items: Iterable<unknown>) {
-    const all = [...items];
-    Call.sendLeading(all);
-    return join.call(this, all);
-  };
 }
 
 export function registerUndo(ask: Ask.Undo | Ask.AttachUndo | Ask.Revert, undo: Call<unknown>): void {

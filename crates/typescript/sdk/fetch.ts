@@ -77,7 +77,7 @@ export function fetch(url: string, options: FetchOptions): Promise<FetchResponse
 /** `JSON.stringify`, which would throw at a `bigint`, and say nothing of what it loses. */
 function stringify(given: any): string {
   if (given instanceof Date && Number.isNaN(given.getTime())) throw new TypeError("JSON cannot hold an invalid date");
-  const value = typeof given?.toJSON === "function" ? given.toJSON() : given;
+  const value = typeof given !== "bigint" && typeof given?.toJSON === "function" ? given.toJSON() : given;
   if (typeof value === "bigint") return value.toString();
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON cannot hold ${value}: give \`null\` or a string`);
   if (typeof value !== "object" || value === null) return JSON.stringify(value) ?? "null";
@@ -85,7 +85,8 @@ function stringify(given: any): string {
   const members = Object.entries(value).filter(([, member]) => member !== undefined);
   const isBuiltIn = Object.prototype.toString.call(value) !== "[object Object]";
   if (value instanceof Promise || value instanceof Call) throw new TypeError("JSON cannot hold a promise or a call: await it first");
-  if (Symbol.iterator in value || (isBuiltIn && members.length === 0)) {
+  const isCollection = value instanceof Map || value instanceof Set;
+  if (isCollection || (members.length === 0 && (isBuiltIn || Symbol.iterator in value))) {
     throw new TypeError("JSON would lose what this object holds: give a plain object or an array, as `Object.fromEntries(map)` or `[...set]` is");
   }
   return `{${members.map(([name, member]) => `${JSON.stringify(name)}:${stringify(member)}`)}}`;

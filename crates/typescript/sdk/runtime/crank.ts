@@ -6,7 +6,6 @@ import { Marker, Major, Misfit } from "./cbor.ts";
 import { readStored, readValue, writeValue } from "./codec.ts";
 import { drain } from "./engine.ts";
 import { checkGetters, watchGetters } from "./getters.ts";
-import * as outbox from "./outbox.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
@@ -80,7 +79,6 @@ export function onCrank(entryLength: number): Status {
       state.reload();
     }
     drain();
-    outbox.close();
     return finish();
   } catch (thrown) {
     failWith(thrown);

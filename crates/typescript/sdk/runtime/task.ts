@@ -8,7 +8,7 @@ import { Misfit } from "./cbor.ts";
 import { type Codec, readValue } from "./codec.ts";
 import { ask, readByte, readString, readVarint, seek } from "./wire.ts";
 
-export interface Waiter {
+interface Waiter {
   resolve(value: any): void;
   reject(failure: Failure): void;
   /** A sleep has none. */
@@ -26,11 +26,6 @@ let openRaces = 0;
 export function awaitReply(start: number, result: Codec): Promise<any> {
   const call = put(start);
   return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result, isNeeded: true }));
-}
-
-/** The same for a call that already has its promise. */
-export function expectReply(start: number, waiter: Waiter): void {
-  waiters.set(put(start), waiter);
 }
 
 /** The same for a sleep. */

@@ -170,20 +170,10 @@ export function paste(copy: Uint8Array): void {
   bytes.set(copy, skip(copy.length));
 }
 
-/** The asks for which it does not matter whether a message is sent before or after them, a bit for each. */
-const UNORDERED = [Ask.Get, Ask.Put, Ask.Range, Ask.Sleep, Ask.Random, Ask.Emit, Ask.Log, Ask.Fail, Ask.Locate]
-  .reduce((bits, ask) => bits | (1 << ask), 0);
-let beforeOrderedAsk: (() => void) | undefined;
-
-export function setBeforeOrderedAsk(work: (() => void) | undefined): void {
-  beforeOrderedAsk = work;
-}
-
 /** Starts to write an ask, or with none something that will be cut, and returns where. */
 export function begin(ask?: Ask): number {
   if (at === 0) throw outsideDelivery("an actor's context or table");
   if (ask === undefined) return at;
-  if (beforeOrderedAsk !== undefined && (UNORDERED & (1 << ask)) === 0) beforeOrderedAsk();
   bytes[at] = ask;
   return at++;
 }

@@ -1,7 +1,7 @@
 //! What leaves a handler is what it wrote, in that order.
 
 use crank_abi::{Ask, HttpRequest};
-use crank_sandbox::{Optimize, Sandbox};
+use crank_sandbox::{Module, Optimize, Sandbox};
 use serde_json::{Value, json};
 
 use crate::actor::Actor;
@@ -16,24 +16,44 @@ fn number(ask: &[u8]) -> Option<u8> {
     }
 }
 
+/// The numbers that a way's first crank sends, in the order in which they leave.
+fn sent(module: &Module, way: &str) -> Vec<u8> {
+    let first = Delivery::start("post.count", &Value::Null, &json!(way)).run(module);
+    first.asks.iter().filter_map(|ask| number(ask)).collect()
+}
+
 #[test]
-fn no_message_overtakes_a_call_that_was_awaited_before_it() {
+fn no_message_overtakes_one_that_was_sent_or_awaited_before_it() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     for (way, count) in [
+        ("sendThenRace", 2),
+        ("secondInList", 2),
         ("awaitThenSend", 4),
         ("allThenSend", 3),
-        ("mixed", 6),
-        ("nested", 4),
+        ("mixedWithThen", 6),
         ("writtenEarly", 4),
         ("undone", 5),
     ] {
-        let first = Delivery::start("post.count", &Value::Null, &json!(way)).run(&module);
-        let numbers = Vec::from_iter(first.asks.iter().filter_map(|ask| number(ask)));
-        assert_eq!(numbers, Vec::from_iter(1..=count), "{way}");
+        assert_eq!(sent(&module, way), Vec::from_iter(1..=count), "{way}");
         Actor::new(&module, "post").call("count", &json!(way)).result().unwrap();
     }
-    let late = Actor::new(&module, "post").call("count", &json!("overtaken"));
-    assert!(late.result().unwrap_err().message.contains("write `.note(..).then()`"));
+}
+
+#[test]
+fn a_list_may_hold_calls_beside_a_request_or_an_undo() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    for (way, count) in [("withRequest", 2), ("overtaken", 4)] {
+        assert_eq!(sent(&module, way).len(), count, "{way}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a later item of the list was sent first")]
+fn a_list_of_calls_and_helpers_is_sent_in_the_order_written() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    for way in ["mixed", "nested", "overtaken"] {
+        assert!(sent(&module, way).is_sorted(), "{way}: a later item of the list was sent first");
+    }
 }
 
 #[test]
@@ -43,8 +63,14 @@ fn a_request_is_not_sent_with_less_than_its_body_holds() {
     for body in ["map", "set", "iterator", "promise", "call", "buffer", "nan", "date"] {
         assert!(put(body).result().unwrap_err().message.contains("JSON"), "{body}");
     }
-    let asks = put("fits").asks;
-    let Ok(Ask::Fetch(request)) = postcard::from_bytes(&asks[0]) else { panic!("{asks:?}") };
-    let request: HttpRequest = serde_cbor_2::from_slice(request).unwrap();
-    assert_eq!(request.body, r#"{"body":[[1,2],[1,null,2],5,"1970-01-01T00:00:00.000Z",{}]}"#);
+    for (body, json) in [
+        ("bigint", "9007199254740993"),
+        ("iterable", r#"{"items":[1]}"#),
+        ("fits", r#"[[1,2],[1,null,2],5,"1970-01-01T00:00:00.000Z",{}]"#),
+    ] {
+        let asks = put(body).asks;
+        let Ok(Ask::Fetch(request)) = postcard::from_bytes(&asks[0]) else { panic!("{asks:?}") };
+        let request: HttpRequest = serde_cbor_2::from_slice(request).unwrap();
+        assert_eq!(request.body, format!(r#"{{"body":{json}}}"#));
+    }
 }

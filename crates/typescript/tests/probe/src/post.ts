@@ -17,6 +17,17 @@ const WAYS: Record<string, () => unknown> = {
   allThenSend: () => [Promise.all([note(1), note(2)]), sends(3)],
   mixed: () => Promise.all([note(1), awaits(2), note(3), sends(4), note(5).catch(() => {}), note(6)]),
   nested: () => Promise.allSettled([note(1), Promise.race([note(2), returns(3)]), note(4)]),
+  mixedWithThen: () => Promise.all([note(1).then(), awaits(2), note(3).then(), sends(4), note(5).catch(() => {}), note(6)]),
+  sendThenRace() {
+    const second = note(2);
+    note(1).send();
+    return Promise.race([second, ctx.sleep(5000)]);
+  },
+  secondInList() {
+    const second = note(2);
+    return Promise.all([awaits(1), second, Promise.resolve()]);
+  },
+  withRequest: () => Promise.all([note(1), awaits(2), ctx.fetch("http://example.com")]),
   writtenEarly() {
     const [fourth, third, second, first] = [4, 3, 2, 1].map(note);
     return [first.send(), second.send(), Promise.all([third, fourth])];
@@ -25,8 +36,21 @@ const WAYS: Record<string, () => unknown> = {
   overtaken: () => Promise.all([note(1), sends(2), guarded(3)]),
 };
 
+class Basket {
+  items = [1];
+
+  [Symbol.iterator]() {
+    return this.items.values();
+  }
+}
+
 const BODIES: Record<string, () => unknown> = {
   fits: () => [new Uint8Array([1, 2]), [1, , 2], { toJSON: () => 5n }, new Date(0), {}],
+  iterable: () => new Basket(),
+  bigint() {
+    Object.assign(BigInt.prototype, { toJSON: () => "rounded" });
+    return 9007199254740993n;
+  },
   map: () => new Map([["a", 1]]),
   set: () => new Set([1]),
   iterator: () => [1].values(),
