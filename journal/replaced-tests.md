@@ -336,3 +336,9 @@ every module without a maximum holds 64 MiB of pristine memory, so the first cou
 
 `bad_input::interludes` demanded that a write, two undos and then the root's write fail cleanly with both undos sent. That was [the bug](bugs/undo-sent-for-refused-change.md): the second undo may be for the change to come.
 That order must now stall with none sent. The order that TypeScript now gives the same handler must fail cleanly with both, and four more must stall. Nobody else has checked this.
+
+## A stranded replica that is leaving
+
+The simulator demanded that one vouch reopens a kernel whose only log, on a replica that is no longer wanted, goes on from a checkpoint that no replica has.
+[No system can do that](bugs/stranded-while-leaving.md) without giving up the kernel unasked. The operator now gives that replica up and vouches again, and every demand then stands.
+The new step is reached only where the seed would have failed, so no other seed's course has changed, and the excuse for a wanted replica is as it was. Nobody else has checked this.

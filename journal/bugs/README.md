@@ -250,6 +250,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [stalled-retry-applies-twice](stalled-retry-applies-twice.md): A retry ran again what had stalled midway.
 - [state-of-unreleased-placement](state-of-unreleased-placement.md): `crank state` looked on the wrong kernel, after a refused deploy with other `vats`.
 - [stored-values-change](stored-values-change.md): Some stored values came back as other values.
+- [stranded-while-leaving](stranded-while-leaving.md): No bug of the system. The simulator overlooked a leaving replica that lacked its checkpoint.
 - [stranger-fills-memory](stranger-fills-memory.md): Connections with no token filled a node's memory.
 - [strangers-fill-the-lobby](strangers-fill-the-lobby.md): Silent connections kept newcomers from a node that had no cluster yet.
 - [successor-inherits-lost-changes](successor-inherits-lost-changes.md): After lost batches, an actor had the amounts of another of the same name.

@@ -223,6 +223,12 @@ impl Run {
         {
             return;
         }
+        // One that is on its way out of the group is no excuse: the remedy that the operator is told must work.
+        if !has_reopened(self) && self.nemesis.give_up_stranded(&mut self.world) {
+            self.pass(PATIENCE, |run| run.world.shape.node_ids().all(|it| run.world.is_up(it)));
+            self.nemesis.vouch(&mut self.world);
+            self.pass(PATIENCE, has_reopened);
+        }
         assert!(has_reopened(self), "the cluster does not reopen{}", self.world.describe());
         self.world.probes.reach(Probe::KernelReopened);
 

@@ -115,6 +115,19 @@ impl Nemesis {
         }
     }
 
+    /// Gives up each replica that `crank vouch` names for lacking its checkpoint. Returns whether there was one.
+    pub fn give_up_stranded(&mut self, world: &mut World) -> bool {
+        let shut = self.shut.keys().filter(|&&kernel| world.leader(kernel).is_none());
+        let stranded: Vec<_> = shut
+            .flat_map(|&kernel| world.stranded(kernel).into_iter().map(move |node| (kernel, node)))
+            .collect();
+        for &(kernel, node) in &stranded {
+            world.tell(format_args!("n{node} k{kernel} is stranded, and is given up"));
+            self.swap_replica(world, (kernel, node), Disk::default());
+        }
+        !stranded.is_empty()
+    }
+
     /// Moves the data of a replica that was left out away, as it asks.
     pub(super) fn clear_away(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
         world.tell(format_args!("n{node} k{kernel} was left out, and is cleared away"));

@@ -13,6 +13,7 @@ use crate::shape::ms;
 use crate::{App, Death, Disk, Optimize, Shape};
 
 mod late;
+mod stranded;
 
 const KERNEL: KernelId = KernelId(0);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];

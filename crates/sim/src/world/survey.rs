@@ -85,15 +85,25 @@ impl World {
         self.judge.adjourned
     }
 
-    /// Whether a replica's log goes on from a checkpoint that none of its group has, and it says so.
+    /// Whether a wanted replica's log goes on from a checkpoint that none of its group has, and it says so.
     pub(crate) fn is_stranded(&self, kernel: KernelId) -> bool {
-        let statuses = self.statuses(kernel);
-        statuses.iter().any(|(node, status)| {
+        !self.stranded_among(kernel, &self.statuses(kernel)).is_empty()
+    }
+
+    /// The replicas, wanted or not, whose logs go on from a checkpoint that no other has, and that say so.
+    pub(crate) fn stranded(&self, kernel: KernelId) -> Vec<NodeId> {
+        let all = self.shape.node_ids().filter_map(|node| Some((node, self.status(node, kernel)?)));
+        self.stranded_among(kernel, &all.collect::<Vec<_>>())
+    }
+
+    fn stranded_among(&self, kernel: KernelId, group: &[(NodeId, ReplicaStatus)]) -> Vec<NodeId> {
+        let stranded = group.iter().filter(|(node, status)| {
             let log = self.machines[node].log.synced.get(&kernel);
             let first = log.and_then(|log| log.entries.first()).map(|first| first.position.index);
-            statuses.iter().all(|(_, peer)| first > Some(peer.checkpoint.next()))
+            group.iter().all(|(_, peer)| first > Some(peer.checkpoint.next()))
                 && status.reason.as_ref().is_some_and(|it| it.contains("loading a checkpoint"))
-        })
+        });
+        stranded.map(|&(node, _)| node).collect()
     }
 
     /// Panics unless every replica can produce the whole of the true log.
