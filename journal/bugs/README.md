@@ -342,6 +342,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
+- [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a helper in a list overtakes the bare calls before it.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.

@@ -16,7 +16,7 @@ An effect is a change of the stored bytes, and a hash map has another order each
 
 The Rust SDK sorts the members of hash maps and sets, in rows too. Both SDKs compare the state with what they would have written before the handler ran. If only the bytes differ from those stored, they are stored as bookkeeping, which is no effect.
 That comparison alone is not enough, since to insert a member that is there already can make a set grow and change its order. Serde does not say that a flattened map is a hash map, so only the comparison covers that.
-To write a row with another shape than the stored one is still an effect.
+Rows of another shape were left to [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md).
 
 ## Test
 

@@ -1,0 +1,32 @@
+# A row that was written back unchanged after an upgrade counted as an effect, so its undo made money
+
+Reproductions: `row-shape-fakes-an-effect` and `migrated-row-fakes-an-effect`, with real nodes.
+
+Found by an independent tester of the fix of [hash-map-fakes-an-effect](hash-map-fakes-an-effect.md).
+
+## How it showed
+
+A charge read an invoice, found it paid and wrote it back. After an upgrade that migrated the rows, or only reordered their members, the saga's failure sent the refund for that charge.
+
+## Cause
+
+An effect is a change of the stored bytes, and only the root value was compared with what this code would have written.
+
+## Fix
+
+When a write replaces a row, the kernel compares the two (`rewrite.rs`), after it has migrated the old one and sorted the members of structs. If they are equal, the write is bookkeeping. An upgrade that adds or drops a member needs a migration.
+A map keeps its order unless the schema names all of its keys as members, since a handler can see that order.
+If the migration fails, or the crank's comparisons have used as much fuel as its conversions may, the write is an effect, as it was. So is a new order more than 16 levels deep.
+
+## Test
+
+`rewrites::a_row_that_is_only_migrated_or_has_its_members_reordered_is_no_effect`. `rewrites::to_reorder_the_keys_of_a_record_is_an_effect` guards the other side.
+
+## Cost
+
+A write over a row of an earlier shape runs its migrations once more, which changes the fuel and the hashes of such batches. A write over a row of the same length adds up the bytes of both, and pays fuel to sort them if the sums are equal. Format 5 was not yet released.
+
+## Still open
+
+A Rust row with a `#[serde(flatten)]` hash map has another order each time that it is written, which counts as an effect. Neither serde nor the schema tells it from a map whose order matters, so to sort either would lose a real change. An SDK that encoded each row again as it read it could tell, and that was not tried.
+`quirks::a_row_with_a_flattened_hash_map_is_no_effect_if_it_is_written_back_unchanged` is expected to fail.
