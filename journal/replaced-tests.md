@@ -342,3 +342,8 @@ That order must now stall with none sent. The order that TypeScript now gives th
 The simulator demanded that one vouch reopens a kernel whose only log, on a replica that is no longer wanted, goes on from a checkpoint that no replica has.
 [No system can do that](bugs/stranded-while-leaving.md) without giving up the kernel unasked. The operator now gives that replica up and vouches again, and every demand then stands.
 The new step is reached only where the seed would have failed, so no other seed's course has changed, and the excuse for a wanted replica is as it was. Nobody else has checked this.
+## Undos after a guess
+
+`undo::the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a_failed` demanded that the undo after a guessed call is sent if its crank fails, or if the next call fails.
+That was [the bug](bugs/guess-refunds-failed-charge.md): the same asks come from a handler whose undo stands before a call that had no effect. Those two cases must now stall with that undo unsent.
+Every case must stall as before, and one more must leave nothing. Nobody else has checked this.

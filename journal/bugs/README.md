@@ -80,6 +80,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [generic-variant-misread](generic-variant-misread.md): In Rust, a variant of a generic untagged enum arrived as another.
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
 - [given-up-history-erased-at-a-move](given-up-history-erased-at-a-move.md): History that a vouch gave up was deleted when its replica moved away.
+- [guess-refunds-failed-charge](guess-refunds-failed-charge.md): A read before two charges got a declined charge refunded.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [hash-map-fakes-an-effect](hash-map-fakes-an-effect.md): A call that changed nothing counted as an effect, so its undo made money.
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
@@ -290,6 +291,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
 - [ts-stale-list-refilled](ts-stale-list-refilled.md): In TypeScript, a list could be emptied and filled again from a stale copy.
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
+- [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [ts-walk-refuses-ordinary-code](ts-walk-refuses-ordinary-code.md): In TypeScript, the search for stale copies refused ordinary code.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
@@ -298,6 +300,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call took effect a second time.
 - [uncommitted-ack-hides-a-fork](uncommitted-ack-hides-a-fork.md): After a vouch, a payment reached nobody, with no incident, if its uncommitted batches took in an ack.
 - [uncommitted-message-dropped](uncommitted-message-dropped.md): After a vouch, a payment left its sender and reached nobody, with no incident.
+- [undo-count-stops-kernel](undo-count-stops-kernel.md): Undos on both sides of a point of no return stopped a kernel.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-sent-for-refused-change](undo-sent-for-refused-change.md): A write to a field got the undo of a refused change sent.
@@ -341,6 +344,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
+- [hold-stalls-later-refusal](hold-stalls-later-refusal.md): After any hold, a plain refusal at a split actor stalled.
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.

@@ -16,7 +16,7 @@ The first undo had no effect to cover, so the kernel read it as [standing before
 ## Fix
 
 Such a pairing is now a *guess*: when a call to that receiver has just returned with no effect, or when the undo is to the task's own actor, whose idle writes the kernel never sees.
-If the guessed call has an effect, it counts as just returned, so that the handler's next undo covers it. And a failure stalls. The example ends `stalled` and listed, with nothing charged.
+If the guessed call has an effect, it counts as just returned, so that the handler's next undo covers it. And a failure stalls. The example ends `stalled`, and its second refund is [listed and not sent](guess-refunds-failed-charge.md).
 The reproduction asks for `failed`, and so still reports that.
 
 Random handlers then found a sibling. One undo before two calls to its receiver was taken for the first, and sent although it was for the second, which had failed. That is a guess too.
@@ -30,4 +30,4 @@ To end it as `failed` was rejected. `read().await; undo(refund(1)); charge(1).aw
 ## Cost
 
 Two right forms now stall where they were `failed`, once their call has had an effect: an undo before its call that follows a read of the same actor, and an undo by way of the task's own actor before its call.
-If the next undo of such a handler also stands before its call, it is taken for the guessed one, and is sent whatever comes of its own. `undo_with` serves them all. A task's record is two bytes longer, within format 5.
+If the next undo of such a handler also stands before its call, it was at first [sent whatever came of its own](guess-refunds-failed-charge.md). `undo_with` serves them all. A task's record is two bytes longer, within format 5.

@@ -14,6 +14,7 @@
 //! An undo may also be for a step that has changed nothing: a call that has just returned, or a write that the kernel never saw.
 //! To attach such an undo to a call is a *guess*, as it is if another call to that receiver is left without one.
 //! If that call has an effect, the handler can still give it an undo, but a failure stalls.
+//! That undo may as well stand before the next call, so it is sent only if it is due either way. Otherwise it is only listed.
 //!
 //! A one-way message that an undo may be for gets a *receipt*: a reply that only the kernel hears. So the undo neither
 //! overtakes that message, nor is sent if it has failed.
@@ -116,11 +117,11 @@ pub(crate) struct Undos {
     just_returned: Vec<(CallId, Receiver)>,
     /// The receivers of those that have had no effect.
     just_idle: Vec<Receiver>,
-    /// The calls in flight that are covered only by a guess.
+    /// The calls that are covered only by a guess, and are in flight or have just returned.
     guessed: Vec<CallId>,
     /// Whether there is an effect that can no longer be covered.
     is_beyond_undo: bool,
-    /// The calls in flight whose undos are sent whatever comes of them, since nothing says which is whose.
+    /// The calls in flight whose undos are kept whatever comes of them, since nothing says which is whose.
     must_have_effects: Vec<CallId>,
     /// Whether an undo that waits for the next commit may be for changes that are committed already.
     is_in_doubt: bool,
@@ -156,15 +157,9 @@ impl Undos {
     }
 
     /// Takes the undos of a crank that is being committed, and marks which of its calls they cover.
-    /// `writes` counts its writes, timers and events. `has_held` says whether the task has ever taken a hold, and `open` are
-    /// the calls of its earlier cranks. Returns the place of the first undo.
-    pub fn commit(
-        &mut self,
-        crank: &mut Effects,
-        writes: usize,
-        has_held: bool,
-        open: &[OpenCall],
-    ) -> usize {
+    /// `writes` counts its writes, timers and events. `open` are the calls of the task's earlier cranks.
+    /// Returns the place of the first undo.
+    pub fn commit(&mut self, crank: &mut Effects, writes: usize, open: &[OpenCall]) -> usize {
         for heard in crank.heard.drain(..) {
             let is_it = |it: &Undo| it.is_plain_to(Receiver::Own) && it.message.checksum() == heard;
             remove_first(&mut self.list, is_it);
@@ -180,7 +175,7 @@ impl Undos {
             waiting.map(|undo| Undo { condition: Condition::None, ..undo }).collect();
         // Those that were in doubt are for changes, and so for no call.
         has_changes |= self.is_in_doubt && !waiting.is_empty();
-        let is_unclear = !waiting.is_empty() || OwnUndos::are_out_of_step(crank, writes, has_held);
+        let is_unclear = !waiting.is_empty() || OwnUndos::are_out_of_step(crank, writes);
         crank.undos.splice(..0, waiting);
         self.pair_with_messages(crank);
 
@@ -193,14 +188,13 @@ impl Undos {
             if crank.is_interlude && (self.is_in_doubt || !has_changes) {
                 undo.condition = Condition::NextCommit;
             } else if !has_changes && !self.cover_returned(|_| true) {
+                let guess = self.cover_guessed(|_| true);
                 let call = cover_call(&mut crank.calls, |_| true);
                 self.guessed.extend(call);
+                let is_only = own == 1 && crank.calls.iter().all(|call| call.covered);
                 match call {
-                    Some(call) if own == 1 && crank.calls.iter().all(|call| call.covered) => {
-                        undo.condition = Condition::EffectOf(call)
-                    }
-                    Some(call) => self.must_have_effects.push(call),
-                    None => self.has_spare = true,
+                    Some(call) => self.attach(undo, call, is_only, guess),
+                    None => self.has_spare |= guess.is_none(),
                 }
             }
         }
@@ -209,6 +203,7 @@ impl Undos {
         if !crank.calls.is_empty() {
             self.is_beyond_undo |= !self.just_returned.is_empty();
             self.just_returned.clear();
+            self.guessed.retain(|id| open.iter().chain(&crank.calls).any(|call| call.id == *id));
             self.just_idle.clear();
         }
         first
@@ -298,21 +293,31 @@ impl Undos {
         }
         let mut paired = Vec::new();
         for undo in crank.undos.iter_mut().filter(|undo| is_loose(undo)) {
-            if !self.cover_returned(|to| to == undo.to)
-                && !remove_first(&mut crank.sent_one_way, |to| *to == undo.to)
+            if self.cover_returned(|to| to == undo.to) {
+                continue;
+            }
+            let guess = self.cover_guessed(|to| to == undo.to);
+            if !remove_first(&mut crank.sent_one_way, |to| *to == undo.to)
                 && let Some(call) = cover_call(&mut crank.calls, |to| to == undo.to)
             {
-                paired.push((call, undo.to));
-                match counts[&undo.to] {
-                    (1, 1) => undo.condition = Condition::EffectOf(call),
-                    _ => self.must_have_effects.push(call),
-                }
+                paired.push((call, undo.to, guess.is_some() || self.just_idle.contains(&undo.to)));
+                self.attach(undo, call, counts[&undo.to] == (1, 1), guess);
             }
         }
-        for (call, to) in paired {
+        for (call, to, is_guessed) in paired {
             let has_rival = crank.calls.iter().any(|call| !call.covered && call.to == to);
-            self.guessed.extend((has_rival || self.just_idle.contains(&to)).then_some(call));
+            self.guessed.extend((has_rival || is_guessed).then_some(call));
         }
+    }
+
+    /// Has an undo wait for the call that it covers, if that is the only one of its crank that it could be for.
+    /// `guess` is a guessed call that has just returned, and that it may be for instead.
+    fn attach(&mut self, undo: &mut Undo, call: CallId, is_only: bool, guess: Option<CallId>) {
+        // To wait for a call that has ended is to be listed and never sent.
+        if let Some(call) = is_only.then_some(call).or(guess) {
+            undo.condition = Condition::EffectOf(call);
+        }
+        self.must_have_effects.extend((!is_only || guess.is_some()).then_some(call));
     }
 
     /// Whether an undo of the crank under way is to another actor, a call to which has just returned.
@@ -345,8 +350,13 @@ impl Undos {
         {
             self.list.push(revert);
         }
-        for undo in crank.undos.drain(..).filter(|undo| spare[&undo.to] >= 0) {
-            self.cover_returned(|to| to == undo.to);
+        for mut undo in crank.undos.drain(..).filter(|undo| spare[&undo.to] >= 0) {
+            // After a guessed call, it may be for a call that the crank never came to make.
+            if !self.cover_returned(|to| to == undo.to)
+                && let Some(guess) = self.cover_guessed(|to| to == undo.to)
+            {
+                undo.condition = Condition::EffectOf(guess);
+            }
             self.list.push(undo);
         }
     }
@@ -367,7 +377,7 @@ impl Undos {
             | Verdict::Failed(_)
             | Verdict::FailedAtOnce(..) => {
                 self.is_beyond_undo |= must_have_effects;
-                self.list.retain(|undo| !attached(undo));
+                self.list.retain(|undo| must_have_effects || !attached(undo));
             }
             Verdict::Returned { effects: true, .. } if call.covered => {
                 self.list
@@ -375,7 +385,10 @@ impl Undos {
                     .filter(|undo| attached(undo))
                     .for_each(|undo| undo.condition = Condition::None);
                 self.is_beyond_undo |= is_guessed;
-                self.just_returned.extend((is_guessed && !is_late).then_some((call.id, call.to)));
+                if is_guessed && !is_late {
+                    self.just_returned.push((call.id, call.to));
+                    self.guessed.push(call.id);
+                }
             }
             Verdict::Returned { .. } if !is_late => self.just_returned.push((call.id, call.to)),
             // Nobody knows how much of a stalled call has happened, so its undo is left to an operator.
@@ -391,12 +404,19 @@ impl Undos {
         self.list.iter().try_for_each(|undo| undo.message.check())
     }
 
-    /// Covers one call that has just returned from such a receiver, and says whether there was one.
+    /// Covers one call that has just returned from such a receiver and is not guessed, and says whether there was one.
     fn cover_returned(&mut self, is_it: impl Fn(Receiver) -> bool) -> bool {
-        remove_first(&mut self.just_returned, |(_, to)| is_it(*to))
+        remove_first(&mut self.just_returned, |(id, to)| is_it(*to) && !self.guessed.contains(id))
     }
 
-    /// The same for the call to the task's own actor whose reply has resumed a crank.
+    /// Covers one that is guessed, and returns it.
+    fn cover_guessed(&mut self, is_it: impl Fn(Receiver) -> bool) -> Option<CallId> {
+        let is_it = |(id, to): &(CallId, Receiver)| is_it(*to) && self.guessed.contains(id);
+        let place = self.just_returned.iter().position(is_it)?;
+        Some(self.just_returned.remove(place).0)
+    }
+
+    /// Covers the call to the task's own actor whose reply has resumed a crank.
     fn cover_resuming_call(&mut self, crank: &Effects) -> bool {
         let is_it = |(call, to): &_| Some(*call) == crank.resumed_by && *to == Receiver::Own;
         remove_first(&mut self.just_returned, is_it)
@@ -414,6 +434,8 @@ pub(crate) struct OwnUndos {
     paired_sends: usize,
     /// The receivers of the undos that may be for a message to come.
     unpaired: Vec<Receiver>,
+    /// Whether the crank has taken or ended a hold.
+    pub has_hold: bool,
 }
 
 impl OwnUndos {
@@ -433,16 +455,22 @@ impl OwnUndos {
         }
     }
 
+    /// The point of no return. What the crank has done so far is paired with no undo.
+    pub fn forget(crank: &mut Effects, writes: usize) {
+        crank.own_undos = Self { has_hold: crank.own_undos.has_hold, ..Self::default() };
+        crank.own_undos.changes = Some(Self::count_changes(crank, writes));
+    }
+
     pub fn note_send(&mut self, to: Receiver) {
         self.paired_sends += usize::from(remove_first(&mut self.unpaired, |it| *it == to));
     }
 
     /// Whether an undo has followed no change, or the changes are no longer those that the last has followed.
     /// The writes of a hold look like changes, though one that is released needs no undo.
-    fn are_out_of_step(crank: &Effects, writes: usize, has_held: bool) -> bool {
-        let Self { changes, is_any_ahead, .. } = crank.own_undos;
+    fn are_out_of_step(crank: &Effects, writes: usize) -> bool {
+        let Self { changes, is_any_ahead, has_hold, .. } = crank.own_undos;
         is_any_ahead
-            || changes.is_some_and(|it| has_held || it != Self::count_changes(crank, writes))
+            || changes.is_some_and(|it| has_hold || it != Self::count_changes(crank, writes))
     }
 
     fn count_changes(crank: &Effects, writes: usize) -> usize {

@@ -156,6 +156,10 @@ export class Call<T> implements PromiseLike<T> {
     call.spend();
   }
 
+  static isToType(call: Call<unknown>, actorType: string): boolean {
+    return call.target.actorType === actorType;
+  }
+
   private sendForReply(): void {
     const start = this.dispatch(Ask.Call);
     writeByte(this.timeoutMs === undefined ? 0 : 1);

@@ -111,7 +111,8 @@ export const ctx = {
    */
   undo(undo: Call<unknown>): void {
     // The escrow may end this crank early, and the kernel must then know which changes each undo has followed.
-    if (!state.isBranch() && current().type.escrow?.isSplit) state.saveSoFar();
+    const { type } = current();
+    if (Call.isToType(undo, type.name) && !state.isBranch() && type.escrow?.isSplit) state.saveSoFar();
     registerUndo(Ask.Undo, undo);
   },
 

@@ -96,6 +96,32 @@ fn nor_is_a_hold_that_was_released() {
 }
 
 #[test]
+fn nor_is_the_release_of_an_earlier_cranks_hold() {
+    assert_right_or_stalled(500, "release_later undo apply");
+}
+
+fn assert_refused_cleanly(steps: &str) {
+    for is_at_home in [false, true] {
+        for (fate, left, _) in regret(is_at_home, 500, steps) {
+            assert_eq!(left, 100, "an amount stays taken");
+            fate.failure();
+        }
+    }
+}
+
+#[test]
+fn a_hold_of_an_earlier_crank_does_not_stall_a_refusal() {
+    assert_refused_cleanly("commit undo_one wait one undo_one apply");
+}
+
+/// This is the known issue `hold-stalls-later-refusal`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "an amount stays taken")]
+fn nor_does_a_hold_that_was_just_committed() {
+    assert_refused_cleanly("commit undo_one apply");
+}
+
+#[test]
 fn an_undo_that_was_in_doubt_is_not_taken_for_a_later_call() {
     assert_right_or_stalled(500, "undo_one one try read");
 }

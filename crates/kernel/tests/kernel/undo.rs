@@ -253,9 +253,10 @@ fn the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a
     let idle_write = vec![Add(0), Undo(a.clone(), vec![Add(0)])];
     for idle in [idle_call.clone(), idle_write, [idle_call.clone(), idle_call].concat()] {
         for (rest, left) in [
-            (vec![add(&b), release(&b)], 0),
+            (vec![add(&b), release(&b)], 1),
             (vec![add(&b), release(&b), Sleep(1)], 0),
-            (vec![add(&b), release(&b), Call(b.clone(), vec![Refuse])], 0),
+            (vec![add(&b), release(&b), Call(b.clone(), vec![Refuse])], 1),
+            (vec![add(&b), release(&b), add(&b), release(&b), Sleep(1)], 0),
             (vec![add(&b)], 1),
         ] {
             let (script, before) = ([idle.clone(), rest, vec![Refuse]].concat(), cluster.count(&b));
@@ -270,6 +271,37 @@ fn the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a
             assert_eq!(cluster.count(&b), before);
         }
     }
+}
+
+#[test]
+fn an_undo_that_may_stand_before_a_call_without_effect_is_listed_and_not_sent() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let charge = |amount| Call(b.clone(), vec![Add(amount)]);
+    let direct = |amount: i64| Undo(b.clone(), vec![Add(-amount)]);
+    let by_own = |amount: i64| Undo(a.clone(), vec![charge(-amount)]);
+    for undo in [&direct as &dyn Fn(i64) -> _, &by_own] {
+        for pairs in 1..=3 {
+            for last in [vec![Call(b.clone(), vec![Add(100), Refuse])], vec![], vec![charge(100)]] {
+                let mut script = vec![Call(b.clone(), vec![Count])];
+                (0..pairs).for_each(|_| script.extend([undo(1), charge(1)]));
+                script.extend([vec![undo(100)], last, vec![Refuse]].concat());
+                println!("{script:?}");
+                cluster.perform(&a, &script).stall();
+                assert_eq!(cluster.count(&b), 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_message_is_not_paired_twice_across_the_point_of_no_return() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let send = Send(b.clone(), vec![Add(1)]);
+    for before in [[send.clone(), release(&b)], [release(&b), send]] {
+        let after = vec![NoReturn, release(&b), Add(1), release(&a), add(&b)];
+        cluster.perform(&a, &[before.to_vec(), after].concat()).bytes();
+    }
+    assert_eq!([&a, &b].map(|id| cluster.count(id)), [2, 4]);
 }
 
 #[test]

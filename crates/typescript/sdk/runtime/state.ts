@@ -35,6 +35,9 @@ let first: string | undefined;
 /** Stands for fields that could not be stored as they are. */
 const UNFIT = "unfit";
 let isBeginning = false;
+/** Whether the handler has set a field since this crank last stored them, and whether it has an object of theirs, which it can change unseen. */
+let isSet = false;
+let isShared = false;
 
 /** The fields, and the handler's `this`, through which it reaches them. */
 let fields: any;
@@ -148,7 +151,7 @@ export function save(): void {
 
 /** Stores the fields in the middle of a crank, unless they are half changed and do not fit their types. */
 export function saveSoFar(): void {
-  if (standing !== Standing.Live || !isWatched()) return;
+  if (standing !== Standing.Live || !isWatched() || !(isSet || isShared)) return;
   const start = begin();
   try {
     writeValue(scene.type.state, fields, "state");
@@ -157,13 +160,15 @@ export function saveSoFar(): void {
   }
   const now = digestFrom(start + 3);
   seek(start);
-  save();
+  if (now !== first) save();
   first = now;
+  isSet = false;
 }
 
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
   first = undefined;
+  isSet = isShared = false;
   if (self === undefined) return;
   if (standing === Standing.Destroyed) [fieldsRead, rowsRead, rowsWritten].forEach((readings) => readings.forget());
   unnoted(sealAndFreeze);
@@ -211,21 +216,29 @@ export function checkAlive(): void {
 /** Stands between a handler and its fields. */
 const WATCH: ProxyHandler<any> = {
   get(target, name: string, receiver) {
-    if (isField(name)) fieldsRead.note(name);
-    return Reflect.get(target, name, receiver);
+    if (!isField(name)) return Reflect.get(target, name, receiver);
+    fieldsRead.note(name);
+    return share(Reflect.get(target, name, receiver));
   },
   set(target, name: string, value, receiver) {
     if (!isField(name)) return Reflect.set(target, name, value, receiver);
     checkAlive();
     fieldsRead.checkWrite(name, value === undefined);
     if (isRewritten(name)) fieldsRead.note(name);
-    return Reflect.set(target, name, value);
+    isSet = true;
+    return Reflect.set(target, name, share(value));
   },
   deleteProperty(target, name: string) {
     if (isField(name)) fieldsRead.checkWrite(name, true);
+    isSet = true;
     return Reflect.deleteProperty(target, name);
   },
 };
+
+function share(value: unknown): unknown {
+  if (typeof value === "object" && value !== null) isShared = true;
+  return value;
+}
 
 /** A handler may well finish without its actor. One that is absent begins anew, if it can, only once a field or a table is used. */
 function isField(name: string): boolean {

@@ -107,6 +107,7 @@ impl Host for Actor<'_> {
             }
             Ask::CancelTimer(timer) => answer.push(self.timers.contains(&timer.0).into()),
             Ask::Destroy => (self.root, self.rows) = Default::default(),
+            Ask::Kernels => answer.push(2),
             Ask::Random => answer.extend([self.asks.len() as u8; 32]),
             Ask::Range { .. } => {
                 let row = |((_, key), value): (&(String, Vec<u8>), &Option<Vec<u8>>)| {

@@ -155,6 +155,30 @@ fn the_largest_state_takes_the_largest_argument_whatever_its_stored_bytes() {
 }
 
 #[test]
+fn an_undo_at_a_split_actor_stores_the_fields_only_if_it_may_be_for_a_change_to_them() {
+    let module = load(&probe(), Optimize::None);
+    let mut depot = Actor::new(&module, "depot");
+    depot.call("stock", NONE).result().unwrap();
+    for method in ["untouched", "set_once", "elsewhere"] {
+        let [one, twenty] = [1, 20].map(|undos| {
+            let outcome = depot.call(method, &json!(undos));
+            outcome.result().unwrap();
+            outcome.run.fuel_used
+        });
+        assert!(twenty < 2 * one, "{method}: {one} fuel for one undo, {twenty} for twenty");
+    }
+
+    // An object of theirs can be changed with no further use of `this`.
+    let kept = depot.call("kept", NONE);
+    let asks = kept.asks.iter().filter_map(|ask| match postcard::from_bytes(ask).unwrap() {
+        Ask::SetRoot(_) => Some('s'),
+        Ask::Undo(_) => Some('u'),
+        _ => None,
+    });
+    assert!(asks.collect::<String>().starts_with("susu"));
+}
+
+#[test]
 fn what_finds_no_room_is_not_sent() {
     let module = load(&probe(), Optimize::None);
     let run = Delivery::start("essay.shout", NONE, &json!(3_300_000)).run(&module);

@@ -55,3 +55,35 @@ export class Pad {
     notes.set("late", 1);
   }
 }
+
+@actor({ splitAbove: 1000 })
+export class Depot {
+  catalog: string[] = [];
+  sales = 0;
+
+  @method stock(): void {
+    for (let item = 0; item < 1000; item++) this.catalog.push(`item ${item}`);
+    ctx.escrow.split();
+  }
+
+  @method untouched(undos: number): void {
+    while (undos-- > 0) ctx.undo(ctx.me(Depot).stock());
+  }
+
+  @method set_once(undos: number): void {
+    this.sales++;
+    this.untouched(undos);
+  }
+
+  @method elsewhere(undos: number): void {
+    for (; undos > 0; undos--, this.sales++) ctx.undo(ctx.actor(Pad, "p").end());
+  }
+
+  @method kept(): void {
+    const { catalog } = this;
+    for (const item of ["one", "two"]) {
+      catalog.push(item);
+      ctx.undo(ctx.me(Depot).stock());
+    }
+  }
+}

@@ -126,6 +126,12 @@ impl Shop {
                 }
                 "try" => _ = ctx.escrow().apply(changes).await,
                 "release" => ctx.escrow().hold([("stock", -1)]).await?.release().await,
+                "commit" => ctx.escrow().hold([("stock", -1)]).await?.commit().await,
+                "release_later" => {
+                    let hold = ctx.escrow().hold([("stock", -1)]).await?;
+                    ctx.yield_now().await;
+                    hold.release().await;
+                }
                 "read" => _ = ctx.actor::<Till>("mirror").caller().await?,
                 "join" => {
                     let beside = ctx.yield_now();

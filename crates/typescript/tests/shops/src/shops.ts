@@ -86,7 +86,12 @@ export class Shop {
       else if (step === "undo_one") ctx.undo(ctx.me(Shop).change({ ...order, changes: [["stock", 1n]] }));
       else if (step === "try") await ctx.escrow.apply(changes).catch(() => {});
       else if (step === "release") await (await ctx.escrow.hold({ stock: -1 })).release();
-      else if (step === "read") await ctx.actor(Till, "mirror").caller();
+      else if (step === "commit") await (await ctx.escrow.hold({ stock: -1 })).commit();
+      else if (step === "release_later") {
+        const hold = await ctx.escrow.hold({ stock: -1 });
+        await ctx.sleep(0);
+        await hold.release();
+      } else if (step === "read") await ctx.actor(Till, "mirror").caller();
       else if (step === "join") await Promise.all([ctx.sleep(0), ctx.escrow.apply(changes)]);
       else if (step === "send") ctx.actor(Till, "mirror").locate(ctx.id).send();
       else if (step === "undo_send") ctx.undo(ctx.actor(Till, "mirror").locate(ctx.id));
