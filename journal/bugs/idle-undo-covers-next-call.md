@@ -23,6 +23,9 @@ Random handlers then found a sibling. One undo before two calls to its receiver 
 
 To end it as `failed` was rejected. `read().await; undo(refund(1)); charge(1).await?; undo(refund(100)); fail`, whose undos stand before their calls, makes the same asks, and there the second refund is for nothing.
 
+The guess first made `undo(me.refund()); fetch(..); fail` stall too, which `outbound::a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left` found. A call to the outside can have no other undo than one to the own actor.
+So that guess stands unless a further such undo follows the call (`fetches::an_undo_before_a_call_out_covers_it_unless_another_follows`). If its author gave the call no undo at all, one for an idle write just before it is still taken for the call's.
+
 ## Test
 
 `undo::the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a_failed` and `an_undo_before_two_calls_is_not_taken_for_the_first`. Each was seen to fail without the fix.

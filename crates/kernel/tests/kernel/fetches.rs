@@ -136,6 +136,22 @@ fn a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_
 }
 
 #[test]
+fn an_undo_before_a_call_out_covers_it_unless_another_follows() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    let undo = || Step::Undo("a".into(), vec![]);
+    let ends =
+        [vec![], vec![Step::Sleep(1)], vec![undo()], vec![undo(), Step::Sleep(1)]].map(|rest| {
+            let ticket =
+                cluster.begin("a", &[vec![undo(), post()], rest, vec![Step::Refuse]].concat());
+            keys(&mut cluster, 1);
+            cluster.pass_time(10);
+            cluster.wait(ticket)
+        });
+    let [at_once, later, followed, followed_later] = ends;
+    let _ = (at_once.failure(), later.failure(), followed.stall(), followed_later.stall());
+}
+
+#[test]
 fn a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_used_anew() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     let uuid = (u128::from(cluster.time.0) << 80 | 0x7000_8000 << 48).to_be_bytes();
