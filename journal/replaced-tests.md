@@ -335,15 +335,27 @@ every module without a maximum holds 64 MiB of pristine memory, so the first cou
 ## The pardon for the root value
 
 `bad_input::interludes` demanded that a write, two undos and then the root's write fail cleanly with both undos sent. That was [the bug](bugs/undo-sent-for-refused-change.md): the second undo may be for the change to come.
-That order must now stall with none sent. The order that TypeScript now gives the same handler must fail cleanly with both, and four more must stall. Nobody else has checked this.
+That order must now stall with none sent. The order that TypeScript now gives the same handler must fail cleanly with both, and four more must stall. An independent check read this: *as strict*.
 
 ## A stranded replica that is leaving
 
 The simulator demanded that one vouch reopens a kernel whose only log, on a replica that is no longer wanted, goes on from a checkpoint that no replica has.
 [No system can do that](bugs/stranded-while-leaving.md) without giving up the kernel unasked. The operator now gives that replica up and vouches again, and every demand then stands.
-The new step is reached only where the seed would have failed, so no other seed's course has changed, and the excuse for a wanted replica is as it was. Nobody else has checked this.
+The new step is reached only where the seed would have failed, so no other seed's course has changed, and the excuse for a wanted replica is as it was.
+An independent check read this: *the old demand was wrong, and the new one is as strict* wherever the documents promise a reopening. Like the old excuse, it does not ask why no checkpoint is left.
+
 ## Undos after a guess
 
 `undo::the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a_failed` demanded that the undo after a guessed call is sent if its crank fails, or if the next call fails.
 That was [the bug](bugs/guess-refunds-failed-charge.md): the same asks come from a handler whose undo stands before a call that had no effect. Those two cases must now stall with that undo unsent.
-Every case must stall as before, and one more must leave nothing. Nobody else has checked this.
+Every case must stall as before, and one more must leave nothing.
+An independent check read this: *the two old cases were wrong, and the new ones are as strict*, though they accept a worse outcome for those handlers. They check the stall and the count, and not that the undo is listed.
+
+## The order of a TypeScript list
+
+Three forms of `post::no_message_overtakes_a_call_that_was_awaited_before_it` moved to a test that is expected to fail. An independent check read that: *not as strict, and no replacement*.
+The fix that they tested [was undone](bugs/ts-await-is-overtaken.md#still-open), and its bug is listed as open.
+
+## A third read at the home
+
+`combined::tests` now answers one more read in each pass, and the TypeScript tests' host answers draws and requests. Independent checks read these: *as strict*.

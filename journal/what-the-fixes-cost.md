@@ -5,20 +5,20 @@ Each [bug's file](bugs/README.md) has its own cost. This is their sum, against `
 ## Speed
 
 Three alternating runs on one machine of 32 cores that ran nothing else, with three nodes. All three figures are given, in order. Both builds are `cargo xtask build --quick`, since the counts that
-the full build optimises by are older than the fixes. So the figures are lower than those of [performance.md](../docs/performance.md), and only their ratios mean much. There were two such
-comparisons: with `190d043`, which has most fixes of lost data and wrong answers, and with `bb79001`, which also has those of work that stops. Every answer was right in every run.
+the full build optimises by are older than the fixes. So the figures are lower than those of [performance.md](../docs/performance.md), and only their ratios mean much. There were three such
+comparisons: with `190d043`, which has most fixes of lost data and wrong answers, with `bb79001`, which also has those of work that stops, and with `6fe546c`, which lacks only the last few. Every answer was right in every run.
 
-| `bench/run` | Figure | `72f2b53` | `190d043` | `72f2b53` again | `bb79001` |
-|---|---|---|---|---|---|
-| `saturate-wide --seconds 10` | Thousands settled a second | 125, 136, 141 | 100, 109, 117 | 143, 146, 160 | 90, 93, 104 |
-| | µs of CPU a settlement | 204, 194, 192 | 254, 249, 238 | 191, 184, 173 | 313, 306, 275 |
-| `peak --seconds 15 --contracts 500000` | Thousands settled a second, of about 134 that are offered | 119, 138, 134 | 104, 103, 107 | 132, 135, 134 | 59, 78, 89 |
-| | p99 in ms | 5,571, 2,056, 128 | 7,700, 8,258, 8,028 | 1,679, 115, 140 | 26,477, 15,794, 13,304 |
-| `paced-reads --seconds 10`: busy firms are read as often as they trade | p99 of trades in ms | 22, 21, 13 | 29, 21, 21 | 13, 12, 11 | 29, 23, 22 |
-| | p99 of reads in ms | 26, 25, 18 | 51, 34, 33 | 16, 17, 14 | 53, 38, 35 |
+| `bench/run` | Figure | `72f2b53` | `190d043` | `72f2b53` again | `bb79001` | `72f2b53` again | `6fe546c` |
+|---|---|---|---|---|---|---|---|
+| `saturate-wide --seconds 10` | Thousands settled a second | 125, 136, 141 | 100, 109, 117 | 143, 146, 160 | 90, 93, 104 | 134, 135, 138 | 80, 82, 86 |
+| | µs of CPU a settlement | 204, 194, 192 | 254, 249, 238 | 191, 184, 173 | 313, 306, 275 | 206, 201, 199 | 356, 356, 337 |
+| `peak --seconds 15 --contracts 500000` | Thousands settled a second, of about 134 that are offered | 119, 138, 134 | 104, 103, 107 | 132, 135, 134 | 59, 78, 89 | 136, 134, 134 | 58, 62, 71 |
+| | p99 in ms | 5,571, 2,056, 128 | 7,700, 8,258, 8,028 | 1,679, 115, 140 | 26,477, 15,794, 13,304 | 399, 112, 100 | 27,656, 22,413, 21,758 |
+| `paced-reads --seconds 10`: busy firms are read as often as they trade | p99 of trades in ms | 22, 21, 13 | 29, 21, 21 | 13, 12, 11 | 29, 23, 22 | 48, 12, 12 | 24, 24, 32 |
+| | p99 of reads in ms | 26, 25, 18 | 51, 34, 33 | 16, 17, 14 | 53, 38, 35 | 57, 15, 15 | 41, 40, 62 |
 
-A settlement now takes about two thirds more CPU, and over a third fewer are made at saturation. This machine barely carried the peak of 150,000 requests a second before, and now falls far short of it.
-In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `unknown`. We have not looked for which fixes cost the most. One likely cause is that
+A settlement now takes about three quarters more CPU, and about two fifths fewer are made at saturation. This machine barely carried the peak of 150,000 requests a second before, and now falls far short of it.
+In the worst run at that peak, 2,010 attempts were refused and 2,420 ended as `unknown`. We have not looked for which fixes cost the most. One likely cause is that
 [the compiler's optimiser is off](bugs/slow-instructions-outlast-fuel.md).
 
 ## Availability
@@ -55,6 +55,9 @@ These are the costs of the fixes that came with format 5. The runs above are old
 | A Rust argument or reply whose first reading refuses something | [One more reading and the making of its schema](bugs/mixed-keys-unsendable.md) if it does not fit, and otherwise [one more scan](bugs/number-keys-drop-a-field.md). Neither was measured |
 | Tidewater's module | [From 1.38 to 1.55 MB](bugs/plain-enum-variant-misread.md), and then [28 kB more](bugs/number-keys-drop-a-field.md) |
 | Messages | [Four more bytes](bugs/reply-finds-another-call.md) in each call and reply, and [12 more](bugs/messages-under-way-have-no-bound.md) in a reply with a result. Beyond 16 MiB of backlog, each is read twice more |
+
+More failures [stall](bugs/idle-undo-covers-next-call.md) where the pairing of an undo is a guess. Calls out of work from [before a restore](bugs/unsent-after-restore.md) count as effects even if they are turned down.
+Followers' reads [lag behind a fence](bugs/follower-read-passes-fence.md). After [two kernels have lost](bugs/double-vouch-repeats-work.md) the same request's batches, its later messages are given up and listed.
 
 ## Formats and protocols
 
@@ -98,10 +101,10 @@ These are the costs of the fixes that came with format 5. The runs above are old
 | In format 5 | Changes |
 |---|---|
 | Batches | The packets in them, and so their hashes |
-| A kernel's state | Calls, replies, open calls and repairs have a stamp. An incident has a lineage, a count of repairs and a mark for a timer, and a repair has a hash of its command. A reply with a result names its account. The head's favour, a task's taken rows, the limits that peers have told and the record of eras have new fields |
-| Streams | The same messages; two more pairs of lists in `Limits`; a tally of up to about 90 KiB more; two new packets, which ask for a search of history and answer it |
-| Results | What a vouch lists and writes off, which calls are refused and which timers put off for a backlog, who has the reserve, which undos follow a failed deposit, and which old tasks are held back |
+| A kernel's state | Calls, replies, open calls and repairs have a stamp. An incident has a lineage, a count for each call that repairs it and a mark for a timer. An origin has the mark of a restore, a call out says whether it may be a repeat, a task's undos note their guesses, a timer's number names its part, and a repair has a hash of its command. A reply with a result names its account. The head's favour, a task's taken rows, the limits that peers have told and the record of eras have new fields |
+| Streams | The same messages; two more pairs of lists in `Limits`; a tally of up to about 90 KiB more; two new packets, which ask for a search of history and answer it; the requests that may come again, in a tally; a reply for a repair that failed at once |
+| Results | What a vouch lists and writes off, which calls are refused and which timers put off for a backlog, who has the reserve, which undos follow a failed deposit or a guess, which writes are effects, and which old tasks are held back |
 | Guests | Still ABI 3. The SDKs' fixes reach an app when it is built again, and the schemas of Rust's checked types and untagged enums may then differ |
 | Disks and the shared store | Nothing but the format's number, and the batches and state that they hold |
-| Peers | Protocol 6: the orders `List` and `VouchAsListed` carry a list's number, and listed incidents have their repairs' stamps |
-| HTTP | `POST .../list` and `POST .../vouch` need `?list=N`, and `as_listed` is gone |
+| Peers | Protocol 6: the orders `List` and `VouchAsListed` carry a list's number, listed incidents and calls out have their new fields, and a list of apps has the other releases' types |
+| HTTP | `POST .../list` and `POST .../vouch` need `?list=N`, and `as_listed` is gone. An empty key is refused |

@@ -291,7 +291,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
 - [ts-stale-list-refilled](ts-stale-list-refilled.md): In TypeScript, a list could be emptied and filled again from a stale copy.
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
-- [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [ts-walk-refuses-ordinary-code](ts-walk-refuses-ordinary-code.md): In TypeScript, the search for stale copies refused ordinary code.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
@@ -349,5 +348,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a helper in a list overtakes the bare calls before it.
+- [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -26,3 +26,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 None.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix was only read besides.

@@ -25,3 +25,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 A follower's reads lag while a fence stands, for its lease at most. A combined read has one more step, beside its lifts, and may wait for another actor's fences. No message has changed.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. None of 2,758 reads of three split actors was wrong, through 25 kills and pauses.

@@ -29,3 +29,7 @@ A branch that has not heard yet, or has heard of a recovery since, still says th
 ## Cost
 
 `exists` reads a row at a branch, and the home reads its status again for a branch's change. That was not timed. Fuel and hashes change, and no format.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

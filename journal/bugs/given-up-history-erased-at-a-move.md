@@ -26,3 +26,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 Room in `given-up/`. An erasure that is cut short after it has deleted the manifest sets all that is left aside.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix was only read besides.

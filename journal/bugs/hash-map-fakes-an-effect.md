@@ -26,3 +26,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 A crank that may write encodes its actor's fields once more, so fuel and hashes change when an app is built again.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. But the fix had [caused a loss](ts-large-state-overruns.md), and [missed rows](row-shape-fakes-an-effect.md).

@@ -24,3 +24,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 The key of a dropped repair is known only to the logbook. After that, it would try once more.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The repairs held through 130 failed retries, restarts and a replay, but for [an early retry](early-retry-pays-twice.md).

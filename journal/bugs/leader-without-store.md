@@ -24,3 +24,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 Each follower of a busy kernel reads the store's tail every 15 s, and may write it. That of a quiet one reads it every 45 s.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix was only read besides.

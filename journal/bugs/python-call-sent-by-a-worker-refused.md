@@ -27,3 +27,7 @@ The test was seen to fail without the fix, and the reproduction no longer shows 
 ## Cost
 
 A refusal of a `Call` that was pickled is `unknown`, even if nobody else has sent it.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

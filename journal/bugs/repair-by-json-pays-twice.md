@@ -24,3 +24,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 The kernel depends on the crate `json`, so a change to its conversions can change a result.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The repairs held through 130 failed retries, restarts and a replay, but for [an early retry](early-retry-pays-twice.md).

@@ -24,3 +24,7 @@ Each of these tests was seen to fail without the fix.
 ## Cost
 
 A stored repair has 32 more bytes.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The repairs held through 130 failed retries, restarts and a replay, but for [an early retry](early-retry-pays-twice.md).

@@ -27,3 +27,7 @@ A merged actor is refused too, since its former branches may have timers. To let
 ## Cost
 
 Only a version with `split` can destroy an actor that has ever split, or a later one of the same name. Results changed, within format 5.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

@@ -31,3 +31,7 @@ No test reaches the failure in `resolve.rs`.
 ## Cost
 
 After such a rollback, a timer of the type that sets itself again stays on the new version, until a later one has `split`. A delivery to a branch looks up one more method. Results changed, within format 5.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

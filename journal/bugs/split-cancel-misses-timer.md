@@ -31,3 +31,7 @@ The reproduction was run again, changed to take that failure as an answer. No ca
 A timer that was set at a branch cannot be cancelled while the actor is whole. An app must set such a timer at the home or in the caller.
 
 A timer may skip one of its kernel's numbers, and one at a branch up to four for each kernel, which count towards [the 2^30 of an era](task-numbers-reused-after-vouch.md). So the numbers of timers, tasks and incidents changed, within format 5.
+
+## Independent check
+
+An independent tester tried both SDKs with real nodes, also across an upgrade and a rollback. No cancel missed in silence, and none stopped another's timer. The reproduction's set-up meets the new refusal, so that tester ran a copy which accepts it.

@@ -25,3 +25,7 @@ In TypeScript, an actor's class that is constructed in a handler gets tables of 
 ## Cost
 
 None.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

@@ -25,3 +25,7 @@ The reproduction showed the bug before the fix, and no longer does. No test here
 ## Cost
 
 None.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

@@ -23,4 +23,9 @@ If they turn out to be as they were last stored, they are encoded once and not s
 
 ## Cost
 
+None.
+
+## Still open
+
 A crank at a split home that has read a field which holds an object still encodes all fields once for each undo to its own actor, and twice if they have changed. With large fields it can still run out of fuel.
+Nothing more was tried, since such an object can be changed with no further use of `this`. `deliveries::an_undo_at_a_split_actor_does_not_encode_fields_that_were_only_read` is expected to fail.

@@ -267,3 +267,13 @@ fn assigning_a_new_table_fails_since_it_would_clear_no_rows() {
     let result = outcome.result();
     assert!(format!("{result:?}").contains("delete its rows"), "{result:?}");
 }
+
+#[test]
+#[should_panic(expected = "each undo has encoded the fields")]
+fn an_undo_at_a_split_actor_does_not_encode_fields_that_were_only_read() {
+    let module = load(&probe(), Optimize::None);
+    let mut depot = Actor::new(&module, "depot");
+    depot.call("stock", NONE).result().unwrap();
+    let [one, twenty] = [1, 20].map(|undos| depot.call("looked", &json!(undos)).run.fuel_used);
+    assert!(twenty < 2 * one, "each undo has encoded the fields");
+}

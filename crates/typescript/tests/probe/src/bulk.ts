@@ -75,6 +75,10 @@ export class Depot {
     this.untouched(undos);
   }
 
+  @method looked(undos: number): void {
+    if (this.catalog.length > 0) this.untouched(undos);
+  }
+
   @method elsewhere(undos: number): void {
     for (; undos > 0; undos--, this.sales++) ctx.undo(ctx.actor(Pad, "p").end());
   }
