@@ -41,7 +41,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [double-vouch-stalls-new-work](double-vouch-stalls-new-work.md): After a vouch for two kernels, new messages between them were given up.
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
-- [early-retry-pays-twice](early-retry-pays-twice.md): A repair that failed at once made the next one pay twice after a vouch or a restore.
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
 - [empty-key-joins-calls](empty-key-joins-calls.md): An empty key made two calls one.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
@@ -218,6 +217,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
 - [rollback-destroys-split-actor](rollback-destroys-split-actor.md): Code without an escrow destroyed a split actor, whose branches then sold for its successor.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
+- [rollback-row-fakes-an-effect](rollback-row-fakes-an-effect.md): After a rollback, a row that was written back unchanged counted as an effect.
 - [rollback-runs-on-branch](rollback-runs-on-branch.md): After a rollback of the version that added `split`, confirmed calls ran at a branch as if that were an actor, and vanished.
 - [rolled-back-type-cannot-be-paused](rolled-back-type-cannot-be-paused.md): After a rollback and a restart, actors of the new version's types could not be paused.
 - [rotten-entry-pins-log](rotten-entry-pins-log.md): One rotten entry kept all later log files from being freed.
@@ -304,6 +304,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-sent-for-refused-change](undo-sent-for-refused-change.md): A write to a field got the undo of a refused change sent.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
+- [undos-before-join-refund](undos-before-join-refund.md): Undos that stood before several calls of one crank refunded a charge that was declined.
 - [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that could not be listed stopped its node at every start.
 - [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
@@ -312,6 +313,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [unreadable-4xx-is-an-effect](unreadable-4xx-is-an-effect.md): A call that was turned down was undone, if the response could not be read.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
 - [unsent-after-double-vouch](unsent-after-double-vouch.md): After a vouch for two kernels, a payment that had been made was called `unsent`.
+- [unsent-after-repeated-retry](unsent-after-repeated-retry.md): After a vouch, a retry heard `unsent` of a payment that the lost retry had made.
 - [unsent-after-restore](unsent-after-restore.md): After a restore, a call that had been carried out was called `unsent`.
 - [unsent-after-restore-resent](unsent-after-restore-resent.md): After a restore, a payment that was sent again under its UUIDv7 was still called `unsent`.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent kept later history from the shared store.
@@ -343,6 +345,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
+- [early-retry-pays-twice](early-retry-pays-twice.md): A repair that failed at once made the next one pay twice after a vouch or a restore.
 - [hold-stalls-later-refusal](hold-stalls-later-refusal.md): After any hold, a plain refusal at a split actor stalled.
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.

@@ -25,3 +25,9 @@ Both were seen to fail without the fix.
 ## Cost
 
 A reply has a new kind, and a stored incident has a count for each call.
+
+## Still open
+
+An independent tester found that an attempt which has only asked another actor, and then fails, still counts (`early-retry-that-asks-pays-twice`). So the next one pays twice, and the first payment stays listed.
+The fix above was the attempt. To go further, a reply must say whether anything that the callee set off has called the outside, which none does. That was not built.
+`lost_tasks::nor_does_one_whose_first_attempt_has_only_asked_another_actor` is expected to fail.

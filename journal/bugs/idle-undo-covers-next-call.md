@@ -23,8 +23,9 @@ Random handlers then found a sibling. One undo before two calls to its receiver 
 
 To end it as `failed` was rejected. `read().await; undo(refund(1)); charge(1).await?; undo(refund(100)); fail`, whose undos stand before their calls, makes the same asks, and there the second refund is for nothing.
 
-The guess first made `undo(me.refund()); fetch(..); fail` stall too, which `outbound::a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left` found. A call to the outside can have no other undo than one to the own actor.
-So that guess stands unless a further such undo follows the call (`fetches::an_undo_before_a_call_out_covers_it_unless_another_follows`). If its author gave the call no undo at all, one for an idle write just before it is still taken for the call's.
+For a short time the guess stood for a call to the outside, since `outbound::a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left` demanded `failed` of `undo(me.refund()); fetch(..); fail`.
+An independent tester showed that a payment with no undo then stood behind a `failed`, after an idle write (`idle-undo-covers-payment`). The two make the same asks, so both stall now, and [that test was replaced](../replaced-tests.md#a-loose-undo-before-a-call-to-the-outside).
+`fetches::an_undo_that_may_be_for_an_idle_write_does_not_cover_a_call_out` guards it.
 
 ## Test
 

@@ -114,7 +114,13 @@ impl State {
             let name = incident.name_of(kind, &invocation);
             let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
             let lineage = incident.lineage_of(name, nth);
-            let origin = incident.origin.undoing();
+            let mut origin = incident.origin.undoing();
+            if incident.lost_run.is_some()
+                || self.eras.recoveries.last().is_some_and(|it| it.time >= incident.time)
+            {
+                // Lost batches may have made this call, and its calls to the outside.
+                origin.mark = !self.eras.mark;
+            }
             let body = Body::Start(Start { lineage, origin, written_for, ..start });
             let letter = Letter { source: incident.source(attempt), body };
             let lane = Lane { to, from: Sender::Vat(incident.vat) };

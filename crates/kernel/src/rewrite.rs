@@ -1,4 +1,4 @@
-//! Whether a write has only stored a row again in the way of a later version, which is no effect.
+//! Whether a write has only stored a row again in the way of another version, which is no effect.
 
 use std::collections::BTreeSet;
 
@@ -26,7 +26,7 @@ pub(crate) fn is_same_row(
     let migrated;
     let old = if was == is {
         old
-    } else if was < is && is == lens.program.shape_of(lens.actor.actor_type, Some(map)) {
+    } else if is == lens.program.shape_of(lens.actor.actor_type, Some(map)) {
         migrated = match lens.show(Some(map), before, fuel) {
             Ok(migrated) => migrated,
             Err(halt) => return halt.into_failure().map(|_| false),

@@ -136,12 +136,7 @@ impl Undos {
 
     /// Whether sending these undo calls would leave no effect.
     pub fn cover_all(&self) -> bool {
-        !self.is_beyond_undo && !self.has_bare_call()
-    }
-
-    /// Whether a call that has just returned has no undo, not even by a guess.
-    fn has_bare_call(&self) -> bool {
-        self.just_returned.iter().any(|(id, _)| !self.guessed.contains(id))
+        !self.is_beyond_undo && self.just_returned.is_empty()
     }
 
     /// Notes an effect that no undo will cover.
@@ -206,7 +201,7 @@ impl Undos {
         let first = self.list.len();
         self.list.append(&mut crank.undos);
         if !crank.calls.is_empty() {
-            self.is_beyond_undo |= self.has_bare_call();
+            self.is_beyond_undo |= !self.just_returned.is_empty();
             self.just_returned.clear();
             self.guessed.retain(|id| open.iter().chain(&crank.calls).any(|call| call.id == *id));
             self.just_idle.clear();
@@ -337,10 +332,6 @@ impl Undos {
         self.list.retain(|undo| undo.condition != Condition::NextCommit || self.is_in_doubt);
         self.is_beyond_undo |= self.is_in_doubt;
 
-        if crank.undos.iter().any(|undo| undo.is_plain_to(Receiver::Own)) {
-            self.cover_guessed(|to| to == Receiver::Outside);
-        }
-
         // How many calls each receiver has to spare for its undos. A message that is rolled back leaves none.
         let mut spare = BTreeMap::<Receiver, isize>::new();
         self.just_returned.iter().for_each(|(_, to)| *spare.entry(*to).or_default() += 1);
@@ -387,14 +378,19 @@ impl Undos {
             | Verdict::FailedAtOnce(..) => {
                 self.is_beyond_undo |= must_have_effects;
                 self.list.retain(|undo| must_have_effects || !attached(undo));
+                // If no undo names it, any to its receiver may be its own. Those are listed and never sent.
+                let is_unnamed = must_have_effects && !self.list.iter().any(attached);
+                let is_in_doubt = |undo: &&mut Undo| is_unnamed && undo.is_plain_to(call.to);
+                for undo in self.list.iter_mut().filter(is_in_doubt) {
+                    undo.condition = Condition::EffectOf(call.id);
+                }
             }
             Verdict::Returned { effects: true, .. } if call.covered => {
                 self.list
                     .iter_mut()
                     .filter(|undo| attached(undo))
                     .for_each(|undo| undo.condition = Condition::None);
-                // A call to the outside can have no other undo, so that guess stands until a further one casts doubt on it.
-                self.is_beyond_undo |= is_guessed && call.to != Receiver::Outside;
+                self.is_beyond_undo |= is_guessed;
                 if is_guessed && !is_late {
                     self.just_returned.push((call.id, call.to));
                     self.guessed.push(call.id);
@@ -423,7 +419,6 @@ impl Undos {
     fn cover_guessed(&mut self, is_it: impl Fn(Receiver) -> bool) -> Option<CallId> {
         let is_it = |(id, to): &(CallId, Receiver)| is_it(*to) && self.guessed.contains(id);
         let place = self.just_returned.iter().position(is_it)?;
-        self.is_beyond_undo = true;
         Some(self.just_returned.remove(place).0)
     }
 

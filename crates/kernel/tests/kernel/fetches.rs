@@ -136,7 +136,7 @@ fn a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_
 }
 
 #[test]
-fn an_undo_before_a_call_out_covers_it_unless_another_follows() {
+fn an_undo_that_may_be_for_an_idle_write_does_not_cover_a_call_out() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     let undo = || Step::Undo("a".into(), vec![]);
     let ends =
@@ -148,7 +148,7 @@ fn an_undo_before_a_call_out_covers_it_unless_another_follows() {
             cluster.wait(ticket)
         });
     let [at_once, later, followed, followed_later] = ends;
-    let _ = (at_once.failure(), later.failure(), followed.stall(), followed_later.stall());
+    let _ = (at_once.stall(), later.stall(), followed.stall(), followed_later.stall());
 }
 
 #[test]
@@ -231,6 +231,23 @@ fn a_call_may_be_a_repeat_if_its_own_kernel_and_its_callers_have_both_lost_batch
     cluster.pass_time(1000);
     cluster.run_until(|cluster| !open(cluster).is_empty());
     assert!(open(&cluster)[0].may_be_repeat);
+}
+
+#[test]
+fn a_call_may_be_a_repeat_if_lost_batches_may_have_retried_its_letter() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    let script = vec![Step::Add(i64::MAX), Step::Add(-i64::MAX), post()];
+    cluster.tell("a", &[Step::Add(1), Step::Send("a".into(), script)]);
+    cluster.drain();
+    cluster.tell("a", &[Step::Add(-1)]);
+    let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
+    for is_repeat in [false, true] {
+        cluster.resolve(&letter, crank_kernel::Remedy::Retry);
+        cluster.run_until(|cluster| !open(cluster).is_empty());
+        assert_eq!(open(&cluster)[0].may_be_repeat, is_repeat);
+        cluster.lose(0, saved);
+        cluster.drain();
+    }
 }
 
 #[test]

@@ -183,6 +183,28 @@ fn nor_does_one_whose_first_attempt_fails_at_once() {
 }
 
 #[test]
+#[should_panic(expected = "it was paid twice")]
+fn nor_does_one_whose_first_attempt_has_only_asked_another_actor() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let guard = cluster.id_on(1, "puppet", "guard");
+    cluster.tell(&guard, &[Add(1)]);
+    let survives = cluster.batch(1);
+    cluster.tell(&guard, &[Add(-1)]);
+    let ask = Call(guard.clone(), vec![Add(i64::MAX), Add(-i64::MAX)]);
+    cluster.tell(&a, &[Call(b, vec![ask, Call(c.clone(), vec![Add(5)])])]);
+    cluster.drain();
+    cluster.lose(1, survives);
+    cluster.drain();
+    let incident = cluster.all_incidents().remove(0);
+    for _attempt in 0..2 {
+        cluster.resolve(&incident, Remedy::Call(incident.invocation.clone().unwrap()));
+        cluster.drain();
+        cluster.tell(&guard, &[Add(-1)]);
+    }
+    assert_eq!(cluster.count(&c), 5, "it was paid twice");
+}
+
+#[test]
 fn nor_does_one_who_copies_that_call_as_json() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     let survives = cluster.batch(1);

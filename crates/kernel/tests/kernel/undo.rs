@@ -437,3 +437,12 @@ fn a_message_that_has_an_undo_holds_up_no_success_and_makes_one_dead_letter() {
     cluster.pass_time(1_000_000);
     assert_eq!([0, 1].map(|kernel| cluster.incidents(kernel).len()), [0, 1]);
 }
+
+#[test]
+fn undos_before_several_calls_do_not_refund_one_that_was_declined() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let refund = |amount: i64| Undo(b.clone(), vec![Add(-amount)]);
+    let both = Join(vec![(b.clone(), vec![Add(1)]), (b.clone(), vec![Add(100), Refuse])]);
+    cluster.perform(&a, &[refund(1), refund(100), both, Refuse]).stall();
+    assert!(cluster.count(&b) >= 0, "a charge that was declined has been refunded");
+}

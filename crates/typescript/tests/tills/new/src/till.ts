@@ -14,7 +14,7 @@ function paid<T extends Bill>(bill: T, change: number): T {
   return { ...bill, due: bill.due - change, paid: bill.paid + change };
 }
 
-@actor({ retired: ["fill"] })
+@actor({ retired: ["fill", "rewrite", "rewriteAndFail"] })
 export class Till {
   reordered = new Table<u32, { paid: u32; due: u32 }>();
   @migrations(withNote) migrated = new Table<u32, Noted>();

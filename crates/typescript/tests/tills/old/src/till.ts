@@ -1,6 +1,6 @@
 // Rows whose types `../../new` changes.
 
-import { actor, method, Table, type u32 } from "crankworks";
+import { actor, ctx, Failure, method, Table, type u32 } from "crankworks";
 
 type Bill = { due: u32; paid: u32 };
 
@@ -19,5 +19,14 @@ export class Till {
     this.reordered.set(0, bill);
     this.migrated.set(0, bill);
     this.queues.set(0, { a: 1, b: 2 });
+  }
+
+  @method rewrite(change: number): void {
+    this.migrated.set(0, paid(this.migrated.get(0)!, change));
+  }
+
+  @method async rewriteAndFail(change: number): Promise<void> {
+    await ctx.actor(Till, "t").rewrite(change);
+    throw new Failure("it was meant to fail");
   }
 }
