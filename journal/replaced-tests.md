@@ -364,3 +364,4 @@ The fix that they tested [was undone](bugs/ts-await-is-overtaken.md#still-open),
 
 One line of `outbound::a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left` demanded `failed` of a handler whose `ctx.undo` stands before its request. That was [the bug](bugs/idle-undo-covers-next-call.md):
 the undo of an idle write before a payment with no undo looks the same. The line now demands `stalled`, and still that the undo is sent. The lines for `undo_with` still demand `failed`.
+Two independent checks read this: *the old demand was wrong, and the new one is as strict*.

@@ -304,7 +304,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-sent-for-refused-change](undo-sent-for-refused-change.md): A write to a field got the undo of a refused change sent.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
-- [undos-before-join-refund](undos-before-join-refund.md): Undos that stood before several calls of one crank refunded a charge that was declined.
 - [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that could not be listed stopped its node at every start.
 - [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
@@ -353,4 +352,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a helper in a list overtakes the bare calls before it.
 - [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
+- [undos-before-join-refund](undos-before-join-refund.md): Undos that stood before several calls of one crank refunded a charge that was declined.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

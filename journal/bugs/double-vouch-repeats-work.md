@@ -36,3 +36,7 @@ After a large loss at two kernels, each message from a reopened kernel is looked
 
 Nothing says how far the lost batches had taken a request. So all its later messages from a reopened kernel are given up and listed, also those of its timers, and those that a repair sends in turn.
 If the search fails, so are those of all the requests that were named. That is the known issue [waiting-task-written-off](waiting-task-written-off.md).
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

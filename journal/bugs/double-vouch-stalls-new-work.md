@@ -21,3 +21,7 @@ To cap the number at what B says that it has sent was weighed, and not built. B 
 
 `kernel/lost_together::new_messages_arrive_though_they_have_the_numbers_of_lost_ones`, and `a_sender_that_loses_its_unacknowledged_messages_later_repeats_no_step` for a later loss at B. Both were seen to fail without the fix.
 The reproduction then settled 20 of 20 trades, and 500 of 500 notices arrived.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

@@ -25,3 +25,7 @@ guessed in turn. If there are several, or the crank fails, it is listed and neve
 ## Cost
 
 `charge(0); undo; charge(100); undo; fail` makes the same asks, so it now stalls with the 100 still charged and the refund listed. [Its test has changed](../replaced-tests.md#undos-after-a-guess). No format has changed.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. No kernel panicked in 12,642 random handlers, and 3,409 more found [a sibling](undos-before-join-refund.md).

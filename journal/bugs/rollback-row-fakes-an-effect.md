@@ -14,12 +14,13 @@ The [comparison of rows](row-shape-fakes-an-effect.md) migrated the stored one o
 
 ## Fix
 
-It migrates it in either direction. No independent check has tried to break this fix.
+It migrates it in either direction. An independent check has only read this fix.
 
 ## Test
 
 `rewrites::nor_is_a_row_that_is_written_back_after_a_rollback`.
+It was seen to fail without the fix.
 
 ## Cost
 
-One more migration when such a row is overwritten.
+One more migration when such a row is overwritten. Such a write drops the newer version's fields, as [any write after a rollback does](../../docs/upgrades.md), and now does so behind a `failed` too.

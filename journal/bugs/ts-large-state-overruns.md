@@ -24,3 +24,7 @@ The SDK keeps a digest in place of that copy. Whatever has run past the end of t
 ## Cost
 
 Up to two digests of the fields in a crank that begins an actor or finds other bytes than it would write, and two more for each `ctx.undo` at a split actor.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

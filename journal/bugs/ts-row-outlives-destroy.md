@@ -23,3 +23,7 @@ Only the handler's `this` began an absent actor anew, or failed, and a table in 
 ## Cost
 
 None.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held in every variation that was tried.

@@ -23,3 +23,7 @@ The point of no return begins that count anew (`OwnUndos::forget`).
 ## Cost
 
 None.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. No kernel panicked in 12,642 random handlers, and 3,409 more found [a sibling](undos-before-join-refund.md).

@@ -24,3 +24,7 @@ It was seen to fail without the fix.
 ## Cost
 
 The calls of such a request count as effects even if they are turned down.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held but for [a repeated retry](unsent-after-repeated-retry.md).

@@ -14,11 +14,12 @@ A repair has the same keys as its lost run, but its request was in no doubt.
 
 ## Fix
 
-The repairs of an incident that is older than a reopening, or that lost batches may have run, lose the mark which shows that a request is new. No independent check has tried to break this fix.
+The repairs of an incident that is older than a reopening, or that lost batches may have run, lose the mark which shows that a request is new. An independent check has only read this fix.
 
 ## Test
 
 `fetches::a_call_may_be_a_repeat_if_lost_batches_may_have_retried_its_letter`.
+It was seen to fail without the fix.
 
 ## Cost
 

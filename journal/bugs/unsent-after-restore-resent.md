@@ -24,3 +24,7 @@ It was seen to fail without the fix.
 ## Cost
 
 None.
+
+## Independent check
+
+An independent tester ran the reproduction again with real nodes, and it no longer showed. The fix held but for [a repeated retry](unsent-after-repeated-retry.md).

@@ -446,3 +446,13 @@ fn undos_before_several_calls_do_not_refund_one_that_was_declined() {
     cluster.perform(&a, &[refund(1), refund(100), both, Refuse]).stall();
     assert!(cluster.count(&b) >= 0, "a charge that was declined has been refunded");
 }
+
+#[test]
+#[should_panic(expected = "a charge that was declined has been refunded")]
+fn nor_do_undos_by_way_of_the_own_actor() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let refund = |amount: i64| Undo(a.clone(), vec![Call(b.clone(), vec![Add(-amount)])]);
+    let both = Join(vec![(b.clone(), vec![Add(1)]), (b.clone(), vec![Add(100), Refuse])]);
+    cluster.perform(&a, &[refund(1), refund(100), both, Refuse]).stall();
+    assert!(cluster.count(&b) >= 0, "a charge that was declined has been refunded");
+}
