@@ -365,3 +365,8 @@ The fix that they tested [was undone](bugs/ts-await-is-overtaken.md#still-open),
 One line of `outbound::a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left` demanded `failed` of a handler whose `ctx.undo` stands before its request. That was [the bug](bugs/idle-undo-covers-next-call.md):
 the undo of an idle write before a payment with no undo looks the same. The line now demands `stalled`, and still that the undo is sent. The lines for `undo_with` still demand `failed`.
 Two independent checks read this: *the old demand was wrong, and the new one is as strict*.
+
+## Unread answers on a busy machine
+
+`security::limits::a_principal_has_only_so_many_bytes_of_answers_unread` twice waited in vain for an answer to be withheld, on a machine with a load of over 100. It could not be made to do so again.
+The likely cause is its set-up: the sockets can take in answers after the rest were withheld, which leaves room for good. It now opens a further unread stream whenever its read is still served, twelve at most. Its demands and its time limit are the same.

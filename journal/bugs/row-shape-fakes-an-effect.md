@@ -30,3 +30,7 @@ A write over a row of an earlier shape runs its migrations once more, which chan
 
 A Rust row with a `#[serde(flatten)]` hash map has another order each time that it is written, which counts as an effect. Neither serde nor the schema tells it from a map whose order matters, so to sort either would lose a real change. An SDK that encoded each row again as it read it could tell, and that was not tried.
 `quirks::a_row_with_a_flattened_hash_map_is_no_effect_if_it_is_written_back_unchanged` is expected to fail.
+
+## A cost that was removed
+
+At first the escrow's own rows were sorted too, which could double a trade's fuel. `settlement::a_large_busy_firm_costs_what_an_empty_one_does` found that, and is unchanged.

@@ -38,6 +38,10 @@ pub(crate) fn is_same_row(
     if old == new {
         return Ok(true);
     }
+    // The escrow's rows often trade one amount for another, and no version reorders their members.
+    if map.starts_with("escrow_") && lens.state.has_escrow(lens.actor) {
+        return Ok(false);
+    }
     let sum = |bytes: &[u8]| bytes.iter().map(|&byte| u64::from(byte)).sum::<u64>();
     if old.len() != new.len() || sum(old) != sum(new) || lens.check_budget(*fuel).is_err() {
         return Ok(false);

@@ -89,7 +89,16 @@ fn a_principal_has_only_so_many_bytes_of_answers_unread() {
 
     let read = |cluster: &Cluster| token.get(cluster, 1, "/v1/actors/firm/b/balance");
     let is_withheld = |cluster: &Cluster| {
-        String::from_utf8_lossy(&read(cluster).body).contains("large answers wait").then_some(())
+        let answer = read(cluster);
+        // The sockets may take in some answers only after the rest were withheld, which leaves room for good.
+        if answer.status == 200
+            && streams.len() < 12
+            && let Ok(mut stream) = Stream::open(cluster, 1, &token)
+        {
+            stream.send(&balance_of("a"), READS);
+            streams.push(stream);
+        }
+        String::from_utf8_lossy(&answer.body).contains("large answers wait").then_some(())
     };
     cluster.wait_for("an answer to be withheld", is_withheld).unwrap();
     let other = Token::of_firm(&cluster, "b", "");
