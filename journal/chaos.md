@@ -205,3 +205,7 @@ about 1,700 requests a second. Power loss dropped unsynced writes. All runs had 
 All 12 kernels replayed from their first batch to every replica's hash. No node ended by itself, and none halted. No divergence
 was injected here. The full disks stopped the archive and made nodes refuse input, but the *log* reuses its files and has a
 reserve, so its own writes may never have failed. These runs are no evidence for that path.
+
+## The runs on `b5a6c6c`
+
+Thirty minutes each with groups of three and of five, with TLS and moves, passed on a busy machine. On `0611a37`, 1,500 fresh seeds and five minutes of each fuzz target found nothing.

@@ -369,4 +369,5 @@ Two independent checks read this: *the old demand was wrong, and the new one is 
 ## Unread answers on a busy machine
 
 `security::limits::a_principal_has_only_so_many_bytes_of_answers_unread` twice waited in vain for an answer to be withheld, on a machine with a load of over 100. It could not be made to do so again.
-The likely cause is its set-up: the sockets can take in answers after the rest were withheld, which leaves room for good. It now opens a further unread stream whenever its read is still served, twelve at most. Its demands and its time limit are the same.
+The likely cause is its set-up: the sockets can take in answers after the rest were withheld, which leaves room for good. After 40 reads that were served, it now closes its four streams and fills four anew. Its sizes, demands and time limit are the same.
+A first form added streams instead. An independent check found that looser, since a larger bound would have passed. Nobody else has checked this second form.

@@ -39,7 +39,7 @@ pub(crate) fn is_same_row(
         return Ok(true);
     }
     // The escrow's rows often trade one amount for another, and no version reorders their members.
-    if map.starts_with("escrow_") && lens.state.has_escrow(lens.actor) {
+    if map.starts_with("escrow") && lens.state.has_escrow(lens.actor) {
         return Ok(false);
     }
     let sum = |bytes: &[u8]| bytes.iter().map(|&byte| u64::from(byte)).sum::<u64>();
