@@ -369,5 +369,5 @@ Two independent checks read this: *the old demand was wrong, and the new one is 
 ## Unread answers on a busy machine
 
 `security::limits::a_principal_has_only_so_many_bytes_of_answers_unread` twice waited in vain for an answer to be withheld, on a machine with a load of over 100. It could not be made to do so again.
-The likely cause is its set-up: the sockets can take in answers after the rest were withheld, which leaves room for good. After 40 reads that were served, it now closes its four streams and fills four anew. Its sizes, demands and time limit are the same.
-A first form added streams instead. An independent check found that looser, since a larger bound would have passed. Nobody else has checked this second form.
+The likely cause is its set-up: the sockets can take in answers after the rest were withheld, which leaves room for good.
+Two replacements were tried: to add streams, and to fill four anew. Independent checks found neither as strict, so the test is as it was, and may still fail on so busy a machine.

@@ -84,21 +84,11 @@ fn a_principal_has_only_so_many_bytes_of_answers_unread() {
         cluster.send(&Request::call("firm", firm, "open").args(&open).unwrap()).unwrap();
     }
     let token = Token::new(&cluster, "--principal exchange --scope */*/*");
-    let fill = |cluster: &Cluster, streams: &mut Vec<Stream>| {
-        streams.clear();
-        streams.extend((0..4).map(|_| Stream::open(cluster, 1, &token).unwrap()));
-        streams.iter_mut().for_each(|stream| stream.send(&balance_of("a"), READS));
-    };
-    let (mut streams, mut reads) = (Vec::new(), 0);
-    fill(&cluster, &mut streams);
+    let mut streams: Vec<_> = (0..4).map(|_| Stream::open(&cluster, 1, &token).unwrap()).collect();
+    streams.iter_mut().for_each(|stream| stream.send(&balance_of("a"), READS));
 
     let read = |cluster: &Cluster| token.get(cluster, 1, "/v1/actors/firm/b/balance");
     let is_withheld = |cluster: &Cluster| {
-        // The sockets may take in some answers only after the rest were withheld, which leaves room for good.
-        reads += 1;
-        if reads % 40 == 0 {
-            fill(cluster, &mut streams);
-        }
         String::from_utf8_lossy(&read(cluster).body).contains("large answers wait").then_some(())
     };
     cluster.wait_for("an answer to be withheld", is_withheld).unwrap();
