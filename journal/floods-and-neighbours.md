@@ -42,7 +42,7 @@ These are read from the figures, not from a profile.
 - *Local and cheap* is never recognised. The firm keeps pace with the drill, so no more than a crank or two of notices ever wait (no feeder was
   refused), and batches stay full: the median wait is 10 ms. A backlog is the wrong sign. Next would be the share of a batch that its two
   heaviest vats take, which needs fuel counted by vat. *Since built otherwise*: that sign would also fit a firm that is merely popular. A crank that sends over 64
-  messages, or a lane from one vat that holds as many, now marks a flood (`kernel/src/floods.rs`); [cold-state.md](cold-state.md) has the figures.
+  messages, or a lane from one vat that holds as many, now marks a flood (`kernel/src/admission/floods.rs`); [cold-state.md](cold-state.md) has the figures.
 - *Across a stream*, a settlement makes five hops, three of them on the sender's kernel. There one crank of the drill sends 250 notices and cannot be
   cut short, and at the receiver up to 2,048 are taken in before the batch's first crank. Next would be to charge taking in to the budget.
 - The price is the flood's own speed while it has company: 40% for a cheap one.

@@ -15,7 +15,7 @@ The write-off asks the peers what lost batches did. But an answer to a client le
 
 ## Fix
 
-Each of these goes on, and is listed once with the words `this goes on` (`kernel/src/doubt.rs`):
+Each of these goes on, and is listed once with the words `this goes on` (`kernel/src/recovery/doubt.rs`):
 
 - A request that lost batches may have answered, as it ends with effects, is undone, or is forwarded.
 - A message that its peer had sent before the tally, if it calls the outside.

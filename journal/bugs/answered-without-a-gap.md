@@ -14,7 +14,7 @@ A cluster of one kernel never finds a gap, so there it was so after every loss.
 
 ## Fix
 
-What is in doubt no longer depends on a gap (`kernel/src/doubt.rs`). That removes three special cases: for answers to clients, for [the order of replies and timeouts](lossless-vouch-lists-requests.md), and for messages
+What is in doubt no longer depends on a gap (`kernel/src/recovery/doubt.rs`). That removes three special cases: for answers to clients, for [the order of replies and timeouts](lossless-vouch-lists-requests.md), and for messages
 between two reopened kernels. Nothing more is written off. `crank vouch` says where to look.
 
 ## Test

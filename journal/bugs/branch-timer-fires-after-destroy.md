@@ -14,7 +14,7 @@ Only the home knows at once that the actor is gone, and the timer ran without as
 
 ## Fix
 
-A timer that falls due at a closed branch is passed to the home, and runs there (`kernel/src/branch_timers.rs`). An open branch needs no such care, since an actor cannot be destroyed while it has one.
+A timer that falls due at a closed branch is passed to the home, and runs there (`kernel/src/escrow/branch_timers.rs`). An open branch needs no such care, since an actor cannot be destroyed while it has one.
 
 The home drops the timer if former branches have yet to say that they have heard of a `destroy`. The timer travels in the same lane as that answer, so one of the old actor always comes first.
 A branch that a later merge has closed must have heard, so its timers run even while another kernel is silent. Before, such a timer's change failed as if the actor had been destroyed.

@@ -15,7 +15,7 @@ A kernel kept its last 1,000 letters, whoever had caused them, and bounded their
 ## Fix
 
 The bound is 16 MiB, and every letter keeps its argument. Beyond the bound, the principal that has the most loses letters, and within it the sender or the request that has the most
-(`kernel/src/dead_letters.rs`). The newest go first. For each principal one of them stays in the list, with the number that were `dropped`, until an operator discards it.
+(`kernel/src/admin/dead_letters.rs`). The newest go first. For each principal one of them stays in the list, with the number that were `dropped`, until an operator discards it.
 
 To refuse a principal's requests until its letters are closed was rejected. One flood of notices would stop all its trading, and messages that are already sent cannot be refused.
 

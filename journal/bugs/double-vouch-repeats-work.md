@@ -16,9 +16,9 @@ had taken in. But B made the frame anew, under another number. The same rule [ga
 
 Where a peer has lost batches too, A goes by request and not by number.
 
-- Each tally names the requests that may come again (`kernel/src/evidence.rs`): those in the peer's unacknowledged messages to any kernel, those that its own lost batches may have moved, and those that it has gone on with or sent again for earlier reopenings.
+- Each tally names the requests that may come again (`kernel/src/recovery/evidence.rs`): those in the peer's unacknowledged messages to any kernel, those that its own lost batches may have moved, and those that it has gone on with or sent again for earlier reopenings.
 - A adds these to the suspects of its search. It keeps those of which a peer has a trace, and its own that were passed on.
-- It gives up a message of such a request if that was unacknowledged, or comes from a kernel that has been reopened (`kernel/src/write_off.rs`). So it does with a reply that lost batches may have had. An operator's repair passes.
+- It gives up a message of such a request if that was unacknowledged, or comes from a kernel that has been reopened (`kernel/src/recovery/write_off.rs`). So it does with a reply that lost batches may have had. An operator's repair passes.
 
 To give up every request in doubt as B passes it on was weighed, and not built. It would stall requests that no lost batch had touched, and miss a reply that B makes anew for a task on A.
 

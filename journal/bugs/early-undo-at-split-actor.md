@@ -16,7 +16,7 @@ Each of these left nothing while its actor was whole.
 
 ## Fix
 
-Where the kernel would have to guess, the task stalls (`kernel/src/undo.rs`). In a task that has taken a hold, the undos of an interlude with changes are in doubt.
+Where the kernel would have to guess, the task stalls (`kernel/src/crank/undo.rs`). In a task that has taken a hold, the undos of an interlude with changes are in doubt.
 Undos that were in doubt cover changes, and never a call. And undos wait, in doubt, for as long as a wait on the task's own actor is open.
 
 ## What no fix can reach

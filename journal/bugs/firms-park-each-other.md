@@ -15,7 +15,7 @@ and so did a vat that sent to itself. The simulator's operator resumed parked va
 
 ## Fix
 
-What waits for a parked vat, or for the sender itself, is not held against the sender (`kernel/src/mail/parking.rs`). Nor does a parked vat tell other kernels to keep its messages in their outboxes.
+What waits for a parked vat, or for the sender itself, is not held against the sender (`kernel/src/queue/mail/parking.rs`). Nor does a parked vat tell other kernels to keep its messages in their outboxes.
 So a vat is parked only for receivers that will get their turn. Both exceptions end when 2,000,000 wait for one vat, which is the default quota: vats that multiply their messages without end must
 still be stopped. To raise the quota now also wakes the vats that are within it.
 

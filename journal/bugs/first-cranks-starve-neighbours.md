@@ -14,7 +14,7 @@ A vat [rests](hot-actor-starves-neighbours.md) only after a costly crank of its 
 
 ## Fix
 
-A costly crank in a vat that has had none lately is also charged to the request that caused it (`kernel/src/mail/suspects.rs`). For as long as that vat rests, so does each lane on the kernel that begins and ends with a message of that request,
+A costly crank in a vat that has had none lately is also charged to the request that caused it (`kernel/src/queue/mail/suspects.rs`). For as long as that vat rests, so does each lane on the kernel that begins and ends with a message of that request,
 be it a call, a reply or a timer. The vats' other lanes go on. If a second request to the same method of the same principal springs such a surprise, that method's lanes rest too, which covers one costly call from a client to each of many vats.
 
 The first version woke all of those lanes at once, and had them rest again after the next costly crank. That is work for every lane at each crank, so they now wake one at a time.

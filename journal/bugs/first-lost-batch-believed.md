@@ -16,7 +16,7 @@ The reply was not listed either, since one that still waits is taken to be deliv
 
 ## Fix
 
-A waiting message is also an orphan if it is among the frames that lost batches sent (`kernel/src/lost_work.rs`). That covers a log that ends in uncommitted batches too.
+A waiting message is also an orphan if it is among the frames that lost batches sent (`kernel/src/recovery/lost_work.rs`). That covers a log that ends in uncommitted batches too.
 
 ## Test
 

@@ -14,7 +14,7 @@ The kernel that answered a forwarded request applied its own quota, since it kne
 
 ## Fix
 
-A kernel tells its peers on their streams when its quota changes, and they apply that one (`kernel/src/limits.rs`). After lost batches both sides tell again.
+A kernel tells its peers on their streams when its quota changes, and they apply that one (`kernel/src/admission/limits.rs`). After lost batches both sides tell again.
 
 ## Test
 

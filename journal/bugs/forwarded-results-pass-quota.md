@@ -15,8 +15,8 @@ A request that was forwarded to a view was not checked even on its own kernel.
 
 ## Fix
 
-A kernel counts the large results that it sends to each other kernel for each principal, and limits them as it does those that it keeps (`kernel/src/commit.rs`).
-The counts are items in the pages of keys, so they are saved and expire as keys do (`kernel/src/keys.rs`). A view's result is checked like a method's.
+A kernel counts the large results that it sends to each other kernel for each principal, and limits them as it does those that it keeps (`kernel/src/crank/commit.rs`).
+The counts are items in the pages of keys, so they are saved and expire as keys do (`kernel/src/admission/keys.rs`). A view's result is checked like a method's.
 
 Results that are smaller than a page of keys, about 4 KB, are not counted. Their own kernel keeps one copy for many equal ones, so it would never refuse the requests that then failed here.
 Those add at most 4 KB for each request that was running when the quota was reached.

@@ -15,7 +15,7 @@ It was the same if the handler failed between the second undo and its call.
 
 ## Fix
 
-An undo that is taken for a guessed call is sent only if both readings say that it is due (`kernel/src/undo.rs`). If its crank makes a call that it could be for, it waits for that call's effect, and that call is
+An undo that is taken for a guessed call is sent only if both readings say that it is due (`kernel/src/crank/undo.rs`). If its crank makes a call that it could be for, it waits for that call's effect, and that call is
 guessed in turn. If there are several, or the crank fails, it is listed and never sent. The same goes for an undo by way of the task's own actor.
 
 ## Test

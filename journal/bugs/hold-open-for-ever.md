@@ -15,7 +15,7 @@ Only the task knew of its hold, and the task was gone.
 ## Fix
 
 A hold is a row whose name begins with its task's number ([vouch-settles-unpaid](vouch-settles-unpaid.md)). A task that ends with such a row is listed as stalled, however it ends, and
-its incident shows the holds (`kernel/src/holds.rs`). To close the incident ends them: `succeed` commits, and `fail` and `discard` release. To end a hold is to remove its row, so it happens once.
+its incident shows the holds (`kernel/src/escrow/holds.rs`). To close the incident ends them: `succeed` commits, and `fail` and `discard` release. To end a hold is to remove its row, so it happens once.
 If a further loss writes that off, the hold is listed again. `incidents call` refuses the method `escrow`.
 
 ## Test

@@ -14,11 +14,11 @@ A key keeps its whole outcome for the window, and nothing counted those bytes.
 
 ## Fix
 
-A kernel counts the outcomes of over 256 bytes that each principal's keys keep (`kernel/src/keys/holdings.rs`). At the new quota `result_bytes`, 256 MiB by default, that principal's new
+A kernel counts the outcomes of over 256 bytes that each principal's keys keep (`kernel/src/admission/keys/holdings.rs`). At the new quota `result_bytes`, 256 MiB by default, that principal's new
 requests are refused with 429. Its repeats are still answered, and no outcome is dropped early. Once all principals together keep four quotas, each may keep a 256th of one.
 
 Requests that wait can be admitted together, and all end with large results. So at twice the quota, a handler that returns one to that principal fails, as it does for a result
-over the size limit (`kernel/src/commit.rs`).
+over the size limit (`kernel/src/crank/commit.rs`).
 
 Keys age only in batches. So while a quota's worth is kept, the kernel asks for a batch every 32nd of the window.
 
@@ -34,7 +34,7 @@ By default one principal gets about 190 KB a second of large results from calls 
 
 ## Small outcomes
 
-Keys, and outcomes of up to 256 bytes, were bounded by the principal's rate alone, and an admin has none. A kernel now counts each principal's part of its pages of keys (`kernel/src/keys/volume.rs`). Once they take sixteen quotas together,
+Keys, and outcomes of up to 256 bytes, were bounded by the principal's rate alone, and an admin has none. A kernel now counts each principal's part of its pages of keys (`kernel/src/admission/keys/volume.rs`). Once they take sixteen quotas together,
 which is 4 GiB by default, a principal with more than its even share of a quarter of that is refused until some expire. Its repeats are still answered.
 `keys::a_principal_whose_keys_keep_too_many_small_outcomes_is_refused_until_some_expire` failed without the refusal.
 

@@ -17,7 +17,7 @@ Commands had no date.
 Commands are dated like calls. The half window that a call may take is far too long for them, since an operator moves on in seconds. So:
 
 - A leader logs no command after its door's deadline (`node/src/date.rs`).
-- The kernel refuses one that would undo a command logged after it was given (`kernel/src/obey.rs`). That covers an operator who gives up before the door does.
+- The kernel refuses one that would undo a command logged after it was given (`kernel/src/admin/obey.rs`). That covers an operator who gives up before the door does.
 - A node refuses commands from a connection that has been open through over a second of absence (`server/src/http/author.rs`).
 
 ## Test

@@ -14,9 +14,9 @@ Nothing refused work whose letters piled up, so the bound could be kept only by 
 
 ## Fix
 
-A letter that is kept is never dropped (`kernel/src/dead_letters.rs`), which also ends the ranking of all letters. A sender or a request loses its further letters beyond 12 MiB of its own, whatever others have.
+A letter that is kept is never dropped (`kernel/src/admin/dead_letters.rs`), which also ends the ranking of all letters. A sender or a request loses its further letters beyond 12 MiB of its own, whatever others have.
 Letters from many senders are all kept. When they fill their room, the principal's calls of the methods that caused them are refused until an operator closes some.
-A request may leave its letter on any kernel, so the full kernel tells all others whom to refuse (`kernel/src/limits.rs`).
+A request may leave its letter on any kernel, so the full kernel tells all others whom to refuse (`kernel/src/admission/limits.rs`).
 
 Refusal had been rejected, since one flood of notices would stop all trading. It no longer would: one sender cannot fill the room, and other methods are not refused.
 

@@ -14,7 +14,7 @@ A kernel keeps 12 MiB of letters for each sending actor of a principal, and in a
 
 ## Fix
 
-No letter is dropped any more, and the work that makes them is bounded instead (`kernel/src/dead_letters.rs`). At 64 MiB from one principal's calls of one method of one actor, those calls are refused. They count towards
+No letter is dropped any more, and the work that makes them is bounded instead (`kernel/src/admin/dead_letters.rs`). At 64 MiB from one principal's calls of one method of one actor, those calls are refused. They count towards
 their method for only 16 MiB, so one actor's flood does not shut that method for the other actors, which is what the sender's bound was for.
 
 Work that was admitted cannot be refused. At 256 MiB it is *stopped*: a crank that would set a timer or send a one-way message is [put off](own-flood-fails-a-request.md) or, if a message began it, fails.

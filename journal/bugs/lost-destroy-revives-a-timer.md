@@ -16,7 +16,7 @@ And a branch that loses the news after it has confirmed it has its timers back.
 
 ## Fix
 
-A timer names the split in which its branch set it, and the home remembers the last split before a `destroy` (`kernel/src/branch_timers.rs`, `escrow/ending.rs` and `ending.ts`). It drops the timers of that split and of earlier ones.
+A timer names the split in which its branch set it, and the home remembers the last split before a `destroy` (`kernel/src/escrow/branch_timers.rs`, `escrow/ending.rs` and `ending.ts`). It drops the timers of that split and of earlier ones.
 A branch runs a timer itself only in the split that set it, and only until it hears of a loss. The count still serves for a timer that is set at a branch which has already closed.
 
 To keep the count through a recovery was considered. That would have dropped a successor's timers, and not helped a branch that has lost the news.

@@ -14,8 +14,8 @@ Only work in flight was looked for. Once a message was delivered and acknowledge
 
 ## Fix
 
-Each kernel keeps the last parcels of each stream, in both directions (`kernel/src/recent.rs`). A reopened kernel tells each peer the numbers of the frames that its lost batches
-took in and sent. The peer lists those that had effects, with their arguments (`kernel/src/lost_work.rs`). The replies among them say which had none. This replaces
+Each kernel keeps the last parcels of each stream, in both directions (`kernel/src/recovery/recent.rs`). A reopened kernel tells each peer the numbers of the frames that its lost batches
+took in and sent. The peer lists those that had effects, with their arguments (`kernel/src/recovery/lost_work.rs`). The replies among them say which had none. This replaces
 the record of lost task numbers.
 
 No bounded record reaches back to every backup. What is too old gets one incident for each stream, which names the frames' numbers and the first lost batch. To name those one by one,

@@ -15,7 +15,7 @@ That was always so, but the letters beyond 512 MiB used to be dropped. Now the m
 
 ## Fix
 
-The messages that wait on a kernel, in its run queue and its outboxes, are counted against the requests that caused them (`kernel/src/mail/backlog.rs`). So are replies, which now name their request. A kernel tells its peers whose are
+The messages that wait on a kernel, in its run queue and its outboxes, are counted against the requests that caused them (`kernel/src/queue/mail/backlog.rs`). So are replies, which now name their request. A kernel tells its peers whose are
 too many, as it does for dead letters. A principal that is alone has those calls refused at 256 MiB. From 512 MiB on, a timer, a sleep or a timeout of those that were admitted is put off if its crank would send anything, or reply
 with over 4 KiB, on that kernel or to it. Undos and the escrow's timers are not put off, and nothing fails.
 

@@ -14,7 +14,7 @@ A page of rows was cut by its size before conversion, so far more was converted 
 
 ## Fix
 
-A page ends at the same size after conversion (`kernel/src/reader.rs`). Migrations have a budget of their own, four times a crank's, and the batch pays for them.
+A page ends at the same size after conversion (`kernel/src/crank/reader.rs`). Migrations have a budget of their own, four times a crank's, and the batch pays for them.
 A delivery that needs more is held back, as when a migration fails, and a client's request is refused with its key unspent.
 
 Rows that a migration shrinks still come in more pages than they would in the new shape. Each further page costs the handler one ask.

@@ -14,7 +14,7 @@ A packet can have 256 KiB, which with eight kernels is all the room of a stream.
 
 ## Fix
 
-A packet that tells of a loss pushes out nothing (`kernel/src/recent.rs`). The next one makes room.
+A packet that tells of a loss pushes out nothing (`kernel/src/recovery/recent.rs`). The next one makes room.
 
 ## Test
 

@@ -20,9 +20,9 @@ The burden of proof is turned round. Old code never drops the new fields of a va
 | An old task that has read rows of a map | Happens |
 |---|---|
 | Removes one, and then only reads, removes and sleeps until it puts it back or [moves it](old-task-moves-a-row.md) | The fields go with the row, as before |
-| Removes one after [other work](old-task-copies-then-removes.md), or does anything else, ends or fails while it is out, or takes out over 4 MiB | That crank is held back, unless `may_drop` (`kernel/src/taken.rs`) |
+| Removes one after [other work](old-task-copies-then-removes.md), or does anything else, ends or fails while it is out, or takes out over 4 MiB | That crank is held back, unless `may_drop` (`kernel/src/apps/taken.rs`) |
 | Destroys the actor | The same, for those rows and for the root value |
-| Writes over one, whose value it gives to another row of the map, or with which another row exchanges a member, in any of its cranks | The same, unless `is_move` says which row is which (`kernel/src/overwritten.rs`) |
+| Writes over one, whose value it gives to another row of the map, or with which another row exchanges a member, in any of its cranks | The same, unless `is_move` says which row is which (`kernel/src/apps/overwritten.rs`) |
 | Writes over one in any other way | That is a change of the row, and `up` is shown it |
 
 A value that `up` can make again from `down` has nothing to lose. A task that has not read a map since its rows had a later shape has no part of any, so it removes them freely. A rollback frees a task that is held, since the old shape is

@@ -14,7 +14,7 @@ The kernel looked only at what a task did in and after the crank that removed th
 
 ## Fix
 
-A task remembers that it has done more than read, remove and sleep since it first read a row of a later shape. Its removal of such a row is then held back at once (`kernel/src/taken.rs`).
+A task remembers that it has done more than read, remove and sleep since it first read a row of a later shape. Its removal of such a row is then held back at once (`kernel/src/apps/taken.rs`).
 Whether a failure would drop a row is asked last, of a crank that is not put off (`Crank::keep_taken_rows`).
 
 ## Test

@@ -14,7 +14,7 @@ The kernel sees a removal and a write. `x = take(0); insert(1, x + 1)` and `take
 
 ## Fix
 
-Only the app knows, so the kernel asks it (`kernel/src/taken.rs`). At the end of a crank in which old code has added rows, it looks at the rows of that map which the task has
+Only the app knows, so the kernel asks it (`kernel/src/apps/taken.rs`). At the end of a crank in which old code has added rows, it looks at the rows of that map which the task has
 taken and not put anywhere. Those that `up` can make again from what the task saw have nothing to lose, and are left out. For the others it calls the migration's `is_move`.
 
 | The answer | The row |

@@ -14,7 +14,7 @@ The migration was asked only about a key that had no row, and only about rows th
 
 ## Fix
 
-The kernel asks `is_move` about each row that old code writes in the place of another (`kernel/src/taken.rs`). If it says no, the one counts as added and the other as taken. If neither is then found at another key, the
+The kernel asks `is_move` about each row that old code writes in the place of another (`kernel/src/apps/taken.rs`). If it says no, the one counts as added and the other as taken. If neither is then found at another key, the
 fields stay where they were. A task also remembers the last 256 rows that it has added, and each row that it removes later is compared with those.
 
 ## Test

@@ -14,7 +14,7 @@ A migration is shown the value that an old task replaces. After a `take` there w
 
 ## Fix
 
-The kernel keeps each row of a later shape that old code removes, and shows it to the migration if the same task writes that key again, in that crank or a later one (`kernel/src/shape.rs`).
+The kernel keeps each row of a later shape that old code removes, and shows it to the migration if the same task writes that key again, in that crank or a later one (`kernel/src/apps/shape.rs`).
 A task keeps 4 MiB of such rows across its awaits, which is about 3,000 small ones. A row that old code moves to another key is a new row, since the kernel cannot know where its value came from.
 
 ## Test

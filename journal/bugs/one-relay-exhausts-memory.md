@@ -14,7 +14,7 @@ Only queued messages were counted. Nothing bounded waiting tasks, timers or stal
 
 ## Fix
 
-Every message names its *origin*: the principal and the request that set it off, through any number of calls, timers and kernels. Each kernel counts bytes against those (`kernel/src/usage.rs`).
+Every message names its *origin*: the principal and the request that set it off, through any number of calls, timers and kernels. Each kernel counts bytes against those (`kernel/src/admission/usage.rs`).
 
 - A principal that holds more than is left free is refused new requests that would leave work behind. Those are refused at the door, with their keys unspent.
 - A crank fails if it would add to a request that already holds too much. That ends the relay as `failed`. Undos have more room, and the escrow's one-way messages and timers never fail for this.

@@ -14,7 +14,7 @@ Every call beyond the kernel's bound failed at once, whatever its task had done 
 
 ## Fix
 
-A call beyond the bound fails only if it is the first thing that a client's request does. Any other waits in the kernel until an answer makes room (`kernel/src/fetch.rs`).
+A call beyond the bound fails only if it is the first thing that a client's request does. Any other waits in the kernel until an answer makes room (`kernel/src/outside/fetch.rs`).
 Undos, with all that they call, have a second bound as large as the first, and go first. Next come the calls of requests that hold little, so nobody waits for the whole of a flood.
 The calls that wait count against [their request's quota](one-relay-exhausts-memory.md).
 

@@ -15,7 +15,7 @@ Only a principal had a share that others could not take.
 
 ## Fix
 
-A request's account also names the method and the actor that its client called (`kernel/src/usage.rs`). A principal's calls of one method have an even share of the room, and so have its calls to one actor. A request
+A request's account also names the method and the actor that its client called (`kernel/src/admission/usage.rs`). A principal's calls of one method have an even share of the room, and so have its calls to one actor. A request
 that is within either is not failed for what others hold. So no flood of another method can fail a trade, whatever its size, unless trades hold megabytes themselves. Kept results use the same accounts.
 
 ## Test
@@ -32,7 +32,7 @@ A task that waits or resumes updates four hash tables instead of two, which was 
 
 A request still failed midway if the flood called the same method, and either the same actor or so many that an actor's share was too small. Two tests, in `quotas` and `keys`, were expected to fail.
 
-Now a crank that finds no room is taken back and *put off*, if a timer, a sleep or a timeout began it (`kernel/src/room.rs`). Those may come late, and hold up nobody. Results find room as keys expire.
+Now a crank that finds no room is taken back and *put off*, if a timer, a sleep or a timeout began it (`kernel/src/admission/room.rs`). Those may come late, and hold up nobody. Results find room as keys expire.
 Tasks could all wait for each other, so one request at a time may use a reserve of 64 MiB, until it ends or for an hour.
 
 Both tests now pass, and the one in `keys` demands that the whole flood ends well too. `quotas::requests_that_must_all_grow_twice_before_any_can_end_all_end_well` checks the reserve, and that a timer which is put off

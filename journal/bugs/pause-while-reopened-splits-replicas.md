@@ -14,7 +14,7 @@ The pause numbered a frame for each branch. But a kernel sends nothing until its
 
 ## Fix
 
-Until then a pause or a resume of a vat with a split actor is refused as `unavailable`, as calls are (`kernel/src/obey.rs`). To keep the frames for later would confirm a pause that no branch had heard of.
+Until then a pause or a resume of a vat with a split actor is refused as `unavailable`, as calls are (`kernel/src/admin/obey.rs`). To keep the frames for later would confirm a pause that no branch had heard of.
 
 ## Test
 

@@ -15,7 +15,7 @@ Each branch is a vat of its own, and a pause stopped one vat.
 ## Fix
 
 The home's kernel pauses the home, reads from its status which branches it has or is about to have, and tells their kernels in a frame of its stream
-(`kernel/src/pauses.rs`). That goes for every actor of a pooled vat. A resume travels the same way, so the branches end as the last command left the home, even
+(`kernel/src/admin/pauses.rs`). That goes for every actor of a pooled vat. A resume travels the same way, so the branches end as the last command left the home, even
 after an outage. The frames are sent again after lost batches.
 
 The server confirms a pause only once each of those kernels has received all that the home's had sent. If one cannot be reached, the outcome is `unknown` and names

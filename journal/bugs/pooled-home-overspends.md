@@ -14,7 +14,7 @@ The kernel's notices of the loss shared the lane of the vat's timers, and lanes 
 
 ## Fix
 
-The notices have a lane of their own, which goes before all others of its vat until it is empty (`Sender::Kernel`, `kernel/src/rotation.rs`). That also puts them ahead of the vat's
+The notices have a lane of their own, which goes before all others of its vat until it is empty (`Sender::Kernel`, `kernel/src/queue/rotation.rs`). That also puts them ahead of the vat's
 timers, and holds for branches as well. The SDKs have no part in it.
 
 ## Test

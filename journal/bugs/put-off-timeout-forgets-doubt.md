@@ -15,7 +15,7 @@ A call's mark that it may have timed out is cleared when its timeout rings. It s
 
 ## Fix
 
-A sleep or a timeout whose crank is taken back is restored as it was before it rang (`kernel/src/resume.rs`). That also goes for one that a migration holds back.
+A sleep or a timeout whose crank is taken back is restored as it was before it rang (`kernel/src/crank/resume.rs`). That also goes for one that a migration holds back.
 
 ## Test
 

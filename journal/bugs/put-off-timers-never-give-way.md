@@ -15,7 +15,7 @@ The half hour was counted from when a request got the reserve, and not from when
 
 ## Fix
 
-The kernel notes when the request that has the reserve is put off (`kernel/src/room.rs`). The half hour counts from then, and meanwhile the request keeps the reserve.
+The kernel notes when the request that has the reserve is put off (`kernel/src/admission/room.rs`). The half hour counts from then, and meanwhile the request keeps the reserve.
 
 ## Test
 

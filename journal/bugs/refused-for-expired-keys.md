@@ -14,7 +14,7 @@ A batch that files no keys dropped one page of 4 KB, and a quiet kernel asks for
 
 ## Fix
 
-While keys are over a bound, a batch drops up to 64 expired pages, and the kernel asks for the next batch at once if more have expired (`kernel/src/keys.rs`).
+While keys are over a bound, a batch drops up to 64 expired pages, and the kernel asks for the next batch at once if more have expired (`kernel/src/admission/keys.rs`).
 
 ## Test
 

@@ -15,7 +15,7 @@ A repair always got a new lineage, so the kernel of `c` did not recognise what i
 
 ## Fix
 
-The incident of a message that was lost or written off keeps its lineage. The first repair that makes that very call has it too (`kernel/src/remedy.rs`). What it sends on is then
+The incident of a message that was lost or written off keeps its lineage. The first repair that makes that very call has it too (`kernel/src/admin/remedy.rs`). What it sends on is then
 [answered as it was the first time](unacknowledged-call-runs-again.md), which closes the other incident.
 
 ## Test

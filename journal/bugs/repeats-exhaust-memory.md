@@ -14,8 +14,8 @@ Each repeat had a copy of the result in its batch's notices, and another in its 
 
 ## Fix
 
-Repeats share a result of over 256 bytes with the page of keys that holds it (`kernel/src/keys/items.rs`). A transcript spells it out once, when its request
-ends, and has only its checksum for a repeat (`kernel/src/output.rs`). A repeat costs two units of fuel for each byte. That is added after the batch's cranks, so it
+Repeats share a result of over 256 bytes with the page of keys that holds it (`kernel/src/admission/keys/items.rs`). A transcript spells it out once, when its request
+ends, and has only its checksum for a repeat (`kernel/src/api/output.rs`). A repeat costs two units of fuel for each byte. That is added after the batch's cranks, so it
 starves none.
 
 To queue such a repeat in its lane would have paid for it more simply. But a repeat must be answered even if its vat is paused or full.

@@ -16,7 +16,7 @@ The successor's reply can come after the vouch. It can also reach the deposed le
 
 ## Fix
 
-Every call that another kernel may answer has a stamp, which is four bytes of the random seed of the batch that made it (`kernel/src/message.rs`). The reply brings the stamp back, and counts only for a call with the same.
+Every call that another kernel may answer has a stamp, which is four bytes of the random seed of the batch that made it (`kernel/src/queue/message.rs`). The reply brings the stamp back, and counts only for a call with the same.
 Any other is treated as a reply to a task that is gone. That covers calls, undo calls, receipts and repairs. Two pasts have the same stamp once in four billion times.
 
 To skip numbers at each change of leader was considered. It would miss a task from before the two pasts part, which can make different calls under the same number in each.

@@ -14,7 +14,7 @@ The key was a hash of the seed and the place of the crank that made the call, an
 
 ## Fix
 
-The key follows from what caused the call (`kernel/src/lineage.rs`). A request gets a lineage when it is logged. Each message, timer, undo and call gets one from its
+The key follows from what caused the call (`kernel/src/outside/lineage.rs`). A request gets a lineage when it is logged. Each message, timer, undo and call gets one from its
 task's, and from how many the task has made before. A key from the task alone would not do, since the task that calls out may itself begin after the cut. A request with a
 UUIDv7 gets its lineage from that, so it is the same even if the request is lost and sent again. An operator's retry gets a new one. The key also covers the bytes of the request, or a
 server could answer a new request with the response to another.

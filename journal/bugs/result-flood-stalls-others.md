@@ -14,7 +14,7 @@ At twice the quota every result of over 256 bytes failed its handler. In an open
 
 ## Fix
 
-Beyond twice the quota, a result may take a 256th of what is left of a third (`kernel/src/keys/holdings.rs`). So the largest results meet the limit first, and a flood stops while there is room for smaller ones.
+Beyond twice the quota, a result may take a 256th of what is left of a third (`kernel/src/admission/keys/holdings.rs`). So the largest results meet the limit first, and a flood stops while there is room for smaller ones.
 
 ## Test
 

@@ -14,7 +14,7 @@ Both limits refused a whole principal, and without tokens everybody is one. The 
 
 ## Fix
 
-A request whose first crank gives a small answer is not refused for results (`kernel/src/results.rs`). Under either limit, neither are the calls of a method that holds no more than its even share (`kernel/src/usage.rs`).
+A request whose first crank gives a small answer is not refused for results (`kernel/src/admission/results.rs`). Under either limit, neither are the calls of a method that holds no more than its even share (`kernel/src/admission/usage.rs`).
 
 ## Test
 

@@ -14,7 +14,7 @@ Commands had no key. Each could be done twice in a row, but not with another in 
 
 ## Fix
 
-A directive has a key, which the kernel keeps with those of calls (`kernel/src/obey.rs`). It is the request's `Idempotency-Key`, or a fresh one.
+A directive has a key, which the kernel keeps with those of calls (`kernel/src/admin/obey.rs`). It is the request's `Idempotency-Key`, or a fresh one.
 Orders about the cluster map are directives too, since a node that had lost the answer to one would work it out and apply it again.
 
 ## Test

@@ -14,7 +14,7 @@ Undos and repairs are not stopped, and all that they cause counts as a part of t
 
 ## Fix
 
-Only a handler for which the undo or the repair waits is exempt (`kernel/src/room.rs`). Its timers and one-way messages are treated like any others.
+Only a handler for which the undo or the repair waits is exempt (`kernel/src/admission/room.rs`). Its timers and one-way messages are treated like any others.
 
 A handler of an undo that loops for ever is still not stopped. That undo never ends, and such code can as well write rows for ever, which have no quota.
 

@@ -15,7 +15,7 @@ A timer is kept by the part that set it, and `cancel` looked only at the running
 
 ## Fix
 
-A timer's number names its part (`kernel/src/branch_timers.rs`). A home's are even, as are those of an actor whose type may only come to split later. The branches share the odd ones by their remainder.
+A timer's number names its part (`kernel/src/escrow/branch_timers.rs`). A home's are even, as are those of an actor whose type may only come to split later. The branches share the odd ones by their remainder.
 To cancel another part's timer fails the crank, with advice. The fix is in the kernel, so it serves both languages.
 
 To make such a cancel work was considered. It answers at once, and the timer may be firing on another kernel at that moment, so no yes could be true.

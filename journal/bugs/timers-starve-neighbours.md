@@ -14,7 +14,7 @@ Alarms went into their lanes in the order in which they fell due, 2,048 a batch.
 
 ## Fix
 
-When more alarms are due than a batch moves, each vat gets an even share (`kernel/src/alarms.rs`). One vat's alarms keep their order. The costly cranks are [spread out](hot-actor-starves-neighbours.md) too.
+When more alarms are due than a batch moves, each vat gets an even share (`kernel/src/crank/alarms.rs`). One vat's alarms keep their order. The costly cranks are [spread out](hot-actor-starves-neighbours.md) too.
 
 ## Test
 

@@ -16,7 +16,7 @@ Each language [bounded a branch](balance-out-of-fuel.md) by what its own code ha
 
 ## Fix
 
-The kernel reads the escrow's rows at each part and adds them up (`kernel/src/totals.rs`, `books.rs` and `sums.rs`). A view pays only for the amounts that it is given, split or not.
+The kernel reads the escrow's rows at each part and adds them up (`kernel/src/escrow/totals.rs`, `books.rs` and `sums.rs`). A view pays only for the amounts that it is given, split or not.
 That replaces the two libraries' own sums, and both languages now have Rust's bound. The model check compiles the kernel's `sums.rs`.
 
 A page of a merge has TypeScript's size in both languages. A split keeps at most 512 scarce assets at the home, and gives no room ahead of need if over 512 are nearly full.

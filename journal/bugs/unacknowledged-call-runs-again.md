@@ -16,7 +16,7 @@ The reopened kernel cannot tell such a call from one that was sent during the ou
 ## Fix
 
 The seller's kernel now [lists the first run](lost-trade-has-no-incident.md). A message that is sent again has the same lineage, so it finds that incident. It is answered with the first run's
-result and is not run, and the incident is closed (`kernel/src/lost_work.rs`). The buyer's leg is made anew, so the trade is whole.
+result and is not run, and the incident is closed (`kernel/src/recovery/lost_work.rs`). The buyer's leg is made anew, so the trade is whole.
 
 Where the first answer cannot be trusted, the second run stalls: the first is still under way, its task has made a later call that may have undone it, or the arguments differ.
 A change of a split actor may come once as the app's call and once as the escrow's, so there the request and the actor are compared, and it stalls too.

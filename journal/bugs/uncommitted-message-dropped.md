@@ -14,7 +14,7 @@ it had sent. Where it did see one, it reported the peer's messages and dropped i
 
 ## Fix
 
-A tally has the checksums of the frames whose acks do not survive (`kernel/src/evidence.rs`). The reopened kernel finds the first that differs (`kernel/src/stream/losses.rs`). From there on the peer's messages
+A tally has the checksums of the frames whose acks do not survive (`kernel/src/recovery/evidence.rs`). The reopened kernel finds the first that differs (`kernel/src/streams/stream/losses.rs`). From there on the peer's messages
 are orphans, and its own are written off, so that an operator can retry them. Its replies are sent again.
 
 ## Test

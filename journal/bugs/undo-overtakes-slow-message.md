@@ -18,7 +18,7 @@ The sender never heard what came of a one-way message. The receiver only looked 
 
 ## Fix
 
-A one-way message that an undo may be for gets a *receipt*: a reply that only the sender's kernel hears (`kernel/src/undo.rs`). It follows forwards, and a
+A one-way message that an undo may be for gets a *receipt*: a reply that only the sender's kernel hears (`kernel/src/crank/undo.rs`). It follows forwards, and a
 roll call counts it like any reply. A task that fails waits for its receipts. An undo for a dead letter is withheld, and the task stalls until an operator
 has retried or discarded both. This replaces the receiver's index of dead letters. An undo to the task's own actor is attached to its call, as others are.
 

@@ -15,7 +15,7 @@ could cover the task's own writes, all its one-way messages, or a call to a thir
 
 ## Fix
 
-`undo_with` names its call. `ctx.undo` says what it is for by its receiver, and the kernel never chooses between two readings (`kernel/src/undo.rs`).
+`undo_with` names its call. `ctx.undo` says what it is for by its receiver, and the kernel never chooses between two readings (`kernel/src/crank/undo.rs`).
 
 - An undo to another actor covers one message to that actor, and nothing else. Each one-way message is counted.
 - Undos to the task's own actor cover their crank's own changes. They cover a call only if the crank has no changes.

@@ -18,7 +18,7 @@ may be for the same change, though no undo of an app can end a hold.
 ## Fix
 
 In both SDKs a branch attaches the release to its request, so it is sent only if the home has granted the hold. The kernel drops it when a crank that has heard
-the yes is committed, with the row (`kernel/src/undo.rs`). A task that ends before that stays until the hold is released, and is listed as stalled.
+the yes is committed, with the row (`kernel/src/crank/undo.rs`). A task that ends before that stays until the hold is released, and is listed as stalled.
 
 ## Test
 

@@ -13,7 +13,7 @@ The reopened kernel kept the message among those that the peer has acknowledged,
 
 ## Fix
 
-From the first frame that is known to differ, they count as listed already (`kernel/src/stream/losses.rs`). Earlier ones, which the peer has forgotten and may have had, are still listed again. For those, only the peer's history can say.
+From the first frame that is known to differ, they count as listed already (`kernel/src/streams/stream/losses.rs`). Earlier ones, which the peer has forgotten and may have had, are still listed again. For those, only the peer's history can say.
 
 ## Test
 

@@ -14,7 +14,7 @@ A call can be forwarded anywhere, so no kernel knew which of its open calls the 
 
 ## Fix
 
-The kernels count the reply handles that still exist, with a snapshot over their streams (`kernel/src/roll_call.rs`). Only a call whose handle is nowhere stalls, and it
+The kernels count the reply handles that still exist, with a snapshot over their streams (`kernel/src/recovery/roll_call.rs`). Only a call whose handle is nowhere stalls, and it
 does so at once. No clock has a part in it. A forwarded request that was lost now gets an incident too, and a repair that was lost gets an outcome.
 
 ## Test

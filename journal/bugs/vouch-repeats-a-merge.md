@@ -18,7 +18,7 @@ Both ends of a merge keep count of all that was ever moved. In a recovery the ho
 (`escrow/recovery.rs`). So the actor owns what the changes in the surviving batches add up to. The counts outlive a `destroy`, since one end may lose that too.
 
 A home that had forgotten its split also showed, and spent, what its branches had spent, until one of them reached it. The other kernels now name those branches in
-their tallies, so the home hears first, and its totals are refused until it has (`kernel/src/lost_splits.rs`). A branch that hears of a loss stops using its rights.
+their tallies, so the home hears first, and its totals are refused until it has (`kernel/src/recovery/lost_splits.rs`). A branch that hears of a loss stops using its rights.
 
 To take whichever end has the later copy would save more changes. But it would keep one leg of a trade whose other leg was lost on the same kernel.
 

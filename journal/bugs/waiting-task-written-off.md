@@ -16,15 +16,15 @@ Once any peer had seen a lost batch, everything in flight was given up, since lo
 
 The first two fixes spared tasks that only waited for actors. That left tasks that waited for the outside, overdue sleeps, timeouts and timers, races, and every queued message.
 
-The write-off now goes by request. Each tally names the requests for which lost batches sent that peer something, and the calls that it may have answered to them (`kernel/src/evidence.rs`).
+The write-off now goes by request. Each tally names the requests for which lost batches sent that peer something, and the calls that it may have answered to them (`kernel/src/recovery/evidence.rs`).
 The reopened kernel follows its queued messages, overdue alarms, open calls to the outside and those answers up through the waiting tasks. That is all that lost batches can have moved
-(`kernel/src/doubt.rs`). It replaces the marks that the roll call took off, so nothing depends on when that ends or on where a callee is.
+(`kernel/src/recovery/doubt.rs`). It replaces the marks that the roll call took off, so nothing depends on when that ends or on where a callee is.
 
-- A request of which a peer has a trace is written off as before (`kernel/src/write_off.rs`). Its tasks that only wait for actors are still spared, and what they send again is [not done twice](unacknowledged-call-runs-again.md).
+- A request of which a peer has a trace is written off as before (`kernel/src/recovery/write_off.rs`). Its tasks that only wait for actors are still spared, and what they send again is [not done twice](unacknowledged-call-runs-again.md).
 - Any other goes on. All that lost batches did with it on any kernel is gone with them.
 - It is also listed, once, if it may have been moved and then calls the outside, or goes on by an event that lost batches may have seen otherwise. That holds [without a gap too](answered-without-a-gap.md).
 
-**What a peer has forgotten is looked for in its history** (`kernel/src/search.rs`). A peer keeps only its last messages, so after a larger loss everything that was ready to run was still written off. No bounded state can
+**What a peer has forgotten is looked for in its history** (`kernel/src/recovery/search.rs`). A peer keeps only its last messages, so after a larger loss everything that was ready to run was still written off. No bounded state can
 name the requests of any number of lost batches, but the peer's history has every packet that it took in. Once all tallies have come, the reopened kernel names the requests that it would have to give up. The peer's leader
 has its archive read backwards until it has seen every frame in question (`storage/src/archive/searching.rs`), and answers with those requests that they were for. The answer is logged, so replicas agree.
 A search that misses a single frame clears no request.

@@ -15,7 +15,7 @@ Since [put-off-timers-never-give-way](put-off-timers-never-give-way.md), the hal
 
 ## Fix
 
-The kernel notes which timer, sleep or timeout has found the reserve spent (`kernel/src/room.rs`). Only that one ends the wait, by running or by failing after half an hour. The end of a wait no longer begins the hour of the favour anew,
+The kernel notes which timer, sleep or timeout has found the reserve spent (`kernel/src/admission/room.rs`). Only that one ends the wait, by running or by failing after half an hour. The end of a wait no longer begins the hour of the favour anew,
 so a request cannot keep the reserve by waiting again and again either.
 
 ## Test

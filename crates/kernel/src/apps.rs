@@ -6,16 +6,20 @@
 //! the module before.
 //!
 //! A module is kept for as long as it is active, is the one to roll back to, has a task waiting on it,
-//! is the last to know some [shape](crate::shape) of stored state, is the last that can [run some message](route)
+//! is the last to know some [shape](crate::apps::shape) of stored state, is the last that can [run some message](route)
 //! that may be in flight, or may be about to be released.
 //! Time alone never ends that last reason: the release may have been made while this kernel was away.
 
 mod fit;
+pub mod overwritten;
 mod pending;
 mod program;
 mod resolve;
 mod route;
 mod schema;
+pub mod shape;
+pub mod taken;
+pub mod upgrade;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -30,12 +34,12 @@ use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 pub(crate) use self::route::ModuleTag;
 use self::route::StandIns;
+use crate::admin::obey::{Objection, require};
+use crate::api::rules::OFFER_MS;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::obey::{Objection, require};
-use crate::rules::OFFER_MS;
-use crate::stored::Stored;
-use crate::table::Table;
-use crate::tasks::Tasks;
+use crate::collections::stored::Stored;
+use crate::collections::table::Table;
+use crate::crank::tasks::Tasks;
 use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Time};
 
 /// The word that a module is active, until a higher number says otherwise.

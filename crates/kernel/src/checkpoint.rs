@@ -3,6 +3,13 @@
 //! Storage sees only keys and values. How it layers, merges and compresses them is its own affair,
 //! because the root depends on the set alone.
 
+pub mod chain;
+pub mod changes;
+pub mod root;
+#[cfg(test)]
+pub mod shadow;
+pub mod transcript;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -11,7 +18,7 @@ use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{append, decode_own, encode};
+use crate::collections::encoding::{append, decode_own, encode};
 use crate::{BatchIndex, Fault, RootSum};
 
 /// One piece of a kernel's state.

@@ -1,10 +1,17 @@
 //! What an auditor may ask of a kernel between two batches, without running any of its actors.
 
+pub mod candidate;
+pub mod heat;
+pub mod observer;
+pub mod portrait;
+pub mod trace;
+pub mod traffic;
+
 use bytes::Bytes;
 use crank_abi::{Manifest, VatId};
 
 use crate::actors::{ActorName, Place};
-use crate::shape::bare;
+use crate::apps::shape::bare;
 use crate::{
     ActorId, Alarm, Fault, Finished, Hash, Kernel, KernelId, NAME_BYTES_MAX, RequestId,
     StreamPosition, Version,

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use crank_abi::Envelope;
 use crank_sandbox::Sandbox;
 
+use crate::admin::obey::Objection;
 use crate::checkpoint::{Listing, Part, Saved};
-use crate::obey::Objection;
 use crate::state::State;
 use crate::{
     Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, RULES,

@@ -4,7 +4,11 @@
 //! exists only while it holds messages. The run queue is one of these, and so is the outbox in
 //! which messages for another kernel wait for room in the stream.
 
+pub mod fifo;
+pub mod mail;
+pub mod message;
 mod rests;
+pub mod rotation;
 mod saved;
 
 use crank_abi::VatId;
@@ -13,13 +17,13 @@ use slab::Slab;
 
 use self::rests::Rests;
 use crate::KernelId;
-use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::Section;
-use crate::fifo::Fifo;
-use crate::lookup::Lookup;
-use crate::message::{Lane, Message, Sender};
-use crate::rotation::{Rotation, Turn};
-use crate::table::Table;
+use crate::checkpoint::changes::{Changes, Register, Tracked};
+use crate::collections::lookup::Lookup;
+use crate::collections::table::Table;
+use crate::queue::fifo::Fifo;
+use crate::queue::message::{Lane, Message, Sender};
+use crate::queue::rotation::{Rotation, Turn};
 
 /// A run queue that is no longer than this leaves its messages young until a checkpoint, which then takes under a
 /// millisecond for them. It is more than one flooded vat ever has waiting from another kernel.

@@ -2,7 +2,7 @@
 //!
 //! No input names them, so they are remembered from recent batches and fetched ahead. It changes no result.
 
-use crate::index::Tag;
+use crate::collections::index::Tag;
 
 /// A page is busy if two batches at most so far apart write it, and stays so for as many after the last.
 const GAP_BATCHES: u16 = 8;

@@ -3,7 +3,7 @@
 use crank_abi::{Address, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::name::Name;
+use crate::collections::name::Name;
 
 /// An actor's slot, which tells whose records must move with it; its type after its length; its id.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

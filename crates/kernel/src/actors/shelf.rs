@@ -12,7 +12,7 @@ use std::mem;
 use super::page::{Entry, Page};
 use super::place::{ActorName, Place};
 use crate::checkpoint::{Delta, Listing, Sealer, Section};
-use crate::prefetch::prefetch;
+use crate::collections::prefetch::prefetch;
 
 /// Slots and copies grow by so much at a time. Doubling them would stop the kernel for long.
 const CHUNK_SLOTS: usize = 1024;

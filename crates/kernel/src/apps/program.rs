@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use crank_abi::{Access, ActorType, Manifest, Method, VERSION, split_version};
 use crank_sandbox::{LoadError, Module, Sandbox};
 
-use crate::branches::ESCROW_VIEW;
-use crate::encoding::decode;
-use crate::reader::describe;
-use crate::rules::MANIFEST_LIST_MAX;
-use crate::shape::Shape;
+use crate::api::rules::MANIFEST_LIST_MAX;
+use crate::apps::shape::Shape;
+use crate::collections::encoding::decode;
+use crate::crank::reader::describe;
+use crate::escrow::branches::ESCROW_VIEW;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
 
 pub(crate) struct Program {

@@ -15,7 +15,7 @@ use crank_abi::{
 use super::program::places;
 use super::route::Detours;
 use super::{Apps, ModuleTag, Program};
-use crate::shape::Shape;
+use crate::apps::shape::Shape;
 use crate::{NAME_BYTES_MAX, Vat};
 
 /// What never changes about an actor type, and the modules that know it.

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fit::stands_in;
 use super::{Apps, Career, Kept, Program, Role};
-use crate::rules::{HEIRLESS_BYTES_MAX, MANIFEST_BYTES_LEAST};
+use crate::api::rules::{HEIRLESS_BYTES_MAX, MANIFEST_BYTES_LEAST};
 use crate::{Code, Hash, Problem};
 
 /// Names a module among the few that a cluster has ever had. The default stands for whichever is active.

@@ -11,9 +11,9 @@ use crank_abi::VatId;
 use super::{Queue, VatTurn};
 use crate::KernelId;
 use crate::checkpoint::{Delta, Field, Listing, Part, Section};
-use crate::message::{Lane, Message};
-use crate::rotation::Turn;
-use crate::table::Table;
+use crate::collections::table::Table;
+use crate::queue::message::{Lane, Message};
+use crate::queue::rotation::Turn;
 
 /// The batch with which a vat's rest ends, or a lane's group. And a ticket, which orders those that have the same.
 pub(super) type End = (u64, u64);

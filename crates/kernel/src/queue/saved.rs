@@ -6,11 +6,11 @@ use crank_abi::VatId;
 
 use super::rests::End;
 use super::{Clock, LaneQueue, Queue, Rests, VatQueue, VatTurn};
-use crate::changes::{Register, Tracked};
+use crate::checkpoint::changes::{Register, Tracked};
 use crate::checkpoint::{Delta, Field, Listing, Part, Saved, Section};
-use crate::message::{Lane, Message};
-use crate::rotation::Turn;
-use crate::table::Table;
+use crate::collections::table::Table;
+use crate::queue::message::{Lane, Message};
+use crate::queue::rotation::Turn;
 use crate::{Fault, KernelId};
 
 impl Queue {

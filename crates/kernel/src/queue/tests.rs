@@ -5,9 +5,9 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::TURN_FUEL;
-use crate::message::Sender;
-use crate::shadow::Shadow;
-use crate::stored::Stored;
+use crate::checkpoint::shadow::Shadow;
+use crate::collections::stored::Stored;
+use crate::queue::message::Sender;
 
 const KERNEL: KernelId = KernelId(0);
 const LIMIT: u64 = 5;

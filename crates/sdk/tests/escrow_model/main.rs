@@ -23,7 +23,7 @@ mod recovery;
 mod status;
 #[path = "../../src/escrow/store.rs"]
 mod store;
-#[path = "../../../kernel/src/sums.rs"]
+#[path = "../../../kernel/src/escrow/sums.rs"]
 mod sums;
 
 mod explorer;

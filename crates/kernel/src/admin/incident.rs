@@ -1,0 +1,321 @@
+//! Failures that an operator must be able to find: dead letters and stalled tasks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_abi::{Envelope, Failure, VatId};
+use crank_json::{Argument, write_json};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::admin::dead_letters::{Culprits, DeadLetters};
+use crate::admission::keys::Owner;
+use crate::admission::usage::{Account, Origin, Usage};
+use crate::api::rules::INCIDENT_ENTRY_BYTES;
+use crate::apps::ModuleTag;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::collections::encoding::encode;
+use crate::collections::table::Table;
+use crate::outside::lineage::Lineage;
+use crate::queue::message::{Stamp, Waiter};
+use crate::recovery::lost_work::FirstRun;
+use crate::{
+    ActorId, Attempt, DeliveryId, Fault, Hash, OpenHold, Outcome, RequestId, Source, Time,
+};
+
+/// How many incidents one answer lists. It takes no further one once it has so many bytes.
+const LISTED_MAX: usize = 100;
+const LISTED_BYTES_MAX: u64 = 2 << 20;
+
+/// A method of an actor, with its argument.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invocation {
+    /// The actor.
+    pub actor: ActorId,
+    /// The method.
+    pub method: String,
+    /// Its argument, as CBOR.
+    pub argument: Bytes,
+}
+
+impl From<Envelope<'_>> for Invocation {
+    fn from(Envelope { to, method, argument }: Envelope<'_>) -> Self {
+        let actor = ActorId::new(to.actor_type, to.id);
+        Self { actor, method: method.into(), argument: Bytes::copy_from_slice(argument) }
+    }
+}
+
+impl Invocation {
+    pub(crate) fn envelope(&self) -> Envelope<'_> {
+        Envelope { to: self.actor.address(), method: &self.method, argument: &self.argument }
+    }
+}
+
+/// A failure that nobody was there to hear of, or one that could not be undone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incident {
+    /// Later incidents have higher numbers.
+    pub number: u64,
+    /// The crank that gave up, where a trace can start.
+    pub delivery: DeliveryId,
+    /// When.
+    pub time: Time,
+    /// What failed. Nothing if it was a call whose caller had ended without waiting for it, or if it went with lost batches.
+    /// A dead letter's argument is left empty if a retry would not be safe.
+    pub invocation: Option<Invocation>,
+    /// How.
+    pub failure: Failure,
+    /// The undo calls of a stalled task. One that is attached to a call that stalled was not sent.
+    pub undos: Vec<Invocation>,
+    /// Those of them that failed and left no effect each time that they were made, or that were withheld for a dead letter.
+    pub failed_undos: Vec<Invocation>,
+    /// The actor that sent what failed, unless a client did.
+    pub sender: Option<ActorId>,
+    /// The request that was told of it, if that is one of this kernel's.
+    pub request: Option<RequestId>,
+    /// What operators have tried, oldest first. A long list drops those that failed.
+    pub repairs: Vec<Repair>,
+    /// The holds that a stalled task has left open. To close the incident ends them.
+    pub holds: Vec<OpenHold>,
+    /// If this entry stands for many failed calls whose callers had ended, how many. None of those has a message to retry.
+    pub dropped: u64,
+    pub(crate) origin: Origin,
+    /// What came of it, if it is a message from a peer's lost batches.
+    pub(crate) first_run: Option<FirstRun>,
+    /// The lineage of `invocation`, if lost batches may have run it. The first repair that makes that call again has
+    /// the same, so that what they passed on is recognised.
+    pub(crate) lost_run: Option<Lineage>,
+    /// Whether `delivery` is a crank that ran. A forced recovery opens incidents without one.
+    pub(crate) has_delivery: bool,
+    /// Whether what failed was a timer.
+    pub(crate) is_timer: bool,
+    /// Of what failed. It gives those of its repairs.
+    pub(crate) lineage: Lineage,
+    /// How often each call has been made as a repair, by its [name](Self::name_of). One that failed at once does not count.
+    pub(crate) attempts: BTreeMap<u64, u64>,
+    pub(crate) owner: Owner,
+    /// From where repairs are sent.
+    pub(crate) vat: VatId,
+    /// The module that `invocation` was written for, and that of each of `undos`.
+    pub(crate) written_for: ModuleTag,
+    pub(crate) undos_written_for: Vec<ModuleTag>,
+}
+
+impl Incident {
+    /// About how much memory it takes.
+    pub(crate) fn weight(&self) -> u64 {
+        let repairs = self.repairs.iter().map(|repair| &repair.invocation);
+        let calls = self.invocation.iter().chain(&self.undos).chain(&self.failed_undos);
+        let calls = calls.chain(repairs).map(|call| call.actor.id.len() + call.argument.len());
+        let outcomes = self.repairs.iter().filter_map(|repair| match repair.outcome.as_ref()? {
+            Outcome::Returned(result) => Some(result.len()),
+            Outcome::Failed(why) | Outcome::Stalled(why) => Some(why.message.len()),
+        });
+        let holds = self.holds.iter().map(|hold| hold.row.len());
+        let result = self.first_run.iter().flat_map(|run| &run.result).map(Bytes::len);
+        let parts =
+            calls.chain(outcomes).chain(holds).chain(result).chain([self.failure.message.len()]);
+        parts.map(|bytes| INCIDENT_ENTRY_BYTES + bytes as u64).sum()
+    }
+
+    fn first_run_key(&self) -> Option<FirstRunKey> {
+        Some((self.origin.account, self.vat, self.first_run.as_ref()?.lineage, self.number))
+    }
+
+    /// What a message is put down to that a remedy sends, so that a request's trace has its repairs.
+    pub(crate) fn source(&self, remedy: Attempt) -> Source {
+        if self.has_delivery { Source::Delivery(self.delivery) } else { Source::Request(remedy) }
+    }
+
+    /// A number for a call that is made as a repair, which is 0 for what has failed.
+    pub(crate) fn name_of(&self, kind: Kind, call: &Invocation) -> u64 {
+        let is_again = kind == Kind::DeadLetter || self.invocation.as_ref() == Some(call);
+        if is_again { 0 } else { xxh3_64(encode(&mut Vec::new(), call)) }
+    }
+
+    /// The lineage of an attempt at that call, counted from 1.
+    pub(crate) fn lineage_of(&self, name: u64, nth: u64) -> Lineage {
+        let lost_run = self.lost_run.filter(|_| (name, nth) == (0, 1));
+        lost_run.unwrap_or(self.lineage.repair(name).repair(nth))
+    }
+
+    /// The call of its own that an operator has copied from the list, or else the given one. JSON does not keep a call's bytes.
+    pub(crate) fn listed<'a>(&'a self, call: &'a Invocation) -> &'a Invocation {
+        let as_copied = |it: &Invocation| {
+            let mut text = Vec::new();
+            write_json(&mut text, &it.argument).ok()?;
+            Some(Argument::parse(&text).ok()?.0)
+        };
+        let mut own = self.failed_undos.iter().chain(&self.invocation).chain(&self.undos);
+        let is_it = |it: &&Invocation| {
+            (&it.actor, &it.method) == (&call.actor, &call.method)
+                && as_copied(it).is_some_and(|argument| argument == call.argument)
+        };
+        own.find(is_it).unwrap_or(call)
+    }
+
+    /// The module that a repair's call was written for. One that an operator has written is for the active one.
+    pub(crate) fn module_for(&self, kind: Kind, call: &Invocation) -> ModuleTag {
+        if kind == Kind::DeadLetter || self.invocation.as_ref() == Some(call) {
+            return self.written_for;
+        }
+        let mut undos = self.undos.iter().zip(&self.undos_written_for);
+        undos.find(|(undo, _)| *undo == call).map(|(_, tag)| *tag).unwrap_or_default()
+    }
+}
+
+/// One call that an operator had made, to mend an incident.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repair {
+    /// Who.
+    pub principal: String,
+    /// The call.
+    pub invocation: Invocation,
+    /// How it ended, once it has. A result of over 16 KiB is left empty.
+    pub outcome: Option<Outcome>,
+    pub(crate) stamp: Stamp,
+    /// Of the key and the remedy that made it, which the logbook forgets in time.
+    pub(crate) command: Hash,
+}
+
+/// Which kind of incident one is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    DeadLetter,
+    Stalled,
+}
+
+/// The request, the receiver and the lineage of a message from lost batches, and the number of its incident.
+type FirstRunKey = (Account, VatId, Option<Lineage>, u64);
+
+pub(crate) struct Incidents {
+    dead_letters: DeadLetters,
+    /// Each marks books that do not balance, so only an operator removes one.
+    stalled: Table<u64, Arc<Incident>>,
+    /// Of the stalled tasks.
+    usage: Usage,
+    /// It follows from them too.
+    first_runs: BTreeSet<FirstRunKey>,
+}
+
+impl Incidents {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        let stalled = Table::<u64, Arc<Incident>>::restore(Section::Stalled, saved)?;
+        let mut usage = Usage::new();
+        stalled.range(..).for_each(|(_, task)| usage.add(task.origin, task.weight()));
+        let first_runs = stalled.range(..).filter_map(|(_, task)| task.first_run_key()).collect();
+        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, usage, first_runs })
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.usage
+    }
+
+    pub fn add_dead_letter(&mut self, mut incident: Incident) {
+        (incident.undos, incident.undos_written_for) = Default::default();
+        self.dead_letters.add(incident);
+    }
+
+    pub fn culprits(&self) -> [Culprits; 2] {
+        self.dead_letters.culprits()
+    }
+
+    /// Drops the arguments of some dead letters, which can then no longer be retried.
+    pub fn drop_arguments(&mut self, is_chosen: impl Fn(&Invocation) -> bool) {
+        let letters = self.dead_letters.range(..).map(|(_, letter)| letter);
+        let chosen = letters.filter(|letter| letter.invocation.as_ref().is_some_and(&is_chosen));
+        for mut letter in chosen.map(|letter| Incident::clone(letter)).collect::<Vec<_>>() {
+            letter.invocation.iter_mut().for_each(|call| call.argument = Bytes::new());
+            self.dead_letters.set(letter.number, Some(letter));
+        }
+    }
+
+    pub fn add_stalled(&mut self, incident: Incident) {
+        self.set(Kind::Stalled, incident.number, Some(incident));
+    }
+
+    pub fn find(&self, number: u64) -> Option<(Kind, Incident)> {
+        let found = |kind, incident: &Arc<Incident>| (kind, Incident::clone(incident));
+        let dead = self.dead_letters.get(&number).map(|letter| found(Kind::DeadLetter, letter));
+        dead.or_else(|| self.stalled.get(&number).map(|task| found(Kind::Stalled, task)))
+    }
+
+    pub fn dead_letter(&self, number: u64) -> Option<&Incident> {
+        self.dead_letters.get(&number).map(|letter| &**letter)
+    }
+
+    pub fn has_first_runs(&self) -> bool {
+        !self.first_runs.is_empty()
+    }
+
+    /// The incidents of the messages that lost batches have sent to a vat for one request.
+    pub fn first_runs(
+        &self,
+        Origin { account, .. }: Origin,
+        vat: VatId,
+        lineages: RangeInclusive<Option<Lineage>>,
+    ) -> impl Iterator<Item = &Incident> {
+        let keys = (account, vat, *lineages.start(), 0)..=(account, vat, *lineages.end(), u64::MAX);
+        self.first_runs.range(keys).filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
+    }
+
+    /// The repairs that wait for their outcome, each with the vat that is to hear of it.
+    pub fn open_repairs(&self) -> impl Iterator<Item = (Waiter, VatId)> {
+        self.dead_letters.range(..).chain(self.stalled.range(..)).flat_map(|(&number, incident)| {
+            let open = (0..).zip(&incident.repairs).filter(|(_, repair)| repair.outcome.is_none());
+            open.map(move |(place, it)| (Waiter::Repair(number, place, it.stamp), incident.vat))
+        })
+    }
+
+    /// Replaces an incident or, with nothing, closes it.
+    pub fn set(&mut self, kind: Kind, number: u64, incident: Option<Incident>) {
+        if kind == Kind::DeadLetter {
+            return self.dead_letters.set(number, incident);
+        }
+        incident.iter().for_each(|new| self.usage.add(new.origin, new.weight()));
+        let key = incident.as_ref().and_then(Incident::first_run_key);
+        if let Some(old) = self.stalled.set(&number, incident.map(Arc::new)) {
+            self.usage.remove(old.origin, old.weight());
+            old.first_run_key().inspect(|key| _ = self.first_runs.remove(key));
+        }
+        self.first_runs.extend(key);
+    }
+
+    pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
+        page(&self.dead_letters, after)
+    }
+
+    pub fn stalled(&self, after: u64) -> Vec<Incident> {
+        page(&self.stalled, after)
+    }
+}
+
+fn page(table: &Table<u64, Arc<Incident>>, after: u64) -> Vec<Incident> {
+    let incidents = table.range(after.saturating_add(1)..).take(LISTED_MAX);
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for (_, incident) in incidents {
+        if bytes >= LISTED_BYTES_MAX {
+            break;
+        }
+        bytes += incident.weight();
+        page.push(Incident::clone(incident));
+    }
+    page
+}
+
+impl Part for Incidents {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.dead_letters.checkpoint(delta);
+        self.stalled.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self { dead_letters, stalled, usage, first_runs } = self;
+        listing.unsaved("Incidents::first_runs", || first_runs);
+        listing.unsaved("Incidents::usage", || usage.describe());
+        dead_letters.list(listing);
+        stalled.list(listing);
+    }
+}

@@ -1,0 +1,119 @@
+//! An operator's pause of a vat, which covers the branches of its actors too.
+//!
+//! The command goes to the home's kernel alone. A paused home cannot split, so its status names every branch that it
+//! has or that is about to open. Its kernel tells theirs in a frame of its own, which waits behind no vat's messages.
+//! Streams lose nothing and keep their order, so every branch ends as the last command left the home, even if its kernel
+//! was down meanwhile. The pause has taken effect once those kernels have received all that was sent them by then.
+
+use crank_abi::{Address, VatId, branch_id, home_id};
+
+use crate::actors::{ActorName, RowName};
+use crate::apps::shape::unmark;
+use crate::escrow::branches::{ESCROW_VIEW, STATUS, Status};
+use crate::state::State;
+use crate::streams::parcel::Frame;
+use crate::{ActorId, Fault, KernelId, Pause, Vat};
+
+impl State {
+    /// Pauses one of this kernel's vats, and the branches of its actors.
+    pub fn pause(&mut self, mut pause: Pause) -> Result<(), Fault> {
+        for (actor, status) in self.homes_in(&pause.vat)? {
+            for kernel in (0..status.branches).map(KernelId) {
+                let vat = self.branch_vat(&actor, kernel);
+                let pause = Pause { vat, branches: 0, is_inherited: true, ..pause.clone() };
+                match kernel == self.id {
+                    true => self.mail.pause(pause),
+                    false => self.mail.streams.send(kernel, Frame::Pause(Box::new(pause))),
+                }
+            }
+            pause.branches = pause.branches.max(status.branches);
+        }
+        self.mail.pause(pause);
+        Ok(())
+    }
+
+    /// Frees a vat, and every branch that its actors have had.
+    pub fn resume(&mut self, vat: &Vat) -> Result<(), Fault> {
+        for (actor, _) in self.homes_in(vat)?.into_iter().filter(|(_, it)| it.has_split()) {
+            for kernel in (0..self.mail.slots.kernels).map(KernelId) {
+                let vat = self.branch_vat(&actor, kernel).id;
+                match kernel == self.id {
+                    true => self.mail.resume(vat),
+                    false => self.mail.streams.send(kernel, Frame::Resume(vat)),
+                }
+            }
+        }
+        self.mail.resume(vat.id);
+        Ok(())
+    }
+
+    /// Tells all branches again whether their homes are paused, since a pause or a resume may have been lost at either end.
+    pub fn repeat_pauses(&mut self) -> Result<(), Fault> {
+        let mut parts = self.actors.with_row(RowName::new(STATUS.0, STATUS.1));
+        parts.sort();
+        for name in parts {
+            if let Some(home) = name.address()
+                && let Some(vat) = self.apps.vat_of(home).filter(|it| self.is_home_in(home, *it))
+                && !self.mail.is_paused(vat)
+                && let Some(row) = self.actors.row(&name, STATUS.0, STATUS.1)?
+                && Status::read(unmark(row).1, self.mail.slots.kernels).has_split()
+            {
+                for kernel in (0..self.mail.slots.kernels).map(KernelId) {
+                    let vat = self.branch_vat(&ActorId::new(home.actor_type, home.id), kernel).id;
+                    match kernel == self.id {
+                        true => self.mail.end_inherited_pause(vat),
+                        false => self.mail.streams.send(kernel, Frame::NotPaused(vat)),
+                    }
+                }
+            }
+        }
+        let paused = self.mail.standing(self.head.version()).paused;
+        paused.into_iter().filter(|(it, _)| it.branches > 0).try_for_each(|(it, _)| self.pause(it))
+    }
+
+    /// Whether a pause or a resume of this vat concerns other kernels.
+    pub fn has_split_actor(&self, vat: &Vat) -> Result<bool, Fault> {
+        Ok(self.homes_in(vat)?.iter().any(|(_, status)| status.has_split()))
+    }
+
+    /// The actors of a vat that have an escrow.
+    fn homes_in(&self, vat: &Vat) -> Result<Vec<(ActorId, Status)>, Fault> {
+        let mut homes = Vec::new();
+        for name in self.candidates_in(vat) {
+            if let Some(actor) = name.address().filter(|it| self.is_home_in(*it, vat.id))
+                && let Some(row) = self.actors.row(&name, STATUS.0, STATUS.1)?
+            {
+                let status = Status::read(unmark(row).1, self.mail.slots.kernels);
+                homes.push((ActorId::new(actor.actor_type, actor.id), status));
+            }
+        }
+        homes.sort_by(|one, other| one.0.cmp(&other.0));
+        Ok(homes)
+    }
+
+    /// A vat's name usually says which actor it has, or that none has an escrow. That spares a look at every actor.
+    fn candidates_in(&self, Vat { id: vat, name }: &Vat) -> Vec<ActorName> {
+        if let Some((actor_type, id)) = name.split_once(['/', '#'])
+            && let Some(rule) = self.apps.vat_rule(actor_type)
+        {
+            let actor = Address { actor_type, id };
+            if self.apps.resolve(None, actor, ESCROW_VIEW).is_err() {
+                return Vec::new();
+            }
+            if rule.vat_of(id) == *vat && rule.vat_name(actor) == *name && !id.ends_with(":*") {
+                return vec![ActorName::new(*vat, actor)];
+            }
+        }
+        self.actors.with_row(RowName::new(STATUS.0, STATUS.1))
+    }
+
+    fn is_home_in(&self, actor: Address<'_>, vat: VatId) -> bool {
+        home_id(actor.id) == actor.id && self.apps.vat_of(actor) == Some(vat)
+    }
+
+    fn branch_vat(&self, home: &ActorId, kernel: KernelId) -> Vat {
+        let id = branch_id(&home.id, kernel.0);
+        let rule = self.apps.vat_rule(&home.actor_type).expect("the home has a vat");
+        Vat { id: rule.vat_of(&id), name: rule.vat_name(Address { id: &id, ..home.address() }) }
+    }
+}

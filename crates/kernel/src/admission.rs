@@ -1,0 +1,11 @@
+//! Which requests a kernel takes: idempotency keys, quotas and backpressure.
+
+pub mod congestion;
+pub mod door;
+pub mod floods;
+pub mod jams;
+pub mod keys;
+pub mod limits;
+pub mod results;
+pub mod room;
+pub mod usage;

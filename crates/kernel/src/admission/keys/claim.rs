@@ -1,0 +1,67 @@
+//! What a request or a directive says about its key, in the form in which keys are kept.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::collections::encoding::append;
+use crate::{Command, Directive, Hash, Key, KeyDigest, Request, Time};
+
+/// What a request says about its key.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub digest: KeyDigest,
+    /// A hash of the method and argument. Only the key's own caller could gain by a collision.
+    #[serde(with = "crank_abi::words")]
+    pub fingerprint: u64,
+    /// When a UUIDv7 says that it was made.
+    pub made: Option<Time>,
+    pub owner: Owner,
+}
+
+/// A hash of the principal whose key it is. The digest cannot stand in: anyone who guesses the key
+/// can compute that, and so the request's id.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Owner(pub(super) u64);
+
+impl Owner {
+    pub fn of(principal: &str) -> Self {
+        if principal.is_empty() {
+            return Self::default();
+        }
+        let Hash(hash) = Hash::of(principal.as_bytes());
+        // 63 bits take nine bytes as a varint, and 64 would take ten.
+        Self(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")) >> 1)
+    }
+}
+
+impl Claim {
+    pub fn of(request: &Request) -> Self {
+        let made = made_at(&request.key);
+        let fingerprint = xxh3_64_with_seed(&request.argument, xxh3_64(request.method.as_bytes()));
+        Self { digest: request.digest(), fingerprint, made, owner: Owner::of(&request.principal) }
+    }
+
+    /// A directive's key is scoped by its principal and its kernel.
+    pub fn of_directive(Directive { principal, key, note, command, .. }: &Directive) -> Self {
+        let (mut scope, mut content) = (Vec::new(), Vec::new());
+        // No principal of a request has this length, so no request has this digest.
+        append(&mut scope, &(u64::MAX, principal, key));
+        match command {
+            // A repeat works its revision out anew, from a later map. The note says what was ordered.
+            Command::Revise(_) => append(&mut content, note),
+            _ => append(&mut content, command),
+        }
+        let digest = *Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest");
+        let (fingerprint, owner) = (xxh3_64(&content), Owner::of(principal));
+        Self { digest: KeyDigest(digest), fingerprint, made: made_at(key), owner }
+    }
+}
+
+fn made_at(key: &Key) -> Option<Time> {
+    match *key {
+        Key::Uuid(uuid) if uuid[6] >> 4 == 7 && uuid[8] >> 6 == 0b10 => {
+            Some(Time((u128::from_be_bytes(uuid) >> 80) as u64))
+        }
+        Key::Uuid(_) | Key::Text(_) => None,
+    }
+}

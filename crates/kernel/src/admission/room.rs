@@ -1,0 +1,217 @@
+//! What becomes of a crank that would take more room than there is.
+//!
+//! A request that has outgrown its own limit fails. If other requests have taken the room, the crank is taken back and
+//! *put off*, provided that a timer, a sleep or a timeout began it: those may come late. A message from another vat cannot
+//! wait, since all that is behind it in its lane would wait too, and that may be what would free the room.
+//!
+//! Requests that are put off can hold all the room between them. So one at a time is [favoured](Favour) with some more.
+
+use crank_abi::{Address, CallId, Failure, FailureKind, TimerId};
+use crank_sandbox::Image;
+use serde::{Deserialize, Serialize};
+
+use crate::actors::{ActorName, Place};
+use crate::admission::usage::{Account, Origin};
+use crate::api::id::TaskId;
+use crate::api::rules::{
+    FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS,
+};
+use crate::checkpoint::chain::Link;
+use crate::collections::encoding::encode;
+use crate::crank::Crank;
+use crate::crank::alarms::timer_usage;
+use crate::crank::commit::Run;
+use crate::crank::effects::Effects;
+use crate::crank::task::{Due, Task, open_start};
+use crate::queue::message::{Body, Manner, Start};
+use crate::{Alarm, Fault, Time};
+
+/// Why there is no room for what a run would leave behind.
+pub(crate) struct Shortage {
+    pub failure: Failure,
+    pub prospect: Prospect,
+}
+
+/// Whether a run that has failed may find room later.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Prospect {
+    None,
+    Later,
+    /// Its request is the favoured one, and the reserve is spent too.
+    Doubtful,
+}
+
+/// The request that may use the reserve. It keeps it until it has no task, but only for so long, since it may itself
+/// be waiting for one that is put off.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Favour {
+    account: Account,
+    since: Time,
+    /// Its first crank that has found the reserve spent, and when. That one fails after half a term, and so gives way.
+    /// The request keeps the favour meanwhile, even if it has no task.
+    waiting: Option<(Waker, Time)>,
+    /// Whether another request has been denied the reserve meanwhile.
+    is_wanted: bool,
+}
+
+/// What begins a crank that can be put off. It is the same at every try.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Waker {
+    Timer(TimerId),
+    Call(TaskId, CallId),
+}
+
+impl Favour {
+    fn end(&self) -> u64 {
+        self.waiting.map_or(self.since, |(_, since)| since).0 + FAVOUR_MS
+    }
+
+    /// Whether its request must wait for another term. Each of the others that are put off first has a try, even a late one.
+    fn is_barred(&self, now: Time) -> bool {
+        self.is_wanted && now.0 < self.end() + 2 * PUT_OFF_MS.end()
+    }
+}
+
+impl Task {
+    fn is_awaited_undo(&self) -> bool {
+        self.origin.is_undo && self.handle.is_some()
+    }
+}
+
+impl Crank<'_> {
+    /// Why a run that has ended well, and leaves this image, cannot be kept.
+    pub fn shortage(&mut self, task: &Task, image: Option<&Image>) -> Option<Shortage> {
+        let effects = &self.work.effects;
+        let timers = effects.alarms.iter().filter_map(|(_, alarm)| timer_usage(alarm.as_ref()?));
+        let timers = timers.map(|(_, bytes)| bytes).sum::<u64>();
+        let fetches = effects.fetches.iter().map(|(fetch, _)| fetch.request.len() as u64);
+        let new = timers + fetches.sum::<u64>();
+        let grows = new > 0 || image.is_some_and(|image| task.grows_to(image, effects));
+        let may_leave_letters = timers > 0 || !effects.fallible.is_empty();
+        let own = image.filter(|_| grows).map_or(0, |image| task.weight_with(image, effects));
+
+        let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();
+        let of_tasks = || grows.then(|| self.shortage_for_tasks(task.origin, new, own)).flatten();
+        of_letters.or_else(of_tasks).filter(|_| !self.is_escrows(task))
+    }
+
+    /// The escrow's one-way messages and timers must not fail, and add next to nothing.
+    fn is_escrows(&self, task: &Task) -> bool {
+        let is_between_parts =
+            |start| self.state.is_between_parts(Start { manner: Manner::OneWay, ..start });
+        task.handle.is_none() && open_start(&task.start).is_ok_and(is_between_parts)
+    }
+
+    /// Undos and repairs are let through, or an operator could not retry the very letters that fill the room. But their
+    /// timers and one-way messages are not, since those can go on for ever with nobody waiting for them.
+    fn shortage_for_letters(&self, task: &Task) -> Option<Shortage> {
+        let is_stopped =
+            !task.is_awaited_undo() && self.state.is_stopped_for_letters(task.origin.account);
+        is_stopped.then(|| {
+            let message = "requests like this one have left far too many dead letters, and may send \
+                           nothing more until an operator has retried or discarded some";
+            Shortage { failure: Failure::new(FailureKind::Violation, message), prospect: Prospect::Later }
+        })
+    }
+
+    /// Why a run that has ended well should wait for messages to be delivered. None fails for that, since a paused actor or
+    /// a kernel that is down must cost only time. A short reply and an undo do not even wait.
+    fn shortage_for_messages(&self, task: &Task) -> Option<Failure> {
+        let Effects { messages, answer, forwarded_to, .. } = &self.work.effects;
+        let caller = task.handle.filter(|_| answer.len() > FAILURE_BYTES_MAX).map(|it| it.vat);
+        let receivers = messages.iter().map(|it| it.lane.to).chain(*forwarded_to).chain(caller);
+        let is_stopped = self.state.is_stopped_for_backlog(task.origin.account, receivers);
+        (is_stopped && !task.is_awaited_undo() && !self.is_escrows(task)).then(|| {
+            let message = "far too many messages of requests like this one wait to be delivered";
+            Failure::new(FailureKind::Violation, message)
+        })
+    }
+
+    fn shortage_for_tasks(&mut self, origin: Origin, new: u64, own: u64) -> Option<Shortage> {
+        let (held, kernels) = (self.state.held_for(origin), self.state.mail.slots.kernels);
+        let objection = |reserve| held.objection(origin, (new, own), kernels, reserve);
+        let failure = objection(0)?;
+        if objection(u64::MAX).is_some() {
+            return Some(Shortage { failure, prospect: Prospect::None });
+        }
+        if !self.favours(origin.account) {
+            return Some(Shortage { failure, prospect: Prospect::Later });
+        }
+        objection(FAVOUR_BYTES).map(|failure| Shortage { failure, prospect: Prospect::Doubtful })
+    }
+
+    /// Whether a request is the favoured one. It becomes that if no other is.
+    fn favours(&mut self, account: Account) -> bool {
+        let now = self.state.head.time;
+        let has_ended = |account| self.state.tasks.usage().held(account).request == 0;
+        let favour = match self.state.head.favour {
+            Some(it) if it.account != account && it.waiting.is_none() && has_ended(it.account) => {
+                None
+            }
+            Some(it) if now.0 < it.end() => Some(it),
+            Some(it) if it.account == account && it.is_barred(now) => return false,
+            _ => None,
+        };
+        let mut favour =
+            favour.unwrap_or(Favour { account, since: now, waiting: None, is_wanted: false });
+        favour.is_wanted |= favour.account != account;
+        self.state.head.favour = Some(favour);
+        favour.account == account
+    }
+
+    /// Begins or ends the favoured request's wait for the reserve, and says whether this crank has waited long enough.
+    fn must_give_way(&mut self, waker: Waker, prospect: Prospect) -> bool {
+        let (Some(favour), now) = (self.state.head.favour, self.state.head.time) else {
+            return false;
+        };
+        let lacks_reserve = prospect == Prospect::Doubtful;
+        let waiting = match favour.waiting {
+            None if lacks_reserve => Some((waker, now)),
+            Some((it, since)) if it == waker => {
+                (lacks_reserve && now.0 < since.0 + FAVOUR_MS / 2).then_some((it, since))
+            }
+            _ => return false,
+        };
+        self.state.head.favour = Some(Favour { waiting, ..favour });
+        lacks_reserve && waiting.is_none()
+    }
+
+    /// Takes a run back if it may find room later, and sets an alarm that begins it again.
+    pub fn put_off(
+        &mut self,
+        task: &Task,
+        run: &Run<'_>,
+        (waker, again): (Waker, Body<'_>),
+    ) -> Result<Option<Due>, Fault> {
+        if self.must_give_way(waker, run.prospect) {
+            return Ok(None);
+        }
+        let failure = match &run.end {
+            Ok(_) => self.shortage_for_answer(task)?.or_else(|| self.shortage_for_messages(task)),
+            Err(failure) => (run.prospect != Prospect::None).then(|| failure.clone()),
+        };
+        let Some(failure) = failure else { return Ok(None) };
+        self.roll_back();
+        // The more there can be of them, the less often each is tried.
+        let waiting = self.state.alarms.len() as u64;
+        let pause_ms = waiting * self.fuel.div_ceil(PUT_OFF_FUEL_PER_MS);
+        let pause_ms = pause_ms.clamp(*PUT_OFF_MS.start(), *PUT_OFF_MS.end());
+        let due = (Time(self.state.head.time.0 + pause_ms), self.state.head.next_number());
+        let message = self.alarm(again);
+        self.work.chain.add(Link::Alarm, &(due, Some(message.letter.checksum())));
+        if let Some(trace) = &mut self.trace {
+            trace.failure = Some(failure);
+            trace.alarms.push(Alarm::of(due, &message)?);
+        }
+        self.state.alarms.insert(due, message);
+        Ok(Some(due))
+    }
+
+    /// Sets again a timer that was spent by a delivery which has been taken back.
+    #[cold]
+    pub fn unspend_timer(&mut self, actor: Address<'_>, timer: TimerId, due: Due) {
+        let due = encode(&mut self.work.scratch, &due);
+        self.state.actors.write(&ActorName::new(self.vat, actor), Place::Timer(timer), Some(due));
+        self.state.actors.commit();
+    }
+}

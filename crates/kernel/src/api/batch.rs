@@ -1,0 +1,325 @@
+//! What goes into a kernel. The log holds these and nothing else.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::api::rules::FORMAT;
+use crate::collections::encoding::{append, decode_own};
+use crate::{
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Packet, Release, Remedy,
+    Revision, Time, Vat,
+};
+
+/// One entry of a kernel's log.
+///
+/// The default batch, which stands for the entries that consensus writes for itself, has no inputs
+/// and no fuel, so it moves the index and the chain and nothing else.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The group, from this batch on. It changes no result. A batch names it if it changes it, if it takes
+    /// a checkpoint, or if it is the first that a leader cuts. It comes first so as to be found cheaply.
+    pub members: Option<Members>,
+    /// The time. Should it be earlier than the last batch's, the kernel keeps that one.
+    pub time: Time,
+    /// Cranks start until this much fuel is spent. Work left over goes on in the next batch.
+    pub fuel: u64,
+    /// Where the actors' randomness comes from.
+    pub seed: u64,
+    /// Whether every replica takes a checkpoint after this batch. It changes no result.
+    pub checkpoint: bool,
+    /// Taken in, in this order, before the first crank.
+    pub inputs: Vec<Input>,
+}
+
+/// One thing from outside.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Input {
+    /// From a client.
+    Request(Request),
+    /// From another kernel.
+    Packet(Packet),
+    /// From the cluster itself.
+    Command(Command),
+    /// From an operator.
+    Directive(Box<Directive>),
+    /// From a server outside.
+    Fetched(Box<Fetched>),
+}
+
+/// A client's call.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Who calls. Empty where the cluster has no tokens.
+    pub principal: String,
+    /// Every request has a key: the node that takes one without makes one up.
+    pub key: Key,
+    /// The receiver.
+    pub actor: ActorId,
+    /// The method to run.
+    pub method: String,
+    /// Its argument, as canonical CBOR, so that equal values are equal bytes.
+    pub argument: Bytes,
+}
+
+/// An idempotency key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Key {
+    /// A UUID. One of version 7 carries its own age, so it can be refused once it is too old.
+    Uuid(#[serde(with = "crank_abi::words")] [u8; 16]),
+    /// Any other text.
+    Text(String),
+}
+
+/// A command, with who gave it, when and why.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directive {
+    /// Who. Empty where the cluster has no tokens.
+    pub principal: String,
+    /// Its copies and repeats have the same key, and only the first takes effect.
+    pub key: Key,
+    /// When it reached the cluster. The leader fills this in, from what the door says.
+    pub given: Time,
+    /// Why, in their own words.
+    pub note: String,
+    /// What.
+    pub command: Command,
+}
+
+/// A change to the kernel itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// The first step of a deploy: check this module and keep it.
+    Install {
+        /// The `.wasm` file.
+        module: Bytes,
+    },
+    /// The second step, once every kernel has taken the first: make this module's next release.
+    Activate {
+        /// The hash of the `.wasm` file.
+        module: Hash,
+    },
+    /// The third: take the release that [`Activate`](Self::Activate) made on another kernel.
+    Follow(Release),
+    /// Give a vat no more cranks. Its messages wait, and requests that need it are refused.
+    Pause(Vat),
+    /// Let a paused vat run again; or a parked one, until it next sends beyond its limit.
+    Resume(Vat),
+    /// Change some of the kernel's quotas.
+    SetQuotas(QuotaChanges),
+    /// Give one vat a backlog limit of its own, or take that away.
+    LimitVat(Vat, Option<u64>),
+    /// Do something about a dead letter or a stalled task.
+    Resolve {
+        /// Its number.
+        incident: u64,
+        /// Tells a second try from a copy of the first.
+        key: u64,
+        /// What to do.
+        remedy: Remedy,
+    },
+    /// Run under these rules, from this batch on. A replica that does not know them stops.
+    AdoptRules {
+        /// Their version. One that is not above the kernel's changes nothing.
+        rules: u8,
+    },
+    /// Batches after the last may have been committed and lost: compare accounts with every peer.
+    Reopen {
+        /// The era that begins.
+        era: Era,
+    },
+    /// Write to the registry, if it is still at the version that this starts from.
+    Revise(Revision),
+    /// A new cluster goes on from an export here. The old one may have run other batches after the last.
+    Restored {
+        /// Tells this future from any other.
+        mark: u32,
+    },
+}
+
+/// What a kernel is born with. Every replica and every replay must be given the same.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many kernels the cluster has.
+    pub kernels: u32,
+    /// For how long a repeat of a key is safe, in batch time. The key is kept half as long again.
+    pub key_window_ms: u64,
+    /// How much may wait, until an operator says otherwise.
+    pub quotas: Quotas,
+}
+
+/// Limits on what waits. A backlog counts each message once, and once more for every KiB of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quotas {
+    /// With this much waiting for one vat, requests that would add to it are refused.
+    pub vat_backlog: u64,
+    /// The same for one kernel, towards which no vat counts for more than `vat_backlog`.
+    pub kernel_backlog: u64,
+    /// A vat is parked when this much of what it has sent is still waiting on its kernel.
+    pub runaway_backlog: u64,
+    /// How many messages a stream carries before it waits for an ack. At least 1.
+    pub window_messages: u64,
+    /// How many bytes of them. At least 1.
+    pub window_bytes: u64,
+    /// While a principal's keys keep this many bytes of large results, its new requests are refused.
+    #[serde(default = "usual_result_bytes")]
+    pub result_bytes: u64,
+}
+
+/// New values for some [`Quotas`]. The others stay as they are.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is described in `Quotas`")]
+pub struct QuotaChanges {
+    pub vat_backlog: Option<u64>,
+    pub kernel_backlog: Option<u64>,
+    pub runaway_backlog: Option<u64>,
+    pub window_messages: Option<u64>,
+    pub window_bytes: Option<u64>,
+    pub result_bytes: Option<u64>,
+}
+
+impl QuotaChanges {
+    pub(crate) fn apply(self, old: Quotas) -> Quotas {
+        Quotas {
+            vat_backlog: self.vat_backlog.unwrap_or(old.vat_backlog),
+            kernel_backlog: self.kernel_backlog.unwrap_or(old.kernel_backlog),
+            runaway_backlog: self.runaway_backlog.unwrap_or(old.runaway_backlog),
+            window_messages: self.window_messages.unwrap_or(old.window_messages),
+            window_bytes: self.window_bytes.unwrap_or(old.window_bytes),
+            result_bytes: self.result_bytes.unwrap_or(old.result_bytes),
+        }
+    }
+
+    /// Whether the two give different values to one quota.
+    pub(crate) fn contradicts(self, other: Self) -> bool {
+        let any = Quotas::default();
+        self.apply(other.apply(any)) != other.apply(self.apply(any))
+    }
+}
+
+impl From<Quotas> for QuotaChanges {
+    fn from(all: Quotas) -> Self {
+        Self {
+            vat_backlog: Some(all.vat_backlog),
+            kernel_backlog: Some(all.kernel_backlog),
+            runaway_backlog: Some(all.runaway_backlog),
+            window_messages: Some(all.window_messages),
+            window_bytes: Some(all.window_bytes),
+            result_bytes: Some(all.result_bytes),
+        }
+    }
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            // About 40 ms of ordinary deliveries.
+            vat_backlog: 10_000,
+            kernel_backlog: 1 << 16,
+            // A few hundred megabytes of small messages.
+            runaway_backlog: 2_000_000,
+            // Half of this, which is what a flood gets, takes under a millisecond to take in.
+            window_messages: 4096,
+            window_bytes: 4 << 20,
+            result_bytes: usual_result_bytes(),
+        }
+    }
+}
+
+/// The settings of an earlier format lack it, and must still be read to be refused for their format.
+fn usual_result_bytes() -> u64 {
+    256 << 20
+}
+
+impl Input {
+    /// The command, whoever gave it.
+    pub fn command(&self) -> Option<&Command> {
+        match self {
+            Self::Command(command) => Some(command),
+            Self::Directive(directive) => Some(&directive.command),
+            Self::Request(_) | Self::Packet(_) | Self::Fetched(_) => None,
+        }
+    }
+}
+
+impl Directive {
+    /// One with no principal and no note, which no earlier command overtakes until a leader dates it.
+    pub fn new(key: Key, command: Command) -> Self {
+        Self { principal: String::new(), key, given: Time(u64::MAX), note: String::new(), command }
+    }
+}
+
+impl Command {
+    /// How large it is, apart from what is small in every command.
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Install { module } => module.len(),
+            Self::Resolve { remedy, .. } => remedy.payload_bytes(),
+            _ => 0,
+        }
+    }
+}
+
+impl Request {
+    /// The name under which a kernel keeps this request's key.
+    pub fn digest(&self) -> KeyDigest {
+        let mut scope = Vec::with_capacity(128);
+        append(&mut scope, &(&self.principal, &self.actor, &self.key));
+        KeyDigest(*Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest"))
+    }
+}
+
+impl Settings {
+    /// The defaults, for a cluster of so many kernels.
+    pub fn new(kernels: u32) -> Self {
+        Self { kernels, key_window_ms: 15 * 60 * 1000, quotas: Quotas::default() }
+    }
+
+    /// The kernel after the last. It hosts no vats and has no streams, and keeps the cluster map.
+    pub fn control(&self) -> KernelId {
+        KernelId(self.kernels)
+    }
+}
+
+impl Batch {
+    /// The bytes that the log and the history hold.
+    ///
+    /// They end in a checksum, which goes with them from the leader's memory to the last export. The chain hash
+    /// cannot do its work: it leaves a field out, and says nothing of the bytes once they have been run.
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = vec![FORMAT];
+        append(&mut bytes, self);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    /// Whether an encoded batch is still as it was encoded.
+    pub fn is_intact(bytes: &[u8]) -> bool {
+        bytes.is_empty() || Self::checked(bytes).is_some()
+    }
+
+    fn checked(bytes: &[u8]) -> Option<&[u8]> {
+        let (content, checksum) = bytes.split_last_chunk()?;
+        (xxh3_64(content).to_le_bytes() == *checksum).then_some(content)
+    }
+
+    /// The members that an encoded batch names, if it does.
+    pub fn members_in(bytes: &[u8]) -> Option<Members> {
+        let (members, _) = postcard::take_from_bytes::<Option<Members>>(bytes.get(1..)?).ok()?;
+        members.filter(|_| Self::is_intact(bytes))
+    }
+
+    /// The reverse of [`encode`](Self::encode). No bytes at all are the default batch.
+    pub fn decode(bytes: &Bytes) -> Result<Self, Fault> {
+        if bytes.is_empty() {
+            return Ok(Self::default());
+        }
+        match Self::checked(bytes).and_then(<[u8]>::split_first) {
+            Some((&FORMAT, batch)) => decode_own(batch),
+            Some((format, _)) => Err(Fault::Damaged(format!(
+                "a batch is in format {format}, and this build reads only format {FORMAT}"
+            ))),
+            None => Err(Fault::Damaged("a batch does not match its checksum".into())),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What comes out of a kernel. None of it may leave the replica before the gate lets it.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use crank_abi::Failure;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::api::rules::SMALL_OUTCOME_BYTES;
+use crate::{
+    ActorId, Attempt, BatchIndex, Era, Fetch, Hash, Packet, Problem, RequestId, Time, Transcript,
+};
+
+/// Everything that one batch produced.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outputs {
+    /// The batch.
+    pub batch: BatchIndex,
+    /// The chain hash over this batch and all before it: inputs, deliveries, writes and outputs.
+    pub hash: Hash,
+    /// For clients, in order.
+    pub notices: Vec<Notice>,
+    /// For other kernels: whatever their windows had room for, and an ack for each that sent messages.
+    pub packets: Vec<Packet>,
+    /// For the world.
+    pub events: Vec<Event>,
+    /// Calls to make to it.
+    pub fetches: Vec<Fetch>,
+    /// How many cranks ran.
+    pub deliveries: u64,
+    /// What they cost.
+    pub fuel_used: u64,
+    /// How much of that went to vats that are flooded, or flooding. It is advice for the leader.
+    pub flood_fuel: u64,
+    /// What is left to do.
+    pub pressure: Pressure,
+    /// The bytes that `hash` is the hash of.
+    pub transcript: Transcript,
+}
+
+/// What a leader must know to cut the next batch.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Pressure {
+    /// The kernel's time.
+    pub time: Time,
+    /// Whether a batch with no inputs would find work, or a vat rests until some batches have passed.
+    pub runnable: bool,
+    /// Whether it would find work. Vats that rest do not keep a kernel from taking more.
+    pub is_behind: bool,
+    /// When a timer, sleep or timeout next falls due.
+    pub next_due: Option<Time>,
+    /// Client requests that wait for their first crank.
+    pub queued_requests: u64,
+    /// Messages sent to other kernels and not yet acknowledged.
+    pub unacknowledged: u64,
+    /// The kernel's era.
+    pub era: Era,
+    /// It was reopened, and runs nothing until every peer has answered.
+    pub reconciling: bool,
+    /// For how long a repeat of a key is safe.
+    pub key_window_ms: u64,
+}
+
+/// News for a client.
+///
+/// Every request or command in a batch gets exactly one of `Refused`, `Saved` and `Done`, in that
+/// batch or a later one. `Finished` follows `Saved` when the request ends: at once, and with the first
+/// answer, if its key had ended before.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The attempt has had no effect and never will.
+    Refused(Attempt, Problem),
+    /// The attempt was admitted as this request, or repeats it.
+    Saved(Attempt, RequestId),
+    /// The command has taken effect.
+    Done(Attempt),
+    /// A request has its final outcome.
+    Finished(Finished),
+}
+
+/// A request's final answer, and its receipt.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finished {
+    /// The request.
+    pub request: RequestId,
+    /// The batch of its last crank.
+    pub batch: BatchIndex,
+    /// That batch's chain hash.
+    pub hash: Hash,
+    /// How it ended.
+    pub outcome: Outcome,
+}
+
+/// How a request ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// With this result, as CBOR.
+    Returned(Bytes),
+    /// It left no effect, or all were undone.
+    Failed(Failure),
+    /// It failed midway and waits for an operator.
+    Stalled(Failure),
+}
+
+/// Something that an actor told the world.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Who emitted it.
+    pub actor: ActorId,
+    /// What it is about.
+    pub topic: String,
+    /// Its value, as CBOR.
+    pub data: Bytes,
+}
+
+/// A batch's notices as they are hashed, and how many bytes that leaves out. A large result is spelt out
+/// once, in the batch in which its request ends, and each repeat has only its checksum.
+pub(crate) fn abridge(notices: &[Notice], batch: BatchIndex) -> (Cow<'_, [Notice]>, u64) {
+    let (mut abridged, mut spelt, mut left_out) = (Cow::Borrowed(notices), BTreeSet::new(), 0);
+    for (place, notice) in notices.iter().enumerate() {
+        if let Notice::Finished(finished @ Finished { outcome: Outcome::Returned(result), .. }) =
+            notice
+            && result.len() > SMALL_OUTCOME_BYTES
+            && (finished.batch < batch || !spelt.insert(finished.request))
+        {
+            let outcome = Outcome::Returned(xxh3_64(result).to_le_bytes().to_vec().into());
+            abridged.to_mut()[place] = Notice::Finished(Finished { outcome, ..*finished });
+            left_out += result.len() as u64;
+        }
+    }
+    (abridged, left_out)
+}

@@ -1,0 +1,167 @@
+//! The numbers that decide results.
+//!
+//! A history must replay for ever, so none of them may simply be changed. Make it a field of [`Rules`]
+//! and add a version. A kernel goes on under the version that it has until its log says otherwise, which
+//! an operator has it say once every replica runs a build that knows the new one.
+//!
+//! The kernel's own work is priced in the guest's fuel, at about five units a nanosecond.
+
+use std::ops::RangeInclusive;
+
+/// The latest version of the rules that this build knows. It knows all earlier ones.
+pub const RULES: u8 = VERSIONS.len() as u8;
+/// The version under which every kernel is born.
+pub const FIRST_RULES: u8 = 1;
+/// The number of the format of all that is stored: batches, packets, records, and the files that hold them.
+///
+/// A build reads only its own format. Raise this with any change to those bytes, or to a result under rules
+/// that already exist.
+pub const FORMAT: u8 = 5;
+
+/// What differs between versions of the rules.
+pub(crate) struct Rules {
+    /// What a batch pays for moving one timer, sleep or timeout into its lane.
+    pub alarm_fuel: u64,
+}
+
+const VERSIONS: [Rules; 2] = [
+    Rules { alarm_fuel: 0 },
+    // Many timers that fall due together no longer make a batch outlast its budget.
+    // That gain was not measured. Kernels are born under version 1, so that any test can cross
+    // over. Turn this on with `crank rules 2` once every node knows it; there is no way back. See
+    // journal/levers.md.
+    Rules { alarm_fuel: 1_000 },
+];
+
+impl Rules {
+    /// One version, if this build knows it.
+    pub fn of(version: u8) -> Option<&'static Self> {
+        VERSIONS.get(usize::from(version.checked_sub(FIRST_RULES)?))
+    }
+}
+
+/// The most that one crank or view may spend: about 100 ms of work.
+pub const CRANK_FUEL: u64 = 500_000_000;
+/// The same for a view of a split actor. To read and add up its parts costs more than to read it whole.
+pub(crate) const SPLIT_VIEW_FUEL: u64 = 4 * CRANK_FUEL;
+/// What the migrations of one crank or view may spend besides.
+pub(crate) const CONVERSION_FUEL: u64 = 4 * CRANK_FUEL;
+/// A good budget for a batch: 1 to 2 ms of work. It is advice; the logged budget is what counts.
+pub const BATCH_FUEL: u64 = 8_000_000;
+/// What a vat or a lane may spend before the next one's turn: a few ordinary deliveries.
+pub const TURN_FUEL: u64 = 100_000;
+/// A crank that costs more than this, and more than its batch's budget, makes its vat rest.
+pub(crate) const COSTLY_FUEL: u64 = 8_000_000;
+/// For a rest, a batch with nothing to do counts as so many. The longest crank is then followed by a few of them,
+/// which is more than a leader had cut before it could know of the inputs that came meanwhile.
+pub(crate) const IDLE_BATCH_WORTH: u64 = 16;
+/// For how many batches after its rest a costly crank is remembered, so that the next of its kind is no surprise.
+pub(crate) const SUSPECT_BATCHES: u64 = 256;
+
+/// What every crank costs, even one that runs no code, so that every budget runs out.
+pub(crate) const BASE_FUEL: u64 = 4_000;
+/// What an ask costs, and each row that it passes over.
+pub(crate) const ASK_FUEL: u64 = 500;
+/// What an ask that has an effect costs on top.
+pub(crate) const EFFECT_FUEL: u64 = 2_000;
+/// What each byte of an ask or answer costs. This bounds a crank's effects to about 60 MB.
+pub(crate) const BYTE_FUEL: u64 = 8;
+
+/// The largest argument, result, event or stored value.
+pub const VALUE_BYTES_MAX: usize = 1 << 20;
+/// A larger outcome counts against its principal's quota, and is not spelt out in a transcript when it is repeated.
+pub(crate) const SMALL_OUTCOME_BYTES: usize = 256;
+/// What each byte of it then costs.
+pub(crate) const REPEATED_BYTE_FUEL: u64 = 2;
+/// The largest module.
+pub const MODULE_BYTES_MAX: usize = crank_sandbox::rules::MAX_MODULE_BYTES;
+/// The longest name: of an app, type, actor, method, map, topic, principal or idempotency key.
+pub const NAME_BYTES_MAX: usize = 255;
+/// The longest key of a row.
+pub(crate) const ROW_KEY_BYTES_MAX: usize = 1024;
+/// An actor's value that is larger is a record of another kind, so this decides roots.
+pub(crate) const PAGED_VALUE_BYTES_MAX: usize = 1024;
+/// A failure's message is cut to this length.
+pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
+/// A range scan stops once it has gathered this much.
+pub(crate) const RANGE_BYTES_MAX: usize = 64 << 10;
+/// How many calls and sleeps a task may have open, and how many undo calls it may register.
+pub(crate) const TASK_CALLS_MAX: usize = 4096;
+/// How large a task's undo calls may be together. A task is one record, which must fit a checkpoint's piece.
+pub(crate) const UNDO_BYTES_MAX: usize = 16 << 20;
+/// The same for the rows of a later shape that it has removed, and may put back.
+pub(crate) const TAKEN_BYTES_MAX: usize = 4 << 20;
+/// How many of the rows that it has added are remembered, since they may be copies of rows that it removes later.
+pub(crate) const ADDED_ROWS_MAX: usize = 256;
+/// How much it remembers of the rows that it has [written over](crate::apps::overwritten).
+pub(crate) const OVERWRITTEN_BYTES_MAX: usize = 2 << 20;
+/// How many of a join's replies wait in the kernel, and how large one may be. Beyond that the handler runs.
+pub(crate) const EARLY_REPLIES_MAX: usize = 64;
+pub(crate) const EARLY_REPLY_BYTES_MAX: usize = 4096;
+/// How many rows and timers one `Destroy` removes: what a crank's fuel can pay for.
+pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
+
+/// How many timers, sleeps and timeouts one batch moves into lanes. The rest wait for the next.
+pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
+/// A packet takes no further message once it is this large.
+pub const PACKET_BYTES_MAX: usize = 256 << 10;
+/// How much a kernel keeps of its [recent](crate::recovery::recent) messages, in equal shares for all its streams, and what a parcel
+/// of them weighs besides its bytes.
+pub(crate) const RECENT_BYTES_MAX: u64 = 4 << 20;
+pub(crate) const RECENT_ENTRY_BYTES: u64 = 64;
+/// The room for [dead letters](crate::admin::dead_letters): what calls may fill before they are refused, and what those that were
+/// admitted may before they are stopped. The calls of one method of one actor count for at most the third.
+pub(crate) const ADMITTED_LETTER_BYTES_MAX: u64 = 128 << 20;
+pub(crate) const LETTER_BYTES_MAX: u64 = 512 << 20;
+pub(crate) const TARGET_LETTER_BYTES: u64 = 16 << 20;
+/// The room for the messages that wait on a kernel: what calls may fill before they are refused, and before those that were admitted
+/// are put off. Towards their method, the calls to one actor count for at most the second number.
+pub(crate) const BACKLOG_BYTES_MAX: [u64; 2] = [512 << 20, 1024 << 20];
+pub(crate) const TARGET_BACKLOG_BYTES: u64 = 16 << 20;
+/// How much a kernel lists of the failed calls of one vat whose callers had ended.
+pub(crate) const UNHEARD_BYTES_MAX: u64 = 12 << 20;
+/// What an incident, or a call in one, weighs besides its bytes.
+pub(crate) const INCIDENT_ENTRY_BYTES: u64 = 256;
+/// How much a kernel [holds for unfinished work](crate::admission::usage) before it admits no more, before that work may
+/// grow no further, and before its undos may not either.
+pub(crate) const ADMITTED_BYTES_MAX: u64 = 512 << 20;
+pub(crate) const HELD_BYTES_MAX: u64 = 640 << 20;
+pub(crate) const UNDOING_BYTES_MAX: u64 = 768 << 20;
+/// How much more room the [favoured](crate::admission::room) request has, and for how long it is that.
+pub(crate) const FAVOUR_BYTES: u64 = 64 << 20;
+pub(crate) const FAVOUR_MS: u64 = 3_600_000;
+/// For how long a crank is put off. Within that range, vain tries get this much fuel a millisecond: about a tenth of a kernel.
+pub(crate) const PUT_OFF_MS: RangeInclusive<u64> = 1000..=600_000;
+pub(crate) const PUT_OFF_FUEL_PER_MS: u64 = 500_000;
+/// A request that holds no more than this is small, and small ones together have so much more room.
+pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
+pub(crate) const KEPT_FOR_SMALL_BYTES: u64 = 192 << 20;
+/// How much of that one request may have. The upper end is divided among a cluster's kernels.
+pub(crate) const REQUEST_BYTES: RangeInclusive<u64> = 16 << 20..=256 << 20;
+/// What a task weighs besides its bytes, and what a timer, an open call or an undo does.
+pub(crate) const TASK_ENTRY_BYTES: u64 = 512;
+pub(crate) const ALARM_ENTRY_BYTES: u64 = 192;
+/// How much of its latest events a kernel keeps for readers, and what each weighs besides its bytes.
+pub(crate) const FEED_BYTES_MAX: u64 = 16 << 20;
+pub(crate) const FEED_ENTRY_BYTES: u64 = 64;
+/// How much a kernel may have open in calls to the outside, and what each weighs besides its bytes.
+/// Undos have as much again.
+pub(crate) const OPEN_FETCH_BYTES_MAX: u64 = 16 << 20;
+pub(crate) const FETCH_ENTRY_BYTES: u64 = 16 << 10;
+/// How long a module that was installed waits for its release, once another of its app has been released: far longer than any deploy takes.
+pub const OFFER_MS: u64 = 3_600_000;
+/// How many directives its logbook keeps, likewise.
+pub(crate) const LOGBOOK_ENTRIES_MAX: usize = 1000;
+/// Commands that are given within this time of each other may take effect in either order. Nodes' clocks
+/// cannot tell which came first.
+pub(crate) const OVERTAKING_MS: u64 = 100;
+/// The longest note on a directive.
+pub const NOTE_BYTES_MAX: usize = 1024;
+/// The largest argument or result that an operator can give, and that the record of a repair keeps.
+pub const REMEDY_BYTES_MAX: usize = 16 << 10;
+
+/// The longest list of types, methods, maps or other names in a manifest.
+pub(crate) const MANIFEST_LIST_MAX: usize = 512;
+/// How large the manifests of an app's old versions may be that no later one can stand in for, and what each counts as at least.
+pub(crate) const HEIRLESS_BYTES_MAX: usize = 8 << 20;
+pub(crate) const MANIFEST_BYTES_LEAST: usize = 64 << 10;

@@ -1,0 +1,67 @@
+//! The chain hash: one hash over everything that a kernel has ever taken in and done.
+
+use serde::Serialize;
+
+use crate::collections::encoding::append;
+use crate::collections::prefetch::prefetch;
+use crate::{Batch, BatchIndex, Hash, KernelId, Transcript};
+
+/// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
+const BYTES_AN_INPUT: usize = 1024;
+
+/// Writes one batch's [`Transcript`], starting from the hash of the one before.
+pub(crate) struct Chain(Vec<u8>);
+
+/// What the next piece is, so that no two histories spell the same bytes.
+/// [`Transcript::steps`] reads those that a crank adds.
+#[derive(Clone, Copy)]
+pub(crate) enum Link {
+    Inputs,
+    Write,
+    Message,
+    Alarm,
+    Task,
+    Failure,
+    Crank,
+    Outputs,
+}
+
+impl Chain {
+    pub fn new(
+        rules: u8,
+        before: Hash,
+        kernel: KernelId,
+        index: BatchIndex,
+        batch: &Batch,
+    ) -> Self {
+        let mut chain = Self(Vec::with_capacity(BYTES_AN_INPUT * batch.inputs.len().clamp(2, 128)));
+        prefetch(chain.0.spare_capacity_mut());
+        let Batch { members, time, fuel, seed, inputs, checkpoint: _ } = batch;
+        chain.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, inputs));
+        chain
+    }
+
+    pub fn add(&mut self, link: Link, value: &impl Serialize) {
+        self.0.push(link as u8);
+        append(&mut self.0, value);
+    }
+
+    /// Fetches the room that the next crank will write to. A transcript outlives its batch, so it is cold.
+    pub fn prefetch(&mut self) {
+        let room = self.0.spare_capacity_mut();
+        prefetch(&room[..room.len().min(640)]);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// BLAKE3 hashes four chunks side by side in about the time of one, and what is left over one by one. So
+    /// zeros that fill the last four make it sooner done.
+    pub fn finish(mut self) -> Transcript {
+        if self.0.len() > 2 * blake3::CHUNK_LEN {
+            self.0.resize(self.0.len().next_multiple_of(4 * blake3::CHUNK_LEN), 0);
+        }
+        Transcript(self.0)
+    }
+}

@@ -1,0 +1,9 @@
+//! The containers and the encoding that a kernel's state is made of.
+
+pub mod encoding;
+pub mod index;
+pub mod lookup;
+pub mod name;
+pub mod prefetch;
+pub mod stored;
+pub mod table;

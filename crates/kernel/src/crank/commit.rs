@@ -1,0 +1,383 @@
+//! Running a handler, and then keeping all that it did or none of it.
+
+use std::mem;
+
+use crank_abi::{Address, Ask, CallId, Caller, Cause, Failure, FailureKind};
+use crank_sandbox::Image;
+
+use crate::actors::ActorName;
+use crate::admission::room::Prospect;
+use crate::api::rules::TASK_CALLS_MAX;
+use crate::apps::Program;
+use crate::apps::shape::Lens;
+use crate::apps::taken::Moves;
+use crate::apps::upgrade::unconverted;
+use crate::checkpoint::chain::Link;
+use crate::collections::encoding::{Word, decode_own};
+use crate::crank::Crank;
+use crate::crank::effects::Effects;
+use crate::crank::reader::{Halt, run_guest};
+use crate::crank::task::{Due, OpenCall, Phase, Task, Wait};
+use crate::crank::undo::Undo;
+use crate::crank::work::Work;
+use crate::crank::writer::Writer;
+use crate::queue::message::{
+    Body, CallName, Handle, Manner, Message, Stamp, Start, Verdict, Waiter,
+};
+use crate::{Alarm, Code, Fault, Problem, Write};
+
+/// A handler's run, whose effects are still provisional.
+pub(crate) struct Run<'a> {
+    actor: Address<'a>,
+    name: &'a ActorName,
+    program: &'a Program,
+    /// Its image if it waits, nothing if it is done.
+    pub end: Result<Option<Image>, Failure>,
+    /// Whether it has failed only for want of [room](crate::admission::room) that others have taken.
+    pub prospect: Prospect,
+}
+
+impl Crank<'_> {
+    /// Runs a task's next step. [`Self::conclude`] or [`Self::roll_back`] must follow.
+    pub fn run<'a>(
+        &mut self,
+        task: &Task,
+        program: &'a Program,
+        actor: Address<'a>,
+        name: &'a ActorName,
+        cause: Cause<'_>,
+    ) -> Result<Run<'a>, Fault> {
+        self.work.account = task.origin.account;
+        let image = match &task.phase {
+            Phase::Waiting { image, .. } => Some(image),
+            _ => None,
+        };
+        let rehearsal = match self.trace {
+            Some(_) => {
+                self.note_root(name)?;
+                self.rehearse(task, actor, name, cause.clone())?
+            }
+            None => None,
+        };
+        if let Cause::Resume { call, .. } = cause {
+            self.work.effects.resumed_by = Some(call);
+        }
+        let end = Writer { crank: self, task, program, actor, name }.run(cause, image)?;
+        if let Some(rehearsal) = rehearsal {
+            self.compare(task, *rehearsal, &end)?;
+        }
+        let shortage = end.as_ref().ok().and_then(|image| self.shortage(task, image.as_ref()));
+        let prospect = shortage.as_ref().map_or(Prospect::None, |it| it.prospect);
+        let end = shortage.map_or(end, |it| Err(it.failure));
+        Ok(Run { actor, name, program, end, prospect })
+    }
+
+    /// A task that fails ends with nothing of its last crank. So that is held back instead, if it has a row [out](crate::apps::taken).
+    pub fn keep_taken_rows(&mut self, task: &Task, run: &mut Run<'_>) -> Result<(), Fault> {
+        if !task.taken.has_any_out() || unconverted(&run.end).is_some() {
+            return Ok(());
+        }
+        if run.end.is_err() || self.shortage_for_answer(task)?.is_some() {
+            let Run { program, actor, name, .. } = *run;
+            let (lens, mut fuel) = (Lens { state: self.state, program, actor, name }, 0);
+            if let Err(halt) = Moves::default().check_drops(&task.taken, false, lens, &mut fuel) {
+                run.end = Err(halt.into_failure()?);
+            }
+            self.fuel += fuel;
+        }
+        Ok(())
+    }
+
+    /// Whether the run that has just ended would leave work behind for a principal that has too much of it, or of a
+    /// kind that ends up in a jam.
+    pub fn over_quota(&self, task: &Task, run: &Run<'_>) -> Option<Problem> {
+        let Effects { messages, alarms, forwarded_to, .. } = &self.work.effects;
+        let leaves_work = !matches!(run.end, Ok(None))
+            || !messages.is_empty()
+            || forwarded_to.is_some()
+            || alarms.iter().any(|(_, alarm)| alarm.is_some());
+        let account = task.origin.account;
+        let messages = || self.state.refusal_for_messages(account);
+        let is_suspect = task.origin.trail.is_some_and(|it| self.state.mail.jams.suspects(it));
+        let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \
+                      try again shortly";
+        let jammed = || is_suspect.then(|| Problem::new(Code::Overloaded, detail));
+        leaves_work
+            .then(|| self.state.held_for(task.origin).refusal().or_else(messages).or_else(jammed))?
+    }
+
+    /// Whether the run that has just ended would feed something that is over its limit.
+    pub fn overload(&self) -> Option<Problem> {
+        let Effects { messages, forwarded_to, located, .. } = &self.work.effects;
+        let vats = messages
+            .iter()
+            .map(|message| message.lane.to)
+            .chain(*forwarded_to)
+            .chain(located.iter().copied());
+        // The request's own vat had room when it came in, and it is part of that backlog itself.
+        let mut others = vats.filter(|vat| *vat != self.vat);
+        let mail = &self.state.mail;
+        // A vat that was looked for but not sent to is probably to be reached by way of one that was.
+        let is_stuck = |vat| messages.iter().any(|sent| mail.is_stuck_between(sent.lane.to, vat));
+        let stuck = || located.iter().find(|vat| is_stuck(**vat)).map(|vat| (*vat, "vat"));
+        let overloaded = others.find_map(|vat| Some((vat, mail.overload(vat)?))).or_else(stuck);
+        overloaded.map(|(vat, what)| mail.turn_away(vat, what))
+    }
+
+    pub fn roll_back(&mut self) {
+        self.state.actors.roll_back();
+        self.work.effects.clear();
+    }
+
+    /// Commits a run that ended well, and fails the task of one that did not.
+    pub fn conclude(&mut self, task: &mut Task, run: Run<'_>) -> Result<(), Fault> {
+        let end = match run.end {
+            Ok(image) => self.take_room_for_answer(task)?.map(|()| image),
+            failed => failed,
+        };
+        let image = match end {
+            Ok(image) => image,
+            Err(failure) => {
+                task.undos.keep_after_failure(&mut self.work.effects);
+                self.roll_back();
+                return self.fail(task, failure);
+            }
+        };
+        let earlier_undos = self.account(task);
+        if image.is_some() && !self.work.effects.fallible.is_empty() {
+            self.ask_for_receipts(task, earlier_undos)?;
+        }
+        self.commit_writes()?;
+        if self.trace.is_some() {
+            self.note_cancelled_timers();
+        }
+        let effects = &mut self.work.effects;
+        for (due, message) in effects.alarms.drain(..) {
+            let checksum = message.as_ref().map(|message| message.letter.checksum());
+            self.work.chain.add(Link::Alarm, &(due, checksum));
+            if let (Some(trace), Some(message)) = (&mut self.trace, &message) {
+                trace.alarms.push(Alarm::of(due, message)?);
+            }
+            self.state.alarms.set(&due, message);
+        }
+        if let Some(trace) = &mut self.trace {
+            trace.events.clone_from(&effects.events);
+        }
+        self.work.events.append(&mut effects.events);
+        self.send_all(task, (run.program, run.actor), image.is_some())?;
+
+        if let Some(image) = image {
+            self.work.chain.add(Link::Task, &Word(image.checksum()));
+            if let Phase::New = task.phase {
+                task.actor = self.state.actors.tag(run.name);
+            }
+            let module = run.program.hash;
+            task.phase = Phase::Waiting { module, image, actor: run.name.clone() };
+        } else if task.undos.list().iter().any(Undo::is_release) {
+            // It has answered, and stays only to see that hold released.
+            task.undos.clear();
+            let words = "the handler ended without waiting for a hold that it had asked for";
+            self.fail(task, Failure::new(FailureKind::Stalled, words))?;
+        } else {
+            task.phase = Phase::Done;
+            task.calls.iter().for_each(|call| self.cancel_alarm(call.alarm));
+            self.list_if_holding(task)?;
+        }
+        self.work.effects.clear();
+        Ok(())
+    }
+
+    /// Lists a task that has answered and ended, if it has left a hold open. One that is undone was listed as it said so.
+    fn list_if_holding(&mut self, task: &Task) -> Result<(), Fault> {
+        if !self.work.effects.is_undone && !self.state.holds_of(task)?.is_empty() {
+            let failure = Failure::new(FailureKind::Stalled, "the handler ended with a hold open");
+            let incident = self.incident(Some(task), failure)?;
+            self.state.incidents.add_stalled(incident);
+        }
+        Ok(())
+    }
+
+    /// Sends the crank's messages and its answer, in the order in which it made them, and then its fetches.
+    fn send_all(
+        &mut self,
+        task: &mut Task,
+        sender: (&Program, Address<'_>),
+        runs_on: bool,
+    ) -> Result<(), Fault> {
+        let effects = &mut self.work.effects;
+        let (mut messages, answer) =
+            (mem::take(&mut effects.messages), mem::take(&mut effects.answer));
+        let mut unsent = messages.drain(..);
+        unsent.by_ref().take(effects.sent_before_answer).try_for_each(|sent| self.post(sent))?;
+        if !answer.is_empty() {
+            self.answer(task, sender, decode_own(&answer)?, runs_on)?;
+        }
+        unsent.into_iter().try_for_each(|sent| self.post(sent))?;
+        (self.work.effects.messages, self.work.effects.answer) = (messages, answer);
+        for (fetch, waiter) in mem::take(&mut self.work.effects.fetches) {
+            self.open_fetch(fetch, waiter, task)?;
+        }
+        Ok(())
+    }
+
+    pub fn cancel_alarm(&mut self, alarm: Option<Due>) {
+        if let Some(due) = alarm {
+            self.note_cancelled(due);
+            self.state.alarms.remove(&due);
+        }
+    }
+
+    /// Adds this crank's calls and undo calls to its task, and notes what can no longer be undone. Returns how
+    /// many of the task's undos are from earlier cranks.
+    fn account(&mut self, task: &mut Task) -> usize {
+        let effects = &mut self.work.effects;
+        let writes = effects.count_writes(self.state.actors.writes());
+        task.effects |= writes > 0 || !effects.sent_one_way.is_empty();
+        task.has_named |= effects.has_named;
+        if effects.clear_undo {
+            task.undos.clear();
+            task.calls.retain(|call| call.wait != Wait::Receipt);
+        }
+        let earlier_undos = task.undos.commit(effects, writes, &task.calls);
+        task.taken.keep(mem::take(&mut effects.moves));
+        task.offspring.add(effects.offspring);
+        task.next_call += effects.calls.len() as u32;
+        task.calls.append(&mut effects.calls);
+        earlier_undos
+    }
+
+    /// Has the task hear what comes of each one-way message that one of the crank's undos may be for.
+    fn ask_for_receipts(&mut self, task: &mut Task, earlier_undos: usize) -> Result<(), Fault> {
+        let open = task.calls.iter().filter(|call| call.wait == Wait::Receipt).count();
+        let room = if task.has_ids_for(TASK_CALLS_MAX) { TASK_CALLS_MAX - open } else { 0 };
+        let stamp = Stamp::of_batch(self.work.seed);
+        let Work { effects, scratch, .. } = &mut *self.work;
+        for place in task.undos.watch_sends(effects, earlier_undos, task.next_call, room) {
+            let name = CallName { id: CallId(task.next_call), stamp };
+            let message = &mut effects.messages[place];
+            task.next_call += 1;
+            task.calls.push(OpenCall::plain(name, Wait::Receipt));
+            let handle = Handle { vat: self.vat, waiter: Waiter::Receipt(task.id, name) };
+            let mut letter = message.open()?;
+            if let Body::Start(start) = &mut letter.body {
+                start.manner = Manner::Call(handle);
+            }
+            *message = Message::new(message.lane, &letter, scratch);
+        }
+        Ok(())
+    }
+
+    fn commit_writes(&mut self) -> Result<(), Fault> {
+        if let Some(salt) = self.state.diverge
+            && self.state.actors.alter_last_write(salt)?
+        {
+            self.state.diverge = None;
+        }
+        for (position, written) in self.state.actors.written().enumerate() {
+            // A crank writes to one actor only.
+            let actor = (position == 0).then_some(written.actor);
+            self.work.chain.add(Link::Write, &(actor, &written.place, &written.after));
+            if let Some(trace) = &mut self.trace {
+                trace.writes.extend(Write::of(&written)?);
+            }
+        }
+        self.state.actors.commit();
+        Ok(())
+    }
+
+    /// Spends the reply handle.
+    fn answer(
+        &mut self,
+        task: &mut Task,
+        (program, actor): (&Program, Address<'_>),
+        answer: Ask<'_>,
+        runs_on: bool,
+    ) -> Result<(), Fault> {
+        // What has not ended yet must be assumed to have effects.
+        let effects =
+            task.effects || runs_on || task.calls.iter().any(|call| call.wait != Wait::Sleep);
+        task.answered = true;
+        if let Ask::Undone(message) = answer {
+            task.undos.forget();
+            let failure =
+                Halt::Failure(Failure::new(FailureKind::Error, message)).into_failure()?;
+            self.work.chain.add(Link::Failure, &failure);
+            self.report(task, failure)?;
+            task.handle = None;
+            return Ok(());
+        }
+        if effects || matches!(answer, Ask::Forward(_)) {
+            self.list_answer_in_doubt(task)?;
+        }
+        let handle = task.handle.take();
+        match answer {
+            Ask::Return(result) => {
+                let account = task.origin.account;
+                self.reply(handle, Verdict::Returned { result, effects, account })
+            }
+            Ask::Forward(envelope) => {
+                let manner = handle.map_or(Manner::OneWay, Manner::Call);
+                let (caller, after_effects) = (Caller::Actor(actor), effects);
+                let written_for = self.state.apps.written_for(program, envelope.to);
+                let lineage = task.lineage.forward(task.offspring, runs_on);
+                let message = self.address(Start {
+                    caller,
+                    envelope,
+                    manner,
+                    lineage,
+                    origin: task.origin,
+                    after_effects,
+                    written_for,
+                });
+                self.post(message)
+            }
+            _ => unreachable!("nothing else is kept as the answer"),
+        }
+    }
+}
+
+impl Writer<'_, '_> {
+    /// Runs its program, and charges the crank for that.
+    #[inline]
+    pub fn run(
+        mut self,
+        cause: Cause<'_>,
+        image: Option<&Image>,
+    ) -> Result<Result<Option<Image>, Failure>, Fault> {
+        let Self { program, actor, name, .. } = self;
+        let lens = Lens { state: self.crank.state, program, actor, name };
+        let told = lens.write_entry(&mut self.crank.work.entry, cause, &mut self.crank.fuel)?;
+        if let Err(failure) = told {
+            return Ok(Err(failure));
+        }
+        let entry = mem::take(&mut self.crank.work.entry);
+        let (fuel, end) = run_guest(&program.module, &entry, image, &mut self)?;
+        self.crank.work.entry = entry;
+        self.crank.fuel += fuel;
+        if let Ok(image) = &end
+            && self.crank.work.effects.moves.has_any(&self.task.taken)
+            && let Err(halt) = self.follow_moves(image.is_some())
+        {
+            return halt.into_failure().map(Err);
+        }
+        Ok(end.and_then(|image| check_end(self.task, &self.crank.work.effects, image)))
+    }
+}
+
+/// Refuses the two ends that would leave a caller waiting for ever, and one that would belie its `failed`.
+fn check_end(
+    task: &Task,
+    effects: &Effects,
+    image: Option<Image>,
+) -> Result<Option<Image>, Failure> {
+    let awaited = task.calls.iter().chain(&effects.calls).any(|call| call.wait.is_awaited());
+    let answered = task.answered || !effects.answer.is_empty();
+    let goes_on = || image.is_some() || effects.calls.iter().any(|call| call.wait != Wait::Sleep);
+    let message = match image {
+        _ if effects.is_undone && goes_on() => "the handler says that all is undone, but goes on",
+        Some(_) if !awaited => "the handler waits, but for no call or sleep",
+        None if !answered => "the handler ended without answering",
+        _ => return Ok(image),
+    };
+    Err(Failure::new(FailureKind::Violation, message))
+}

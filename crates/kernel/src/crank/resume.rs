@@ -1,0 +1,79 @@
+//! Going on with a handler that waits.
+
+use std::mem;
+
+use crank_abi::{CallId, Cause, Failure, FailureKind};
+
+use crate::Fault;
+use crate::admission::room::Waker;
+use crate::api::id::TaskId;
+use crate::apps::upgrade::unconverted;
+use crate::collections::encoding::decode_own;
+use crate::crank::Crank;
+use crate::crank::task::{OpenCall, Phase, Task, Wait};
+use crate::queue::message::{Body, CallName};
+
+impl Crank<'_> {
+    /// Ends a sleep, or times a call out.
+    pub fn wake(&mut self, id: TaskId, call: CallId) -> Result<(), Fault> {
+        let step = |crank: &mut Self, task: &mut Task, place: usize| {
+            // If it is put off or held back, it must again be in as much doubt as it was.
+            let woken = task.calls[place];
+            if task.may_have_had_a_reply_instead(place) && crank.stop_or_list(task)? {
+                return Ok(());
+            }
+            if woken.wait == Wait::Sleep {
+                task.calls.remove(place);
+                return crank.resume(task, (woken.name(), Some(woken)), Ok(&[]));
+            }
+            (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
+            let message = "no reply came in time; the call may still take effect";
+            crank.resume(
+                task,
+                (woken.name(), Some(woken)),
+                Err(Failure::new(FailureKind::Timeout, message)),
+            )
+        };
+        // The reply may have come, or the task failed, while this waited in its lane.
+        self.with_task((id, call), |it| it.wait.is_awaited(), step).map(drop)
+    }
+
+    /// Runs the handler with the end of a call or sleep. If an alarm has brought that about, `woken` is the call as it was.
+    pub fn resume(
+        &mut self,
+        task: &mut Task,
+        (ended @ CallName { id: call, .. }, woken): (CallName, Option<OpenCall>),
+        reply: Result<&[u8], Failure>,
+    ) -> Result<(), Fault> {
+        let Phase::Waiting { module, actor: name, .. } = &task.phase else {
+            return Err(Fault::Damaged("a task that does not wait was resumed".into()));
+        };
+        let program = self.state.apps.program(*module)?.clone();
+        let name = name.clone();
+        let actor = name.address().ok_or_else(|| Fault::Damaged("a task has no actor".into()))?;
+        let early = mem::take(&mut task.early);
+        let cause = if early.is_empty() {
+            Cause::Resume { call, reply }
+        } else {
+            let replies = early.iter().map(|reply| decode_own(reply.read()?));
+            Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
+        };
+        let mut run = self.run(task, &program, actor, &name, cause)?;
+        if let Some(woken) = woken.filter(|_| unconverted(&run.end).is_none())
+            && let Some(due) =
+                self.put_off(task, &run, (Waker::Call(task.id, call), Body::Wake(task.id, call)))?
+        {
+            task.early = early;
+            task.reopen(OpenCall { alarm: Some(due), ..woken });
+            return Ok(());
+        }
+        self.keep_taken_rows(task, &mut run)?;
+        if let Some(failure) = unconverted(&run.end) {
+            self.hold_back(actor, failure);
+            task.early = early;
+            task.reopen(woken.unwrap_or(OpenCall::plain(ended, Wait::Reply)));
+            return Ok(());
+        }
+        self.conclude(task, run)
+    }
+}

@@ -1,0 +1,263 @@
+//! A handler between its cranks, and what must be known should it fail.
+
+use crank_abi::{CallId, Failure};
+use crank_sandbox::Image;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::actors::ActorName;
+use crate::admission::usage::Origin;
+use crate::api::id::TaskId;
+use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_CALLS_MAX, TASK_ENTRY_BYTES};
+use crate::apps::taken::Taken;
+use crate::collections::index::Tag;
+use crate::collections::prefetch::{prefetch, prefetch_shared};
+use crate::collections::stored::Stored;
+use crate::crank::effects::Effects;
+use crate::crank::undo::{Receiver, Undos};
+use crate::outside::lineage::{Lineage, Offspring};
+use crate::queue::message::{Body, CallName, Handle, Message, Stamp, Start, Verdict, Waiter};
+use crate::recovery::doubt::Past;
+use crate::{Fault, Hash, Time};
+
+/// When a timer, sleep or timeout falls due, and a number that orders those of the same time.
+pub(crate) type Due = (Time, u64);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub id: TaskId,
+    /// The message that started it, which names its actor and method.
+    pub start: Message,
+    pub origin: Origin,
+    pub phase: Phase,
+    /// Nothing if the message was one-way, or once it is answered.
+    pub handle: Option<Handle>,
+    pub answered: bool,
+    /// The open calls and sleeps, in the order of their ids.
+    pub calls: Vec<OpenCall>,
+    pub next_call: u32,
+    pub lineage: Lineage,
+    pub offspring: Offspring,
+    /// Replies that are kept from the handler until the rest of their party has ended, each encoded
+    /// with its call's id.
+    pub early: Vec<Stored>,
+    pub undos: Undos,
+    pub taken: Taken,
+    /// Whether it has changed anything, here or through its calls.
+    pub effects: bool,
+    /// Whether it has asked for a name, and so may have [holds](crate::escrow::holds).
+    pub has_named: bool,
+    /// Says only what to fetch ahead, so a restored task does without.
+    #[serde(skip)]
+    pub actor: Tag,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    /// It has not yet come through a crank.
+    New,
+    /// It waits in this memory, which means something to this module alone.
+    Waiting {
+        module: Hash,
+        #[serde(serialize_with = "write_image", deserialize_with = "read_image")]
+        image: Image,
+        /// The start names it too, but would have to be checked and decoded for every reply.
+        actor: ActorName,
+    },
+    /// It has failed, and waits for its open calls: an undo must not overtake what it undoes.
+    Draining(Failure),
+    /// It waits for its undo calls. Those that were withheld or have failed cleanly are listed by their place in `undos`.
+    Undoing(Failure, Vec<u32>),
+    /// Its handler has returned.
+    Done,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct OpenCall {
+    pub id: CallId,
+    pub stamp: Stamp,
+    pub wait: Wait,
+    pub alarm: Option<Due>,
+    /// A sleep is to the task's own actor if a change waits in it for the actor's other parts.
+    pub to: Receiver,
+    /// Whether an undo covers it, or it needs none.
+    pub covered: bool,
+    /// The first of the calls that are awaited together with it, or itself.
+    pub party: CallId,
+    pub past: Past,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wait {
+    Sleep,
+    Reply,
+    /// The handler was told that the call timed out, but it may still take effect.
+    LateReply,
+    /// It was sent one way, but an undo must know what has come of it. The handler never hears.
+    Receipt,
+}
+
+impl Wait {
+    /// Whether the handler has made it as a call.
+    pub fn is_for_call(self) -> bool {
+        matches!(self, Self::Reply | Self::LateReply)
+    }
+
+    /// Whether its end will resume the handler.
+    pub fn is_awaited(self) -> bool {
+        matches!(self, Self::Sleep | Self::Reply)
+    }
+}
+
+impl OpenCall {
+    /// A call that is awaited alone, and has no timeout and no need of an undo.
+    pub fn plain(CallName { id, stamp }: CallName, wait: Wait) -> Self {
+        let to = Receiver::Outside;
+        Self { id, stamp, wait, alarm: None, to, covered: true, party: id, past: Past::default() }
+    }
+
+    pub fn name(&self) -> CallName {
+        CallName { id: self.id, stamp: self.stamp }
+    }
+}
+
+impl Task {
+    pub fn new(id: TaskId, message: Message, start: &Start<'_>, handle: Option<Handle>) -> Self {
+        let Start { after_effects, origin, .. } = *start;
+        let mut undos = Undos::default();
+        if after_effects {
+            undos.add_uncovered();
+        }
+        Self {
+            id,
+            start: message,
+            origin,
+            phase: Phase::New,
+            handle,
+            answered: false,
+            calls: Vec::new(),
+            next_call: 0,
+            lineage: Lineage::default(),
+            offspring: Offspring::default(),
+            early: Vec::new(),
+            actor: Tag::default(),
+            undos,
+            taken: Taken::default(),
+            effects: after_effects,
+            has_named: false,
+        }
+    }
+
+    /// Whether it has a further crank to come, and so belongs in the table.
+    pub fn waits(&self) -> bool {
+        match self.phase {
+            Phase::Waiting { .. } | Phase::Draining(_) => true,
+            Phase::Undoing(..) => !self.calls.is_empty(),
+            Phase::New | Phase::Done => false,
+        }
+    }
+
+    /// Whether it sleeps until a change to its actor's escrow can be decided.
+    pub fn awaits_escrow(&self) -> bool {
+        self.calls.last().is_some_and(|call| (call.wait, call.to) == (Wait::Sleep, Receiver::Own))
+    }
+
+    /// About how much memory it takes.
+    pub fn weight(&self) -> u64 {
+        let undos = self.undos.list().iter().map(|undo| &undo.message);
+        let kept = undos.chain(&self.early).map(|it| ALARM_ENTRY_BYTES + it.len() as u64);
+        let bytes = self.start.letter.len() + self.image_bytes() + self.taken.bytes();
+        let calls = ALARM_ENTRY_BYTES * self.calls.len() as u64;
+        TASK_ENTRY_BYTES + bytes as u64 + calls + kept.sum::<u64>()
+    }
+
+    /// The same, after a crank that leaves this image.
+    pub fn weight_with(&self, image: &Image, crank: &Effects) -> u64 {
+        let undos = crank.undos.iter().map(|undo| ALARM_ENTRY_BYTES + undo.message.len() as u64);
+        let added = image.0.len() as u64 + ALARM_ENTRY_BYTES * crank.calls.len() as u64;
+        self.weight() - self.image_bytes() as u64 + added + undos.sum::<u64>()
+    }
+
+    /// Whether a crank that leaves this image makes it larger. The call that resumed it leaves room for one more.
+    pub fn grows_to(&self, image: &Image, crank: &Effects) -> bool {
+        image.0.len() > self.image_bytes() || crank.calls.len() > 1 || !crank.undos.is_empty()
+    }
+
+    fn image_bytes(&self) -> usize {
+        if let Phase::Waiting { image, .. } = &self.phase { image.0.len() } else { 0 }
+    }
+
+    /// Whether so many more ids leave enough for the undo calls.
+    pub fn has_ids_for(&self, count: usize) -> bool {
+        self.next_call as usize + count < u32::MAX as usize - 2 * TASK_CALLS_MAX
+    }
+
+    /// Who waits for each of its open calls.
+    pub fn waiters(&self) -> impl Iterator<Item = Waiter> {
+        self.calls.iter().filter_map(|call| match call.wait {
+            Wait::Sleep => None,
+            Wait::Reply | Wait::LateReply => Some(Waiter::Task(self.id, call.name())),
+            Wait::Receipt => Some(Waiter::Receipt(self.id, call.name())),
+        })
+    }
+
+    /// The place of an open call in `calls`.
+    pub fn find_call(&self, id: CallId) -> Option<usize> {
+        self.calls.binary_search_by_key(&id, |call| call.id).ok()
+    }
+
+    /// Whether a call that was at this place in `calls` leaves another of its party to wait for. To miss
+    /// one costs only a run of the handler, so its neighbours alone are asked.
+    pub fn awaits_more_of(&self, party: CallId, place: usize) -> bool {
+        let neighbours = self.calls.iter().take(place + 1).skip(place.saturating_sub(1));
+        neighbours.into_iter().any(|call| call.party == party && call.wait.is_awaited())
+    }
+
+    /// Fetches all that it holds, and returns what stands for its actor.
+    pub fn prefetch(&self) -> Tag {
+        if let Phase::Waiting { image, .. } = &self.phase {
+            prefetch_shared(&image.0);
+        }
+        self.start.letter.prefetch();
+        prefetch(&self.calls[..]);
+        self.undos.prefetch();
+        prefetch(&self.early[..]);
+        self.actor
+    }
+
+    /// Takes note of what a call that has ended did.
+    pub fn account_for(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
+        self.effects |=
+            matches!(verdict, Verdict::Returned { effects: true, .. } | Verdict::Stalled(_));
+        match call.wait {
+            Wait::Receipt => self.undos.end_send(call.id, verdict),
+            wait => self.undos.end_call(call, verdict, wait == Wait::LateReply),
+        }
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        if let Phase::Waiting { module, image, .. } = &self.phase
+            && !image.is_intact(&module.0)
+        {
+            return Err(Fault::Damaged("a task's image does not match its checksum".into()));
+        }
+        self.undos.check()?;
+        self.taken.check()?;
+        self.early.iter().chain([&self.start.letter]).try_for_each(Stored::check)
+    }
+}
+
+fn write_image<S: Serializer>(image: &Image, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(&image.0)
+}
+
+fn read_image<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Image, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(|bytes| Image(bytes.into()))
+}
+
+/// What the message that started a task says.
+pub(crate) fn open_start(message: &Message) -> Result<Start<'_>, Fault> {
+    match message.open()?.body {
+        Body::Start(start) => Ok(start),
+        Body::Reply(..) | Body::Wake(..) => Err(Fault::Damaged("a task has no start".into())),
+    }
+}

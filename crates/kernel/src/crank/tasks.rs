@@ -1,0 +1,121 @@
+//! The waiting tasks, and how many of them each module has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use crank_abi::VatId;
+
+use crate::admission::usage::{Account, Usage};
+use crate::api::id::TaskId;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::collections::table::HashedTable;
+use crate::crank::task::{Phase, Task};
+use crate::queue::message::{Body, Message, Waiter};
+use crate::{Fault, Hash};
+
+pub(crate) struct Tasks {
+    table: HashedTable<TaskId, Arc<Task>>,
+    /// Derived. There are seldom more than two.
+    counts: Vec<(Hash, u64)>,
+    usage: Usage,
+    /// Derived. By vat, those that [wait for an escrow](Task::awaits_escrow).
+    undecided: BTreeMap<VatId, u64>,
+}
+
+impl Tasks {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        let table = HashedTable::<TaskId, Arc<Task>>::restore(Section::Tasks, saved)?;
+        let (mut counts, mut usage, mut undecided) = (Vec::new(), Usage::new(), BTreeMap::new());
+        for (_, task) in table.sorted() {
+            count(&mut counts, task, 1);
+            count_undecided(&mut undecided, task, 1);
+            usage.add(task.origin, task.weight());
+        }
+        Ok(Self { table, counts, usage, undecided })
+    }
+
+    pub fn insert(&mut self, task: Arc<Task>) {
+        count(&mut self.counts, &task, 1);
+        count_undecided(&mut self.undecided, &task, 1);
+        self.usage.add(task.origin, task.weight());
+        let earlier = self.table.insert(&{ task.id }, task);
+        assert!(earlier.is_none(), "a task is out of the table while it runs");
+    }
+
+    pub fn remove(&mut self, id: &TaskId) -> Option<Arc<Task>> {
+        let task = self.table.remove(id)?;
+        count(&mut self.counts, &task, -1);
+        count_undecided(&mut self.undecided, &task, -1);
+        self.usage.remove(task.origin, task.weight());
+        Some(task)
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.usage
+    }
+
+    /// The request for which a message would run a handler, or the default. Damage is reported by its delivery.
+    pub fn account_of(&self, message: &Message) -> Account {
+        match message.open().map(|letter| letter.body) {
+            Ok(Body::Start(start)) => start.origin.account,
+            Ok(Body::Reply(Waiter::Task(id, _), _) | Body::Wake(id, _)) => {
+                self.table.get(&id).map(|task| task.origin.account).unwrap_or_default()
+            }
+            _ => Account::default(),
+        }
+    }
+
+    /// How many would resume on a module. One that has failed runs no more code.
+    pub fn waiting_on(&self, module: Hash) -> u64 {
+        self.counts.iter().find(|(other, _)| *other == module).map_or(0, |(_, count)| *count)
+    }
+
+    /// How many changes wait in a vat for their actor's other parts.
+    pub fn undecided_in(&self, vat: VatId) -> u64 {
+        self.undecided.get(&vat).copied().unwrap_or(0)
+    }
+
+    pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
+        self.table.scrub(budget, |task| task.check())
+    }
+}
+
+fn count(counts: &mut Vec<(Hash, u64)>, task: &Task, change: i64) {
+    let Phase::Waiting { module, .. } = &task.phase else { return };
+    match counts.iter().position(|(other, _)| other == module) {
+        Some(place) if counts[place].1 == 1 && change < 0 => _ = counts.swap_remove(place),
+        Some(place) => counts[place].1 = counts[place].1.strict_add_signed(change),
+        None => counts.push((*module, 1)),
+    }
+}
+
+fn count_undecided(undecided: &mut BTreeMap<VatId, u64>, task: &Task, change: i64) {
+    if task.awaits_escrow() {
+        let vat = task.start.lane.to;
+        let count = undecided.remove(&vat).unwrap_or(0).strict_add_signed(change);
+        undecided.extend((count > 0).then_some((vat, count)));
+    }
+}
+
+impl Deref for Tasks {
+    type Target = HashedTable<TaskId, Arc<Task>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.table
+    }
+}
+
+impl Part for Tasks {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.table.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self { table, counts, usage, undecided } = self;
+        table.list(listing);
+        listing.unsaved("Tasks::usage", || usage.describe());
+        listing.unsaved("Tasks::undecided", || undecided);
+        listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));
+    }
+}

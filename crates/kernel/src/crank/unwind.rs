@@ -1,0 +1,186 @@
+//! Seeing a failed task to its end, so that failure is never half.
+//!
+//! The task first waits for its open calls, timed-out ones too, and for its receipts, since their replies say which
+//! [undo calls](crate::crank::undo) are needed. Those then go out, last registered first.
+//! Only when they have all answered does its caller hear of the failure: as
+//! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
+//! meanwhile. A handler that fails in its first crank passes through all of this at once.
+
+use std::mem;
+
+use crank_abi::{CallId, Caller, Failure};
+
+use crate::api::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
+use crate::checkpoint::chain::Link;
+use crate::crank::Crank;
+use crate::crank::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::crank::undo::Condition;
+use crate::outside::lineage::Lineage;
+use crate::queue::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
+use crate::recovery::write_off::written_off;
+use crate::{ActorId, Attempt, Fault, Incident, Invocation};
+
+impl Crank<'_> {
+    /// Fails a task whose crank has been rolled back.
+    pub fn fail(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
+        self.work.chain.add(Link::Failure, &failure);
+        self.observe(|trace| trace.failure = Some(failure.clone()));
+        for call in mem::take(&mut task.calls) {
+            self.cancel_alarm(call.alarm);
+            if call.wait != Wait::Sleep {
+                let wait = if call.wait.is_for_call() { Wait::LateReply } else { call.wait };
+                task.calls.push(OpenCall { wait, alarm: None, ..call });
+            }
+        }
+        task.early.clear();
+        task.phase = Phase::Draining(failure);
+        self.unwind(task)
+    }
+
+    /// Goes on with a failed task, one of whose calls has ended.
+    pub fn unwind_after(
+        &mut self,
+        task: &mut Task,
+        call: CallId,
+        verdict: &Verdict<'_>,
+    ) -> Result<(), Fault> {
+        if let Phase::Undoing(failure, failed) = &mut task.phase
+            && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
+        {
+            task.undos.add_uncovered();
+            // One that stalled has partly happened, so it must not be made again. It has its own incident.
+            if let Verdict::Failed(_) = verdict {
+                // The last call that the task made is its first undo.
+                failed.push(task.next_call - 1 - call.0);
+            }
+            if failure.message.len() <= FAILURE_BYTES_MAX {
+                failure.message += &format!("; then an undo call failed: {undo}");
+            }
+        }
+        self.unwind(task)
+    }
+
+    fn unwind(&mut self, task: &mut Task) -> Result<(), Fault> {
+        if task.calls.is_empty()
+            && let Phase::Draining(failure) = &task.phase
+        {
+            let (mut failure, undos) = (failure.clone(), (0..).zip(task.undos.list()));
+            let withheld = undos.filter(|(_, undo)| undo.condition == Condition::Retry);
+            let withheld: Vec<_> = withheld.map(|(place, _)| place).collect();
+            if !withheld.is_empty() {
+                failure.message += "; an undo was withheld, since it may be for a message that is a \
+                                    dead letter: retry that and then this, or discard both";
+            }
+            task.phase = Phase::Undoing(failure, withheld);
+            self.send_undos(task)?;
+        }
+        match &task.phase {
+            Phase::Undoing(failure, _) if task.calls.is_empty() => {
+                self.report(task, failure.clone())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn send_undos(&mut self, task: &mut Task) -> Result<(), Fault> {
+        let actor = open_start(&task.start)?.envelope.to;
+        for (place, undo) in task.undos.list().iter().enumerate().rev() {
+            // One that is not sent takes an id too, so that an id gives an undo's place.
+            let id = CallId(task.next_call);
+            task.next_call += 1;
+            if undo.condition != Condition::None {
+                continue;
+            }
+            let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
+            task.calls.push(OpenCall::plain(name, Wait::LateReply));
+            let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
+            let start = Start::new(Caller::Actor(actor), undo.envelope()?, Manner::Call(handle));
+            let (written_for, origin) = (undo.written_for, task.origin.undoing());
+            let lineage = task.lineage.undo(place);
+            let message = self.address(Start { lineage, written_for, origin, ..start });
+            self.fuel += EFFECT_FUEL;
+            self.post(message)?;
+        }
+        Ok(())
+    }
+
+    /// Ends a task that has failed.
+    pub fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
+        if !task.undos.cover_all() || !self.state.holds_of(task)?.is_empty() {
+            let incident = self.incident(Some(task), failure.clone())?;
+            self.state.incidents.add_stalled(incident);
+            return self.reply(task.handle, Verdict::Stalled(failure));
+        }
+        if task.handle.is_none_or(Handle::is_for_receipt) {
+            let incident = self.incident(Some(task), failure.clone())?;
+            self.state.incidents.add_dead_letter(incident);
+        } else if task.effects {
+            self.list_answer_in_doubt(task)?;
+        }
+        let is_repair = matches!(task.handle, Some(Handle { waiter: Waiter::Repair(..), .. }));
+        if is_repair && task.offspring == Default::default() && task.undos.list().is_empty() {
+            return self.reply(task.handle, Verdict::FailedAtOnce(failure, task.lineage));
+        }
+        self.reply(task.handle, Verdict::Failed(failure))
+    }
+
+    pub fn incident(&mut self, task: Option<&Task>, failure: Failure) -> Result<Incident, Fault> {
+        let start = task.map(|task| open_start(&task.start)).transpose()?;
+        let undos = task.iter().flat_map(|task| task.undos.list());
+        let undos = undos.map(|undo| Ok(undo.envelope()?.into()));
+        let undos: Vec<Invocation> = undos.collect::<Result<_, Fault>>()?;
+        let failed = match task.map(|task| &task.phase) {
+            Some(Phase::Undoing(_, failed)) => &failed[..],
+            _ => &[],
+        };
+        let sent = (0..).zip(&undos).filter(|(place, _)| failed.contains(place));
+        let mut failed_undos: Vec<_> = sent.map(|(_, undo)| undo.clone()).collect();
+        failed_undos.reverse();
+        let told = match task.and_then(|task| task.handle) {
+            Some(Handle { waiter: Waiter::Client(key), .. }) => {
+                let known = self.state.keys.find(key, self.state.head.time)?;
+                known.map(|known| (self.state.request_id(key, known.admitted), known.owner))
+            }
+            _ => None,
+        };
+        let unrun =
+            task.filter(|task| matches!(task.phase, Phase::New) && failure == written_off());
+        let number = self.state.head.next_number();
+        self.observe(|trace| trace.incidents.push(number));
+        let at = Attempt { batch: self.id.batch, position: u32::MAX };
+        let fresh = || Lineage::fresh(self.work.seed, at, number);
+        Ok(Incident {
+            number,
+            delivery: self.id,
+            // Every delivery costs fuel.
+            has_delivery: self.fuel > 0,
+            is_timer: start.is_some_and(|start| start.manner.is_timer()),
+            time: self.state.head.time,
+            invocation: start.map(|start| start.envelope.into()),
+            failure,
+            undos,
+            failed_undos,
+            sender: start.and_then(|start| match start.caller {
+                Caller::Actor(sender) => Some(ActorId::new(sender.actor_type, sender.id)),
+                Caller::Client(_) => None,
+            }),
+            request: told.map(|(request, _)| request),
+            repairs: Vec::new(),
+            attempts: Default::default(),
+            lineage: task.map(|task| task.lineage).unwrap_or_default().or(fresh),
+            holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
+            dropped: 0,
+            first_run: None,
+            lost_run: unrun.map(|task| task.lineage),
+            origin: task.map(|task| task.origin).unwrap_or_default(),
+            owner: told.map(|(_, owner)| owner).unwrap_or_default(),
+            vat: self.vat,
+            written_for: start.map(|start| start.written_for).unwrap_or_default(),
+            undos_written_for: task
+                .iter()
+                .flat_map(|task| task.undos.list())
+                .map(|undo| undo.written_for)
+                .collect(),
+        })
+    }
+}

@@ -1,0 +1,5 @@
+//! How actors reach the world outside: calls to servers, and events.
+
+pub mod feed;
+pub mod fetch;
+pub mod lineage;

@@ -1,0 +1,234 @@
+//! Calls to the world outside, from the crank that makes one to the input that answers it.
+//!
+//! A kernel only keeps the list. Whoever leads it makes the calls once they have passed the gate, and logs what came
+//! of each. The first answer in the log takes the call off the list and is the only one that counts, so an actor gets
+//! exactly one however many leaders have tried, and a replay gets the same one without calling anybody.
+//!
+//! The list has a bound. A call beyond it fails unsent only if it is the first thing that a client's request does. Any
+//! other waits for room, since to fail it could leave a request half done through no fault of its own.
+
+use bytes::Bytes;
+use crank_abi::{Failure, FailureKind, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::admission::usage::{Account, Origin, Usage};
+use crate::api::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX, SMALL_REQUEST_BYTES};
+use crate::checkpoint::chain::Link;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::collections::encoding::{Word, decode_own, encode};
+use crate::collections::stored::Stored;
+use crate::collections::table::Table;
+use crate::crank::Crank;
+use crate::crank::task::{Phase, Task};
+use crate::crank::work::Work;
+use crate::queue::message::{Body, Handle, Lane, Letter, Message, Sender, Verdict, Waiter};
+use crate::state::State;
+use crate::{BatchIndex, DeliveryId, Fault, Source};
+
+/// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key, and follows
+/// from its task's lineage.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FetchKey(pub [u8; 16]);
+
+/// A call that is to be made.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// Its name.
+    pub key: FetchKey,
+    /// The crank that asked for it.
+    pub delivery: DeliveryId,
+    /// The batch that put it on the list, which is a later one if it had to wait for room.
+    pub opened: BatchIndex,
+    /// The app whose code did.
+    pub app: String,
+    /// A [`crank_abi::HttpRequest`] as CBOR, unless the guest is at fault.
+    pub request: Bytes,
+    /// Batches that a restore or a reopening gave up may have made it too, under the same key.
+    pub may_be_repeat: bool,
+}
+
+/// What came of a call.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetched {
+    /// The call.
+    pub key: FetchKey,
+    /// A [`crank_abi::HttpAnswer`], as CBOR.
+    pub answer: Bytes,
+    /// Whether it may have changed anything outside. If so, its task can fail cleanly only with an undo.
+    pub effects: bool,
+}
+
+/// The calls that have no answer yet, each with who waits for it.
+pub(crate) struct Fetches {
+    open: Table<FetchKey, Stored>,
+    /// Those for which the list has no room yet.
+    waiting: Table<Turn, (Origin, Stored)>,
+    /// Of those that are open, and of those that wait. Both follow from the calls, so they are not saved.
+    weight: u64,
+    usage: Usage,
+}
+
+type Open = (Fetch, VatId, Waiter);
+
+/// Undos go first, and then the calls of requests that held little, so that nobody waits for all of a flood.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Turn {
+    is_ordinary: bool,
+    /// The logarithm of what its request held.
+    size: u32,
+    number: u64,
+}
+
+impl Fetches {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        let open = Table::restore(Section::Fetches, saved)?;
+        let waiting = Table::<Turn, (Origin, Stored)>::restore(Section::WaitingFetches, saved)?;
+        let mut usage = Usage::new();
+        waiting.range(..).for_each(|(_, (origin, call))| usage.add(*origin, call.len() as u64));
+        let weight = open.range(..).map(|(_, call)| weight(call)).sum();
+        Ok(Self { open, waiting, weight, usage })
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.usage
+    }
+
+    /// Who waits for each.
+    pub fn handles(&self) -> Result<Vec<Handle>, Fault> {
+        let handle = |(_, vat, waiter): Open| Handle { vat, waiter };
+        let waiting = self.waiting.range(..).map(|(_, (_, call))| call);
+        let calls = self.open.range(..).map(|(_, call)| call).chain(waiting);
+        calls.map(|call| decode_own(call.read()?).map(handle)).collect()
+    }
+
+    pub fn all(&self) -> Result<Vec<Fetch>, Fault> {
+        self.open.range(..).map(|(_, call)| Ok(decode_own::<Open>(call.read()?)?.0)).collect()
+    }
+
+    /// After a reopening one message may run twice, and each of its tasks needs an answer.
+    fn unused(&self, mut key: FetchKey) -> FetchKey {
+        while self.open.contains(&key) {
+            key = FetchKey::of(&[&key.0]);
+        }
+        key
+    }
+
+    fn has_room_for(&self, origin: Origin, call: &Stored) -> bool {
+        self.weight + weight(call) <= OPEN_FETCH_BYTES_MAX * (1 + u64::from(origin.is_undo))
+    }
+
+    fn open(&mut self, fetch: Fetch, call: Stored, work: &mut Work) {
+        self.weight += weight(&call);
+        self.open.insert(fetch.key, call);
+        work.fetches.push(fetch);
+    }
+
+    /// Opens as many of the waiting calls as there is room for.
+    fn open_waiting(&mut self, batch: BatchIndex, work: &mut Work) -> Result<(), Fault> {
+        while let Some(&turn) = self.waiting.first()
+            && self.waiting.get(&turn).is_some_and(|(of, call)| self.has_room_for(*of, call))
+        {
+            let (origin, call) = self.waiting.remove(&turn).expect("just found");
+            self.usage.remove(origin, call.len() as u64);
+            let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
+            let fetch = Fetch { key: self.unused(fetch.key), opened: batch, ..fetch };
+            let call = Stored::new(encode(&mut work.scratch, &(&fetch, vat, waiter)));
+            self.open(fetch, call, work);
+        }
+        Ok(())
+    }
+}
+
+fn weight(call: &Stored) -> u64 {
+    FETCH_ENTRY_BYTES + call.len() as u64
+}
+
+impl FetchKey {
+    pub(crate) fn of(parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        parts.iter().for_each(|part| _ = hasher.update(part));
+        Self(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer than a key"))
+    }
+}
+
+impl Crank<'_> {
+    /// Takes a call of a crank that is being committed.
+    pub fn open_fetch(
+        &mut self,
+        mut fetch: Fetch,
+        waiter: Waiter,
+        task: &Task,
+    ) -> Result<(), Fault> {
+        self.list_call_in_doubt(task)?;
+        fetch.may_be_repeat = task.origin.mark != self.state.eras.mark
+            || self.state.eras.doubts.contains_key(&task.origin.account);
+        fetch.key = self.state.fetches.unused(fetch.key);
+        let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
+        self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
+        let origin = task.origin;
+        // A large call would wait for ever if small ones could take each bit of room as it comes free.
+        let first = self.state.fetches.waiting.first();
+        let is_next = first.is_none_or(|first| first.is_ordinary && origin.is_undo);
+        if is_next && self.state.fetches.has_room_for(origin, &call) {
+            self.observe(|trace| trace.fetches.push(fetch.clone()));
+            self.state.fetches.open(fetch, call, self.work);
+            return Ok(());
+        }
+        let is_new = matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)));
+        if is_new && !fetch.may_be_repeat && !task.effects && task.calls.len() == 1 {
+            let words = "not sent: this kernel has too many calls to the outside under way";
+            let failure = Failure::new(FailureKind::Unsent, words);
+            let refusal = self.alarm(Body::Reply(waiter, Verdict::Failed(failure)));
+            return self.post(refusal);
+        }
+        self.observe(|trace| trace.fetches.push(fetch));
+        let size = self.state.held_for(origin).request.max(SMALL_REQUEST_BYTES).ilog2();
+        let number = self.state.head.next_number();
+        let fetches = &mut self.state.fetches;
+        fetches.usage.add(origin, call.len() as u64);
+        fetches.waiting.insert(Turn { is_ordinary: !origin.is_undo, size, number }, (origin, call));
+        fetches.open_waiting(self.id.batch, self.work)
+    }
+}
+
+impl State {
+    /// Sends an answer on to its task, unless another came first.
+    pub fn take_fetched(&mut self, fetched: &Fetched, work: &mut Work) -> Result<(), Fault> {
+        let Some(call) = self.fetches.open.remove(&fetched.key) else { return Ok(()) };
+        self.fetches.weight -= weight(&call);
+        let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
+        let (effects, account) = (fetched.effects, Account::default());
+        let verdict = Verdict::Returned { result: &fetched.answer, effects, account };
+        let letter =
+            Letter { source: Source::Delivery(fetch.delivery), body: Body::Reply(waiter, verdict) };
+        let lane = Lane { to: vat, from: Sender::Clock };
+        self.mail.post(Message::new(lane, &letter, &mut work.scratch));
+        self.fetches.open_waiting(self.head.batch, work)
+    }
+}
+
+impl Part for Fetches {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.open.checkpoint(delta);
+        self.waiting.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self { open, waiting, weight, usage } = self;
+        open.list(listing);
+        waiting.list(listing);
+        listing.unsaved("Fetches::usage", || usage.describe());
+        listing.unsaved("Fetches::weight", || weight);
+    }
+}
+
+/// It prints as a UUID of version 4, which is what most servers want of an idempotency key.
+impl std::fmt::Display for FetchKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut bytes = self.0;
+        (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+        (0..).zip(bytes).try_for_each(|(at, byte)| {
+            write!(formatter, "{}{byte:02x}", if matches!(at, 4 | 6 | 8 | 10) { "-" } else { "" })
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! Names a task by what caused it, and not by when it ran.
+//!
+//! A restore or a reopening takes a kernel back, and what was saved by then runs again, in other batches and in another
+//! order. A server outside may have seen the first run. So the key of a call to it must come out the same: a request
+//! gets its lineage as it is logged, and each message gets one from its sender's and from its place among the sender's.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::admission::keys::Claim;
+use crate::escrow::branches::ESCROW;
+use crate::{Attempt, FetchKey};
+
+/// No two messages of one history have the same, unless a reopening has had one sent twice. The default is none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lineage(#[serde(with = "crank_abi::words")] u64);
+
+/// How many messages and calls have been made. The escrow's count apart, since they depend on how an actor is split.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offspring([u64; 3]);
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Message,
+    Escrow,
+    Fetch,
+    Undo,
+    Forward,
+    Repair,
+}
+
+impl Lineage {
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// One that no other batch of any cluster gives, for the nth thing that a place in this batch starts.
+    pub fn fresh(seed: u64, at: Attempt, nth: u64) -> Self {
+        Self::hash(&[seed, at.batch.0, at.position.into(), nth], 0)
+    }
+
+    /// A UUIDv7 is never admitted twice, so it names its request even if that is lost and sent again. Other keys
+    /// may be used anew once the window has passed.
+    pub fn of_request(claim: Claim, seed: u64, at: Attempt) -> Self {
+        let digest = xxh3_64(&claim.digest.0);
+        if claim.made.is_some() { Self(digest) } else { Self::fresh(seed, at, digest) }
+    }
+
+    /// Itself, unless it is none.
+    pub fn or(self, other: impl FnOnce() -> Self) -> Self {
+        if self == Self::default() { other() } else { self }
+    }
+
+    /// Of the next message or timer, after those of earlier cranks and of this one.
+    pub fn next_message(self, method: &str, earlier: Offspring, now: &mut Offspring) -> Self {
+        let kind = if method == ESCROW { Kind::Escrow } else { Kind::Message };
+        self.child(kind, now.count(kind, earlier))
+    }
+
+    /// The key of the next call to the outside. It covers the request, so that no key stands for two.
+    pub fn next_fetch(self, request: &[u8], earlier: Offspring, now: &mut Offspring) -> FetchKey {
+        let Self(call) = self.child(Kind::Fetch, now.count(Kind::Fetch, earlier));
+        FetchKey::of(&[&call.to_le_bytes(), request])
+    }
+
+    /// Of the undo at a place in its task's list.
+    pub fn undo(self, place: usize) -> Self {
+        self.child(Kind::Undo, place as u64)
+    }
+
+    /// Of something that operators do about this task's incident.
+    pub fn repair(self, nth: u64) -> Self {
+        self.child(Kind::Repair, nth)
+    }
+
+    /// Of a forwarded call. One that is only passed on stays the same, since it might have come directly.
+    pub fn forward(self, made: Offspring, runs_on: bool) -> Self {
+        let is_passed_on = !runs_on && made == Offspring::default();
+        if is_passed_on { self } else { self.child(Kind::Forward, 0) }
+    }
+
+    fn child(self, kind: Kind, nth: u64) -> Self {
+        Self::hash(&[kind as u64, nth, 0, 0], self.0)
+    }
+
+    fn hash(words: &[u64; 4], seed: u64) -> Self {
+        Self(xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), seed))
+    }
+}
+
+impl Offspring {
+    pub fn add(&mut self, more: Self) {
+        self.0.iter_mut().zip(more.0).for_each(|(count, more)| *count += more);
+    }
+
+    fn count(&mut self, kind: Kind, earlier: Self) -> u64 {
+        self.0[kind as usize] += 1;
+        self.0[kind as usize] + earlier.0[kind as usize]
+    }
+}

@@ -1,0 +1,426 @@
+//! Where messages go, and what happens when there are too many.
+//!
+//! A send never fails and a stream's messages are always taken in. Pressure travels backwards
+//! instead, in three stages:
+//!
+//! 1. A vat over its backlog limit is *busy*. Kernels that send to it are told so, on their stream,
+//!    and one that goes on flooding it is told to keep the rest in its outbox. A flood thus piles
+//!    up where it is made.
+//! 2. A client's request is refused if its first crank would feed a busy vat or a swamped kernel, or if
+//!    a later one is likely to: see [`jams`](crate::admission::jams).
+//! 3. A vat whose own messages pile up far beyond that is [*parked*](parking): it gets no cranks until half of
+//!    them have gone.
+//!
+//! The sum over all vats is counted by [request](backlog).
+
+mod admission;
+mod backlog;
+mod levers;
+mod news;
+mod parking;
+mod rests;
+mod suspects;
+mod undecided;
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use crank_abi::VatId;
+
+use self::backlog::Backlog;
+use self::levers::Levers;
+pub use self::levers::{Pause, Standing};
+use self::news::News;
+use self::suspects::Suspects;
+use crate::admin::dead_letters::Culprits;
+use crate::admission::congestion::{Congestion, Load};
+use crate::admission::jams::Jams;
+use crate::api::slots::Slots;
+use crate::checkpoint::{Delta, Listing, Part, Saved};
+use crate::collections::lookup::Lookup;
+use crate::crank::lookahead::Needs;
+use crate::queue::Queue;
+use crate::queue::message::{Lane, Message, Sender};
+use crate::streams::parcel::Frame;
+use crate::streams::stream::Streams;
+use crate::{Fault, KernelId, Packet, Quotas, TURN_FUEL, Time};
+
+/// In an outbox a turn is this many small messages, or as many KiB.
+const MESSAGES_PER_TURN: u64 = 4;
+/// A vat with more than this waiting in an outbox is being flooded.
+const FLOOD_BACKLOG: u64 = 64;
+
+/// A flood is reported from this part of a vat's backlog limit on. That must be well under half a stream's
+/// window, which is all that ever piles up at a receiver that keeps pace.
+const FLOOD_PART_OF_LIMIT: u64 = 20;
+/// So is a crank that sends this many messages, and one that leaves as many in the lane from one vat. A
+/// receiver that keeps pace has no backlog to be known by, and a vat that is merely popular has short lanes.
+const FLOOD_BURST: usize = 64;
+
+pub(crate) struct Mail {
+    id: KernelId,
+    pub slots: Slots,
+    /// Those in force.
+    quotas: Quotas,
+    levers: Levers,
+    run_queue: Queue,
+    suspects: Suspects,
+    outboxes: BTreeMap<KernelId, Queue>,
+    pub streams: Streams,
+    congestion: Congestion,
+    pub jams: Jams,
+    /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
+    unsettled: Lookup<VatId, u64>,
+    backlog: Backlog,
+    /// Derived from the run queue.
+    queued_requests: u64,
+    /// What the crank under way has raised its vat's `unsettled` to.
+    sent_up_to: u64,
+    /// How many messages it has sent, and to whom the last.
+    posted: (usize, VatId),
+}
+
+impl Mail {
+    pub fn restore(
+        id: KernelId,
+        slots: Slots,
+        quotas: Quotas,
+        saved: &mut Saved,
+    ) -> Result<Self, Fault> {
+        let levers = Levers::restore(saved)?;
+        let quotas = levers.quotas().unwrap_or(quotas);
+        let mut outboxes = Queue::restore_all(saved, quotas.vat_backlog)?;
+        let run_queue = outboxes.remove(&id).unwrap_or_else(|| Queue::new(id, quotas.vat_backlog));
+        let (mut unsettled, mut queued_requests) = (BTreeMap::new(), 0);
+        let waiting = || outboxes.values().chain([&run_queue]).flat_map(Queue::messages);
+        let mut backlog = Backlog::default();
+        for message in waiting() {
+            backlog.count(message, 1);
+            match message.lane.from {
+                Sender::Client(_) => queued_requests += 1,
+                Sender::Vat(vat) if slots.owner(vat) == id => {
+                    *unsettled.entry(vat).or_default() += message.weight();
+                }
+                Sender::Vat(_) | Sender::Clock | Sender::Kernel => {}
+            }
+        }
+        backlog.review(waiting());
+        Ok(Self {
+            id,
+            slots,
+            quotas,
+            levers,
+            run_queue,
+            suspects: Suspects::restore(saved)?,
+            outboxes,
+            streams: Streams::restore(id, slots, saved)?,
+            congestion: Congestion::restore(saved)?,
+            jams: Jams::restore(saved)?,
+            unsettled: unsettled.into_iter().collect(),
+            backlog,
+            queued_requests,
+            sent_up_to: 0,
+            posted: (0, VatId(0)),
+        })
+    }
+
+    /// Sends a message that was made on this kernel.
+    pub fn post(&mut self, message: Message) {
+        self.posted = (self.posted.0 + 1, message.lane.to);
+        let vat = message.lane.to;
+        let kernel = self.slots.owner(vat);
+        let must_wait = |outbox: &Queue| outbox.backlog(vat) > 0 || outbox.is_suspended(vat);
+        if kernel != self.id
+            && !self.outboxes.get(&kernel).is_some_and(must_wait)
+            && self.streams.has_room(kernel, &self.quotas, 2)
+        {
+            return self.streams.send(kernel, Frame::Message(message));
+        }
+        match message.lane.from {
+            Sender::Client(_) => self.queued_requests += 1,
+            Sender::Clock | Sender::Kernel => {}
+            // A write-off queues another kernel's replies again. Only our own vats are accounted for.
+            Sender::Vat(sender) if self.slots.owner(sender) != self.id => {}
+            Sender::Vat(sender) => {
+                let sent = self.unsettled.remove(&sender).unwrap_or(0) + message.weight();
+                self.unsettled.add(sender, sent);
+                self.sent_up_to = self.sent_up_to.max(sent);
+            }
+        }
+        self.backlog.count(&message, 1);
+        self.queue(kernel).push(message);
+    }
+
+    /// Takes in a packet, however full this kernel is. Returns what it says beside its messages.
+    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs, lists: bool) -> News {
+        let (peer, mut news) = (packet.from, News::default());
+        let next = self.streams.received(peer).unwrap_or_default() + 1;
+        let Some(frames) = self.streams.receive(packet, needs) else { return news };
+        for (number, frame) in (next..).zip(frames) {
+            match frame {
+                Frame::Loss(loss) => {
+                    news.losses.push((*loss, self.queued_from(peer)));
+                    self.forget_loads_of(peer);
+                }
+                Frame::Taken(progress) => self.streams.recent.hear_progress(peer, *progress),
+                Frame::Roll(roll) => news.rolls.push(*roll),
+                Frame::Limits(limits) => news.limits = Some(*limits),
+                Frame::Release(app, release) => news.releases.push((app, release)),
+                Frame::Pause(pause) => self.pause(*pause),
+                Frame::Resume(vat) => self.resume(vat),
+                Frame::NotPaused(vat) => self.end_inherited_pause(vat),
+                Frame::Jam(jam, report) => self.jams.hear(peer, jam, report),
+                Frame::Load(vat, load) => {
+                    self.congestion.heard(vat, peer, load);
+                    match load {
+                        Load::Full => self.queue(peer).suspend(vat),
+                        Load::Busy | Load::Clear => self.queue(peer).resume(vat),
+                    }
+                }
+                Frame::Message(message) => {
+                    let (vat, weight) = (message.lane.to, message.weight());
+                    news.messages.extend(lists.then(|| (number, message.clone())));
+                    self.backlog.count(&message, 1);
+                    let backlog = self.run_queue.push(message);
+                    // Others' settlements would wait for a paused vat with their holds open.
+                    let backlog = if self.levers.is_paused(vat) { u64::MAX } else { backlog };
+                    let fill = (backlog, self.backlog_limit(vat));
+                    let growth = (!self.excuses_senders(vat)).then_some(weight);
+                    if let Some(load) = self.congestion.arrived(vat, peer, growth, fill) {
+                        self.streams.send(peer, Frame::Load(vat, load));
+                    }
+                }
+            }
+        }
+        // What has waited gets the room that the ack made, before this batch's cranks can take it.
+        self.fill_window(peer);
+        news
+    }
+
+    /// Takes a peer's vats to be clear, since the news that they are may have been lost.
+    pub fn forget_loads_of(&mut self, peer: KernelId) {
+        self.jams.forget(peer);
+        for vat in self.congestion.busy(peer) {
+            self.congestion.heard(vat, peer, Load::Clear);
+            self.queue(peer).resume(vat);
+        }
+    }
+
+    /// Takes out every message that waits for a crank or for a number.
+    pub fn drain(&mut self) -> Vec<Message> {
+        for queue in self.outboxes.values_mut().chain([&mut self.run_queue]) {
+            queue.suspended().collect::<Vec<_>>().into_iter().for_each(|vat| queue.resume(vat));
+        }
+        self.run_queue.end_all_rests();
+        let mut messages = Vec::new();
+        for outbox in self.outboxes.values_mut() {
+            while outbox.front().is_some() {
+                messages.push(outbox.pop(0).0);
+            }
+        }
+        messages.iter().for_each(|message| self.settle(message));
+        while let Some(message) = self.next() {
+            messages.push(message);
+            self.delivered(0);
+        }
+        self.levers.paused().for_each(|vat| self.run_queue.suspend(vat));
+        messages
+    }
+
+    /// The next message to deliver. [`Self::delivered`] must follow.
+    pub fn next(&mut self) -> Option<Message> {
+        self.forget_sends();
+        self.run_queue.front().cloned()
+    }
+
+    /// Messages are also posted outside any crank. Those must not count towards the next, which may
+    /// come after a restore.
+    pub fn forget_sends(&mut self) {
+        self.posted = (0, VatId(0));
+        self.sent_up_to = 0;
+    }
+
+    /// Ends the crank that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.
+    /// Its own is if it is far behind, has sent far more than has been delivered, or sends or gets a burst.
+    pub fn delivered(&mut self, fuel: u64) -> Option<[VatId; 2]> {
+        let lane_length = self.run_queue.front_lane_length();
+        let (message, backlog) = self.run_queue.pop(fuel);
+        let vat = message.lane.to;
+        self.settle(&message);
+        let sent = mem::take(&mut self.sent_up_to);
+        self.park_if_runaway(vat, sent);
+        let from = match message.lane.from {
+            Sender::Vat(sender) => self.slots.owner(sender),
+            Sender::Client(_) | Sender::Clock | Sender::Kernel => self.id,
+        };
+        let fill = (if self.is_stuck(vat) { u64::MAX } else { backlog }, self.backlog_limit(vat));
+        for (peer, load) in self.congestion.delivered(vat, from, message.weight(), fill) {
+            self.streams.send(peer, Frame::Load(vat, load));
+        }
+        if self.posted.0 > FLOOD_BURST {
+            return Some([vat, self.posted.1]);
+        }
+        let gets_burst = lane_length > FLOOD_BURST && matches!(message.lane.from, Sender::Vat(_));
+        let is_behind = backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT;
+        (gets_burst || is_behind).then_some([vat; 2])
+    }
+
+    /// The packets that end a batch.
+    pub fn flush(&mut self, time: Time) -> Result<Vec<Packet>, Fault> {
+        let waiting = self.outboxes.iter().filter(|(_, outbox)| outbox.vats_in_line() > 0);
+        for peer in waiting.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            self.fill_window(peer);
+        }
+        self.end_jams();
+        self.outboxes.values_mut().for_each(Queue::adopt_young);
+        self.run_queue.adopt_if_long();
+        self.run_queue.make_room(0);
+        self.streams.flush(time)
+    }
+
+    /// Must end each batch, before [`Self::culprits`] is asked.
+    pub fn review_backlog(&mut self) {
+        let queues = self.outboxes.values().chain([&self.run_queue]);
+        self.backlog.review(queues.flat_map(Queue::messages));
+    }
+
+    /// The calls whose waiting messages have filled each of the rooms.
+    pub fn culprits(&self) -> [Culprits; 2] {
+        self.backlog.culprits()
+    }
+
+    /// Readies the run queue for about so many messages.
+    pub fn make_room(&mut self, messages: usize) {
+        self.run_queue.make_room(messages);
+    }
+
+    /// What waits for one of this kernel's vats.
+    pub fn backlog(&self, vat: VatId) -> u64 {
+        self.run_queue.backlog(vat)
+    }
+
+    /// How many messages wait for room in the stream to a peer.
+    pub fn waiting_for(&self, peer: KernelId) -> u64 {
+        self.outboxes.get(&peer).into_iter().flat_map(Queue::lanes).map(|(_, length)| length).sum()
+    }
+
+    /// Every lane's first message and length.
+    pub fn lanes(&self) -> impl Iterator<Item = (&Message, u64)> {
+        self.outboxes.values().chain([&self.run_queue]).flat_map(Queue::lanes)
+    }
+
+    /// Every message that waits for a crank here.
+    pub fn queued(&self) -> impl Iterator<Item = &Message> {
+        self.run_queue.messages()
+    }
+
+    /// Those of them that a peer has sent.
+    pub fn queued_from(&self, peer: KernelId) -> Vec<Message> {
+        self.queued().filter(|it| it.lane.from.kernel(self.slots) == Some(peer)).cloned().collect()
+    }
+
+    /// Every message that waits for a crank here, or in an outbox.
+    pub fn waiting(&self) -> impl Iterator<Item = &Message> {
+        self.outboxes.values().flat_map(Queue::messages).chain(self.queued())
+    }
+
+    /// The messages that wait in one lane of the run queue.
+    pub fn queued_in(&self, lane: Lane) -> impl Iterator<Item = &Message> {
+        self.run_queue.lane(lane)
+    }
+
+    pub fn queued_requests(&self) -> u64 {
+        self.queued_requests
+    }
+
+    fn queue(&mut self, kernel: KernelId) -> &mut Queue {
+        if kernel == self.id {
+            return &mut self.run_queue;
+        }
+        self.outboxes.entry(kernel).or_insert_with(|| Queue::new(kernel, self.quotas.vat_backlog))
+    }
+
+    /// Numbers waiting messages, lane by lane in turn. A flood on its own gets only half of the
+    /// window, so that other traffic need not wait even for an ack.
+    fn fill_window(&mut self, peer: KernelId) {
+        while let Some(outbox) = self.outboxes.get_mut(&peer) {
+            let flood_alone = outbox.vats_in_line() == 1 && outbox.front_backlog() > FLOOD_BACKLOG;
+            if !self.streams.has_room(peer, &self.quotas, if flood_alone { 2 } else { 1 }) {
+                return;
+            }
+            let Some(weight) = outbox.front().map(Message::weight) else { return };
+            let (message, _) = outbox.pop(weight * TURN_FUEL / MESSAGES_PER_TURN);
+            self.settle(&message);
+            self.streams.send(peer, Frame::Message(message));
+        }
+    }
+
+    /// Accounts for a message that has left its queue.
+    fn settle(&mut self, message: &Message) {
+        self.backlog.count(message, -1);
+        match message.lane.from {
+            Sender::Client(_) => self.queued_requests -= 1,
+            Sender::Clock | Sender::Kernel => {}
+            Sender::Vat(sender) => {
+                // A vat of another kernel has no entry.
+                let Some(unsettled) = self.unsettled.get_mut(&sender) else { return };
+                *unsettled -= message.weight();
+                if *unsettled == 0 {
+                    self.unsettled.remove(&sender);
+                }
+                self.wake_if_due(sender);
+            }
+        }
+    }
+}
+
+impl Part for Mail {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.run_queue.checkpoint(delta);
+        self.suspects.checkpoint(delta);
+        self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
+        self.streams.checkpoint(delta);
+        self.congestion.checkpoint(delta);
+        self.jams.checkpoint(delta);
+        self.levers.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self {
+            id,
+            slots,
+            quotas,
+            levers,
+            run_queue,
+            suspects,
+            outboxes,
+            streams,
+            congestion,
+            jams,
+            unsettled,
+            backlog,
+            queued_requests,
+            sent_up_to,
+            posted,
+        } = self;
+        run_queue.list(listing);
+        suspects.list(listing);
+        for peer in (0..slots.kernels).map(KernelId).filter(|peer| peer != id) {
+            // An outbox that was never used has no records, and must be like none.
+            outboxes.get(&peer).unwrap_or(&Queue::new(peer, quotas.vat_backlog)).list(listing);
+        }
+        streams.list(listing);
+        congestion.list(listing);
+        jams.list(listing);
+        levers.list(listing);
+        listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));
+        listing.unsaved("Mail::unsettled", || BTreeMap::from_iter(unsettled.unordered(0).copied()));
+        listing.unsaved("Mail::backlog", || backlog.describe());
+        listing.unsaved("Mail::queued_requests", || queued_requests);
+        listing.unsaved("Mail::sent_up_to", || sent_up_to);
+        listing.unsaved("Mail::posted", || posted);
+    }
+}
+
+#[cfg(test)]
+mod tests;

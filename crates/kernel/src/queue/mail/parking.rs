@@ -1,0 +1,76 @@
+//! Stopping a vat that sends far more than is delivered.
+//!
+//! A parked vat takes no messages, so two vats that were parked for what they have sent each other would stay so for
+//! good. What waits for a parked vat is therefore not held against its senders, on this kernel or on another, and
+//! neither is what a vat has sent itself. A parked vat thus waits only for receivers that will get their turn.
+
+use crank_abi::VatId;
+
+use super::Mail;
+use crate::ParkedVat;
+use crate::admission::congestion::Load;
+use crate::queue::message::{Lane, Sender};
+use crate::streams::parcel::Frame;
+
+/// With this much waiting for a parked vat, it counts against its senders after all: vats that make ever more
+/// messages for each other must stop somewhere. It is the default quota, so a lower one stops nobody else for good.
+const PARKED_BACKLOG_MAX: u64 = 2_000_000;
+
+impl Mail {
+    pub fn parked(&self) -> Vec<ParkedVat> {
+        let describe = |vat| ParkedVat {
+            vat,
+            sent: self.unsettled.get(&vat).copied().unwrap_or(0),
+            waiting: self.run_queue.backlog(vat),
+        };
+        self.run_queue.suspended().filter(|vat| self.is_parked(*vat)).map(describe).collect()
+    }
+
+    /// Parks a vat whose crank has raised what it has waiting to `sent`, if that is too much.
+    pub(super) fn park_if_runaway(&mut self, vat: VatId, sent: u64) {
+        let limit = self.quotas.runaway_backlog.max(1);
+        if sent < limit || sent.saturating_sub(self.excused(vat)) < limit {
+            return;
+        }
+        self.run_queue.suspend(vat);
+        if self.excuses_senders(vat) {
+            for peer in self.congestion.hold_back_nobody(vat) {
+                self.streams.send(peer, Frame::Load(vat, Load::Busy));
+            }
+        }
+        let has_sent_to_it = |other: &VatId| self.sent_between(*other, vat) > 0;
+        let senders: Vec<_> = self.run_queue.suspended().filter(has_sent_to_it).collect();
+        senders.into_iter().for_each(|sender| self.wake_if_due(sender));
+    }
+
+    /// Lets a vat run again if it is parked, and half of its messages have gone.
+    pub(super) fn wake_if_due(&mut self, vat: VatId) {
+        if self.is_parked(vat) {
+            let sent = self.unsettled.get(&vat).copied().unwrap_or(0);
+            if sent - self.excused(vat) <= self.quotas.runaway_backlog / 2 {
+                self.run_queue.resume(vat);
+            }
+        }
+    }
+
+    /// Whether what waits for a vat is not to be held against its senders.
+    pub(super) fn excuses_senders(&self, vat: VatId) -> bool {
+        self.is_parked(vat) && self.run_queue.backlog(vat) < PARKED_BACKLOG_MAX
+    }
+
+    fn is_parked(&self, vat: VatId) -> bool {
+        self.run_queue.is_suspended(vat) && !self.levers.is_paused(vat)
+    }
+
+    /// How much of what a vat has sent would wait for parked vats, if it were parked itself.
+    fn excused(&self, sender: VatId) -> u64 {
+        let others = self.run_queue.suspended().filter(|it| *it != sender && self.is_parked(*it));
+        let parked = others.chain([sender]);
+        let excusing = parked.filter(|vat| self.run_queue.backlog(*vat) < PARKED_BACKLOG_MAX);
+        excusing.map(|vat| self.sent_between(sender, vat)).sum()
+    }
+
+    fn sent_between(&self, from: VatId, to: VatId) -> u64 {
+        self.run_queue.lane_backlog(Lane { to, from: Sender::Vat(from) })
+    }
+}

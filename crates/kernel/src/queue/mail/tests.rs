@@ -1,0 +1,298 @@
+use crank_abi::CallId;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::admission::usage::Account;
+use crate::api::id::TaskId;
+use crate::checkpoint::shadow::Shadow;
+use crate::queue::message::{Body, Lane, Letter, Verdict, Waiter};
+use crate::{Attempt, BatchIndex, ParkedVat, Source};
+
+const QUOTAS: Quotas = Quotas {
+    vat_backlog: 100,
+    kernel_backlog: 400,
+    runaway_backlog: 5000,
+    window_messages: 20,
+    window_bytes: 1 << 20,
+    result_bytes: 1 << 20,
+};
+
+/// One of two kernels. Even vats live on kernel 0, and odd ones on kernel 1.
+fn mail(id: u32, saved: &mut Saved) -> Mail {
+    Mail::restore(KernelId(id), Slots { epoch: 0, kernels: 2 }, QUOTAS, saved).unwrap()
+}
+
+fn pair() -> [Mail; 2] {
+    [0, 1].map(|id| mail(id, &mut Saved::default()))
+}
+
+fn sized(from: u64, to: u64, number: u64, bytes: usize) -> Message {
+    let verdict =
+        Verdict::Returned { result: &vec![0; bytes], effects: false, account: Account::default() };
+    let body = Body::Reply(Waiter::Task(TaskId(number), CallId(0).into()), verdict);
+    let source = Source::Request(Attempt { batch: BatchIndex(1), position: 0 });
+    let lane = Lane { to: VatId(to), from: Sender::Vat(VatId(from)) };
+    Message::new(lane, &Letter { source, body }, &mut Vec::new())
+}
+
+fn message(from: u64, to: u64, number: u64) -> Message {
+    sized(from, to, number, 0)
+}
+
+/// Sends messages from a crank of the given vat, which must be the next to run.
+fn send(mail: &mut Mail, from: u64, to: u64, count: u64) {
+    mail.post(message(from, from, 0));
+    while mail.next().unwrap().lane.to != VatId(from) {
+        mail.delivered(TURN_FUEL);
+    }
+    (0..count).for_each(|number| mail.post(message(from, to, number)));
+    mail.delivered(TURN_FUEL);
+}
+
+fn deliver(mail: &mut Mail) -> Option<Message> {
+    mail.next().inspect(|_| _ = mail.delivered(TURN_FUEL))
+}
+
+/// Passes packets back and forth until both kernels are silent.
+fn exchange([a, b]: &mut [Mail; 2]) {
+    loop {
+        let packets = [a.flush(Time(0)).unwrap(), b.flush(Time(0)).unwrap()];
+        if packets.iter().all(Vec::is_empty) {
+            return;
+        }
+        packets[0].iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default(), false));
+        packets[1].iter().for_each(|packet| _ = a.receive(packet, &mut Needs::default(), false));
+    }
+}
+
+#[test]
+fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restores() {
+    let mut random = SmallRng::seed_from_u64(3);
+    let (mut mails, mut shadows) = (pair(), [Shadow::default(), Shadow::default()]);
+    let (mut sent, mut taken) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+    let mut network = Vec::<Packet>::new();
+    for step in 0..12_000 {
+        let side = random.random_range(0..2);
+        let (mine, peer) = (&mut mails[side], KernelId(1 - side as u32));
+        for _ in 0..if step < 3000 { random.random_range(0..3) } else { 0 } {
+            let (from, to) = (side as u64 + 2 * random.random_range(0..2), u64::from(peer.0));
+            let number = sent.entry((from, to)).or_default();
+            mine.post(message(from, to, *number));
+            *number += 1;
+        }
+        let arrived = |packet: &mut Packet| packet.to != peer && random.random_bool(0.5);
+        for packet in network.extract_if(.., arrived).collect::<Vec<_>>() {
+            (0..random.random_range(0..3))
+                .for_each(|_| _ = mine.receive(&packet, &mut Needs::default(), false));
+        }
+        // Slow at first, so that the vats grow busy and full.
+        for got in (0..step / 1500).map_while(|_| deliver(mine)) {
+            let Lane { from: Sender::Vat(VatId(from)), to: VatId(to) } = got.lane else { panic!() };
+            let number = taken.entry((from, to)).or_default();
+            assert_eq!(got, message(from, to, *number));
+            *number += 1;
+        }
+        network.extend(mine.flush(Time(0)).unwrap());
+        if random.random_bool(0.2) {
+            network.extend(mine.streams.pack(peer, 0).unwrap());
+        }
+        if random.random_bool(0.01) {
+            shadows[side].follow(mine);
+            *mine = mail(side as u32, &mut shadows[side].saved());
+        }
+    }
+    assert_eq!(taken, sent);
+    assert!(mails.iter().all(|mail| mail.streams.unacknowledged() == 0));
+}
+
+#[test]
+fn an_ack_is_not_acked_but_a_probe_and_a_gap_are_answered() {
+    let [mut a, mut b] = pair();
+    a.post(message(0, 1, 0));
+    b.receive(&a.flush(Time(0)).unwrap()[0], &mut Needs::default(), false);
+    let ack = b.flush(Time(0)).unwrap().remove(0);
+    assert_eq!((ack.ack, ack.count, ack.resend), (1, 0, false));
+    a.receive(&ack, &mut Needs::default(), false);
+    assert_eq!((a.flush(Time(0)).unwrap(), a.streams.unacknowledged()), (vec![], 0));
+
+    a.receive(&Packet { probe: true, ..ack.clone() }, &mut Needs::default(), false);
+    assert!(matches!(a.flush(Time(0)).unwrap()[..], [Packet { first: 2, resend: false, .. }]));
+    a.receive(&Packet { first: 2, ..ack }, &mut Needs::default(), false);
+    assert!(matches!(a.flush(Time(0)).unwrap()[..], [Packet { ack: 0, resend: true, .. }]));
+}
+
+#[test]
+fn a_flood_waits_at_its_sender_and_closes_the_door_to_its_vat_alone() {
+    let mut mails = pair();
+    send(&mut mails[0], 0, 1, 2000);
+    exchange(&mut mails);
+    assert!(mails[1].run_queue.backlog(VatId(1)) < 2 * QUOTAS.vat_backlog);
+    for mail in &mails {
+        assert_eq!((mail.overload(VatId(1)), mail.overload(VatId(3))), (Some("vat"), None));
+    }
+    let mut delivered = 0;
+    while deliver(&mut mails[1]).is_some() {
+        delivered += 1;
+        exchange(&mut mails);
+    }
+    assert_eq!((delivered, mails[0].overload(VatId(1))), (2000, None));
+}
+
+#[test]
+fn a_flood_leaves_room_in_the_window_for_others() {
+    let [mut a, mut b] = pair();
+    send(&mut a, 0, 1, 2000);
+    let mut packets = a.flush(Time(0)).unwrap();
+    a.post(message(2, 3, 0));
+    packets.extend(a.flush(Time(0)).unwrap());
+    packets.iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default(), false));
+    assert_eq!(b.run_queue.backlog(VatId(3)), 1);
+}
+
+#[test]
+fn a_vat_flooded_from_its_own_kernel_still_hears_from_others() {
+    let mut mails = pair();
+    send(&mut mails[1], 3, 1, 2000);
+    for number in 0..200 {
+        mails[0].post(message(0, 1, number));
+        exchange(&mut mails);
+        assert_eq!(mails[0].overload(VatId(1)), Some("vat"));
+        let next_two = [deliver(&mut mails[1]), deliver(&mut mails[1])];
+        assert!(next_two.contains(&Some(message(0, 1, number))));
+    }
+}
+
+#[test]
+fn a_silent_kernel_closes_the_door_to_all_its_vats() {
+    let [mut a, _] = pair();
+    (0..QUOTAS.kernel_backlog).for_each(|vat| a.post(message(0, 2 * vat + 3, 0)));
+    assert_eq!((a.overload(VatId(1)), a.overload(VatId(2))), (Some("kernel"), None));
+}
+
+/// An empty outbox has no records, so a restored kernel lacks it.
+#[test]
+fn the_door_does_not_depend_on_whether_an_empty_outbox_exists() {
+    let quotas = Quotas { kernel_backlog: 5, ..QUOTAS };
+    let restore = |saved: &mut Saved| {
+        Mail::restore(KernelId(0), Slots { epoch: 0, kernels: 2 }, quotas, saved).unwrap()
+    };
+    let (mut steady, mut shadow) = (restore(&mut Saved::default()), Shadow::default());
+    (0..5).for_each(|number| steady.post(message(0, 1, number)));
+    steady.flush(Time(0)).unwrap();
+    // As news of one of the peer's vats does.
+    steady.queue(KernelId(1)).resume(VatId(3));
+    shadow.follow(&mut steady);
+    let restored = restore(&mut shadow.saved());
+    assert_eq!((steady.outboxes.len(), restored.outboxes.len()), (1, 0));
+    for mail in [steady, restored] {
+        assert_eq!(mail.overload(VatId(1)), Some("kernel"));
+    }
+}
+
+#[test]
+fn a_runaway_is_parked_until_half_of_its_messages_have_gone() {
+    let [mut a, _] = pair();
+    send(&mut a, 0, 2, QUOTAS.runaway_backlog);
+    a.post(message(4, 0, 0));
+    assert_eq!(a.parked(), [ParkedVat { vat: VatId(0), sent: QUOTAS.runaway_backlog, waiting: 1 }]);
+    let mut delivered = std::iter::from_fn(|| deliver(&mut a));
+    let waited = delivered.position(|message| message.lane.to == VatId(0)).unwrap() as u64;
+    assert!(waited.abs_diff(QUOTAS.runaway_backlog / 2) <= 1, "{waited}");
+    assert_eq!(a.parked(), []);
+}
+
+#[test]
+fn vats_that_have_sent_too_much_to_each_other_or_to_themselves_get_all_of_it() {
+    let count = 2 * QUOTAS.runaway_backlog;
+    // One vat; two and three on one kernel; two on different kernels.
+    for ring in [&[0][..], &[0, 2], &[0, 2, 4], &[0, 1]] {
+        let (mut mails, mut delivered) = (pair(), 0);
+        ring.iter().for_each(|&vat| mails[vat as usize % 2].post(message(vat, vat, 0)));
+        for (&from, &to) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+            let mail = &mut mails[from as usize % 2];
+            assert_eq!(mail.next().unwrap().lane.to, VatId(from));
+            (0..count).for_each(|number| mail.post(message(from, to, number)));
+            mail.delivered(TURN_FUEL);
+        }
+        exchange(&mut mails);
+        while mails.iter_mut().filter_map(deliver).inspect(|_| delivered += 1).count() > 0 {
+            exchange(&mut mails);
+        }
+        assert_eq!(delivered, count * ring.len() as u64, "{ring:?}");
+        assert!(mails.iter().all(|mail| mail.parked().is_empty()));
+    }
+}
+
+#[test]
+fn a_vat_that_was_holding_back_a_peer_stops_that_when_it_is_parked() {
+    let mut mails = pair();
+    send(&mut mails[0], 0, 1, 2 * QUOTAS.runaway_backlog);
+    exchange(&mut mails);
+    assert_eq!(mails[0].parked().len(), 1);
+    send(&mut mails[1], 1, 3, QUOTAS.runaway_backlog);
+    exchange(&mut mails);
+    assert_eq!(mails.map(|mail| mail.parked().len()), [0, 1]);
+}
+
+#[test]
+fn a_vat_that_floods_itself_without_end_is_still_parked() {
+    let ([mut a, _], large) = (pair(), sized(0, 0, 0, 1 << 20));
+    a.post(large.clone());
+    for _ in 0..10_000 {
+        let Some(_) = a.next() else { return assert_eq!(a.parked().len(), 1) };
+        (0..2).for_each(|_| a.post(large.clone()));
+        a.delivered(TURN_FUEL);
+    }
+    panic!("it runs on");
+}
+
+#[test]
+fn a_higher_quota_wakes_a_parked_vat() {
+    let [mut a, _] = pair();
+    send(&mut a, 0, 2, QUOTAS.runaway_backlog);
+    a.set_quotas(Quotas { runaway_backlog: 2 * QUOTAS.runaway_backlog, ..QUOTAS });
+    assert_eq!(a.parked(), []);
+}
+
+#[test]
+fn windows_and_packets_are_bounded_in_bytes() {
+    let [mut a, _] = pair();
+    (0..15).for_each(|number| a.post(sized(0, 1, number, 200 << 10)));
+    let packets = a.flush(Time(0)).unwrap();
+    // So many bytes have a `Taken` before them, which is a frame too.
+    assert_eq!(Vec::from_iter(packets.iter().map(|packet| packet.count)), [1 + 2, 1]);
+}
+
+#[test]
+fn no_packet_panics_a_kernel() {
+    let mut random = SmallRng::seed_from_u64(4);
+    for _ in 0..3000 {
+        let [mut a, mut b] = pair();
+        send(&mut a, 0, 1, 3);
+        send(&mut b, 1, 0, 30);
+        let packet = a.flush(Time(0)).unwrap().remove(0);
+        b.flush(Time(0)).unwrap();
+        for _ in 0..4 {
+            let mut packet = packet.clone();
+            let mut bytes = packet.messages.to_vec();
+            let number = [0, 1, 2, 20, 25, 30, u64::MAX][random.random_range(0..7)];
+            match random.random_range(0..6) {
+                0 => packet.first = number,
+                1 => packet.count = number as u32,
+                2 => packet.from = KernelId(number as u32),
+                3 => bytes.truncate(random.random_range(0..bytes.len())),
+                _ => bytes[random.random_range(0..packet.messages.len())] = random.random(),
+            }
+            b.receive(
+                &Packet { messages: bytes.into(), ack: number, ..packet },
+                &mut Needs::default(),
+                false,
+            );
+        }
+        while let Some(message) = deliver(&mut b) {
+            message.open().expect("only letters that open are taken in");
+        }
+        b.flush(Time(0)).unwrap();
+    }
+}

@@ -1,0 +1,380 @@
+//! Listing what a peer's lost batches have left half done, and not doing it twice.
+//!
+//! The peer remembers none of it. It only names the stretches of the two streams that it has lost, and this kernel looks
+//! them up among its [recent](crate::recovery::recent) messages. Three kinds are listed as stalled:
+//!
+//! - A message to the peer, whose effects there are gone while its sender's stand.
+//! - A reply from the peer, which was believed though its grounds are gone.
+//! - A message from the peer, whose effects here stand while its sender's are gone.
+//!
+//! The last may come again, since the peer is given again whatever it had not acknowledged. It then has the same
+//! [`Lineage`]. So it is not run, but answered as it was the first time. That makes the work whole, and closes the incident.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use crank_abi::{Failure, FailureKind, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::incident::Kind;
+use crate::crank::Crank;
+use crate::crank::work::Work;
+use crate::escrow::branches::ESCROW;
+use crate::outside::lineage::Lineage;
+use crate::queue::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
+use crate::recovery::recent::Way;
+use crate::state::State;
+use crate::{BatchIndex, Content, Fault, Incident, KernelId, Repeated, Source};
+
+/// How the escrow library's message `Change` begins, as CBOR.
+const CHANGE: &[u8] = b"\xa1\x66change";
+
+/// What a reopened kernel tells a peer.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Loss {
+    /// If the peer has forgotten frames that lost batches may have sent: the first batch after all that surely survive of those that made its messages.
+    pub suspect_from: Option<BatchIndex>,
+    /// The numbers of the frames that lost batches sent to the peer.
+    pub orphaned: Range<u64>,
+    /// The numbers of the peer's frames that only lost batches took in.
+    pub lost: Range<u64>,
+}
+
+/// What the incident of a message from lost batches keeps, should that message come again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FirstRun {
+    /// The kernel that sent it.
+    kernel: KernelId,
+    /// Nothing for the escrow's calls, which depend on how their actor was split.
+    pub lineage: Option<Lineage>,
+    /// What it returned, if that holds for a second run too.
+    pub result: Option<Bytes>,
+    /// Whether it has yet to be delivered.
+    waits: bool,
+    /// The lost crank that sent it, and the last number in its stream that was not lost. A trace finds it by these.
+    sent: (Source, u64),
+}
+
+impl Loss {
+    /// Adds what a further reopening has found.
+    pub fn widen(&mut self, other: Self) {
+        self.suspect_from = self.suspect_from.into_iter().chain(other.suspect_from).min();
+        for (own, other) in [(&mut self.orphaned, other.orphaned), (&mut self.lost, other.lost)] {
+            *own = match (Range::is_empty(own), other.is_empty()) {
+                (true, _) => other,
+                (_, true) => continue,
+                _ => own.start.min(other.start)..own.end.max(other.end),
+            };
+        }
+    }
+}
+
+/// Replies, by who waited for them.
+type Replies<'a> = BTreeMap<(VatId, Waiter), (Source, Verdict<'a>)>;
+
+impl State {
+    /// Lists the work that a peer's loss has cut in two. `waiting` are its messages that are still queued.
+    pub fn list_lost_work(
+        &mut self,
+        peer: KernelId,
+        loss: Loss,
+        waiting: &[Message],
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        let mut sent = self.mail.streams.sent_to(peer, 0)?;
+        let is_for_peer = |it: &&Message| self.mail.slots.owner(it.lane.to) == peer;
+        sent.extend(self.mail.waiting().filter(is_for_peer).cloned());
+        let kept = loss.orphaned.start.saturating_sub(1);
+        let recent = &mut self.mail.streams.recent;
+        let lost = recent.list_once(peer, Way::Out, loss.lost)?;
+        let orphaned = recent.list_once(peer, Way::In, loss.orphaned)?;
+        let sums = BTreeSet::from_iter(orphaned.messages.iter().map(|it| it.letter.checksum()));
+        let is_orphan = |it: &&Message| {
+            sums.contains(&it.letter.checksum())
+                || loss.suspect_from.is_some_and(|first| it.batch_on(peer) >= Some(first))
+        };
+        self.mark_orphans(waiting.iter().filter(is_orphan))?;
+
+        let mut replies = replies_in(&orphaned.messages)?;
+        self.list_lost(peer, &lost.messages, &mut replies, work)?;
+        self.list_replies(peer, replies, &sent, work)?;
+        self.list_orphaned((peer, kept), &orphaned.messages, &replies_in(&sent)?, waiting, work)?;
+        for (numbers, way) in [(lost.forgotten, "to"), (orphaned.forgotten, "from")] {
+            if !numbers.is_empty() {
+                let (first, last) = (numbers.start, numbers.end - 1);
+                let words = format!(
+                    "kernel {peer} lost its last batches, and with them its side of the messages \
+                     {first} to {last} {way} it; they are too old to be listed one by one, and only this \
+                     kernel's history has them"
+                );
+                let mut crank = self.crank_without_guest(self.mail.slots.vat_on(self.id), work);
+                crank.list_as_stalled(None, Failure::new(FailureKind::Stalled, words))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists messages of this kernel's last batches that a peer may or may not have had. Whoever still waits will hear which.
+    pub fn list_unconfirmed(
+        &mut self,
+        peer: KernelId,
+        messages: &[Message],
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        for message in messages {
+            let letter = message.open()?;
+            let Body::Start(start) = letter.body else { continue };
+            if handle_of(&start).is_some_and(|it| self.waits_for(it))
+                || self.is_between_parts(start)
+            {
+                continue;
+            }
+            let words = format!(
+                "this may never have left, if its batch was not committed; kernel {peer} has forgotten \
+                 what it took in under its number, and only its history has that"
+            );
+            let incident = self.incident_of(message, &start, letter.source, words, work)?;
+            self.incidents.add_stalled(incident);
+        }
+        Ok(())
+    }
+
+    /// Takes out the replies to the calls that it finds.
+    fn list_lost(
+        &mut self,
+        peer: KernelId,
+        messages: &[Message],
+        replies: &mut Replies<'_>,
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        for message in messages {
+            let letter = message.open()?;
+            let Body::Start(start) = letter.body else { continue };
+            // Whoever still waits is told that its call has stalled.
+            let is_told = handle_of(&start).is_some_and(|handle| self.waits_for(handle));
+            let reply = handle_of(&start).and_then(|it| replies.remove(&(it.vat, it.waiter)));
+            if is_told || self.is_between_parts(start) || did_nothing(reply.as_ref()) {
+                continue;
+            }
+            let words = format!(
+                "kernel {peer} lost the batches that took this in, so what it did there is gone"
+            );
+            let incident = self.incident_of(message, &start, letter.source, words, work)?;
+            self.incidents.add_stalled(Incident { lost_run: Some(start.lineage), ..incident });
+        }
+        Ok(())
+    }
+
+    /// Lists the replies that were believed, to calls that came there earlier or by way of a third kernel. Such a call may be
+    /// given up there, or be run again with another result.
+    fn list_replies(
+        &mut self,
+        peer: KernelId,
+        replies: Replies<'_>,
+        sent: &[Message],
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        let mut calls = BTreeMap::new();
+        for message in sent {
+            let letter = message.open()?;
+            if let Body::Start(start @ Start { manner: Manner::Call(handle), .. }) = letter.body {
+                calls.insert(handle.waiter, (message, start, letter.source));
+            }
+        }
+        for ((vat, waiter), (_, verdict)) in replies {
+            // One that tells of effects and still waits is delivered as stalled.
+            let has_effects = matches!(verdict, Verdict::Returned { effects: true, .. });
+            if matches!(verdict, Verdict::Stalled(_))
+                || (has_effects && self.waits_for(Handle { vat, waiter }))
+            {
+                continue;
+            }
+            let words = format!(
+                "kernel {peer} lost the batches that answered this call, so that answer may be untrue"
+            );
+            match calls.get(&waiter) {
+                Some((message, start, source)) => {
+                    let incident = self.incident_of(message, start, *source, words, work)?;
+                    self.incidents.add_stalled(incident);
+                }
+                None => {
+                    let why = Failure::new(FailureKind::Stalled, words);
+                    self.crank_without_guest(vat, work).list_as_stalled(None, why)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn list_orphaned(
+        &mut self,
+        (peer, kept): (KernelId, u64),
+        messages: &[Message],
+        replies: &Replies<'_>,
+        waiting: &[Message],
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        let waiting = BTreeSet::from_iter(waiting.iter().map(|it| it.letter.checksum()));
+        let (mut incidents, mut callers) = (Vec::new(), BTreeSet::new());
+        for message in messages.iter().rev() {
+            let (letter, checksum) = (message.open()?, message.letter.checksum());
+            let Body::Start(start) = letter.body else { continue };
+            let reply = handle_of(&start).and_then(|it| replies.get(&(it.vat, it.waiter)));
+            let is_written_off = self.eras.orphans.contains_key(&checksum);
+            if is_written_off || self.is_between_parts(start) || did_nothing(reply) {
+                continue;
+            }
+            // A later call of the same task may have undone this one.
+            let is_last = match handle_of(&start).map(|handle| handle.waiter) {
+                Some(Waiter::Task(task, _) | Waiter::Receipt(task, _)) => callers.insert(task),
+                _ => true,
+            };
+            let result = match (start.manner, reply) {
+                (Manner::OneWay, _) => Some(Bytes::new()),
+                (_, Some((_, Verdict::Returned { result, .. }))) if is_last => {
+                    Some(Bytes::copy_from_slice(result))
+                }
+                _ => None,
+            };
+            let lineage = (!self.is_escrows(&start)).then_some(start.lineage);
+            let (waits, sent) = (waiting.contains(&checksum), (letter.source, kept));
+            let run = FirstRun { kernel: peer, lineage, result, waits, sent };
+            incidents.push((message, start, reply.map_or(letter.source, |it| it.0), run));
+        }
+        for (message, start, source, run) in incidents.into_iter().rev() {
+            let words = format!(
+                "this stands, but kernel {peer} lost the batches that sent it, and what they did"
+            );
+            let incident = self.incident_of(message, &start, source, words, work)?;
+            self.incidents.add_stalled(Incident { first_run: Some(run), ..incident });
+        }
+        Ok(())
+    }
+
+    /// The incident of a message, which names the crank that it is put down to if that is one of this kernel's.
+    fn incident_of(
+        &mut self,
+        message: &Message,
+        start: &Start<'_>,
+        source: Source,
+        words: String,
+        work: &mut Work,
+    ) -> Result<Incident, Fault> {
+        let mut crank = self.crank_without_guest(self.own_end_of(message), work);
+        let task = crank.new_task(message, start, handle_of(start));
+        let incident = crank.incident(Some(&task), Failure::new(FailureKind::Stalled, words))?;
+        Ok(match source {
+            Source::Delivery(delivery) if delivery.kernel == self.id => {
+                Incident { delivery, has_delivery: true, ..incident }
+            }
+            _ => incident,
+        })
+    }
+
+    fn waits_for(&self, Handle { vat, waiter }: Handle) -> bool {
+        self.mail.slots.owner(vat) == self.id
+            && match waiter {
+                Waiter::Task(task, call) | Waiter::Receipt(task, call) => {
+                    let open =
+                        self.tasks.get(&task).and_then(|it| Some(it.calls[it.find_call(call.id)?]));
+                    open.is_some_and(|open| open.stamp == call.stamp)
+                }
+                Waiter::Client(key) => {
+                    matches!(self.keys.find(key, self.head.time), Ok(Some(it)) if it.ended.is_none())
+                }
+                Waiter::Repair(..) => false,
+            }
+    }
+
+    pub fn is_escrows(&self, start: &Start<'_>) -> bool {
+        start.envelope.method == ESCROW && self.has_escrow(start.envelope.to)
+    }
+
+    /// The open incident of a message's first run, if it has had one. Once an operator has begun to mend that, it does not count.
+    fn first_run_of(&self, message: &Message, start: &Start<'_>) -> Option<Incident> {
+        let from =
+            message.lane.from.kernel(self.mail.slots).filter(|_| !start.manner.is_timer())?;
+        let runs = |lineages| self.incidents.first_runs(start.origin, message.lane.to, lineages);
+        let (same, any) = (Some(start.lineage)..=Some(start.lineage), None..=Some(Lineage::MAX));
+        let is_alike = |first: &&Incident| {
+            let (Some(call), Some(run)) = (&first.invocation, &first.first_run) else {
+                return false;
+            };
+            run.kernel == from
+                && first.repairs.is_empty()
+                && call.actor.address() == start.envelope.to
+        };
+        // A change reaches a home as the app's call or, by way of a branch, as the escrow's. The two runs may differ in that.
+        let first = match self.is_escrows(start) {
+            true if start.envelope.argument.starts_with(CHANGE) => runs(any).find(is_alike),
+            true => None,
+            false => runs(same).chain(runs(None..=None)).find(is_alike),
+        };
+        first.cloned()
+    }
+}
+
+impl Crank<'_> {
+    /// Deals with a message if lost batches had sent it before, and says whether they had.
+    #[cold]
+    pub fn take_repeat(&mut self, message: &Message, start: &Start<'_>) -> Result<bool, Fault> {
+        let Some(mut first) = self.state.first_run_of(message, start) else { return Ok(false) };
+        let is_equal = first.invocation.as_ref().is_some_and(|it| it.envelope() == start.envelope);
+        let (number, run) = (first.number, first.first_run.as_mut().expect("it was found by that"));
+        let is_same = is_equal && run.lineage == Some(start.lineage);
+        if let ((Source::Delivery(cause), after), Some(call)) = (run.sent, &first.invocation)
+            && !(is_same && run.waits)
+        {
+            let (time, content) = (first.time, Content::Start(call.clone()));
+            self.observe(|trace| trace.repeats = Some(Repeated { cause, after, time, content }));
+        }
+        match &run.result {
+            _ if is_same && run.waits => {
+                self.start(message, start, handle_of(start))?;
+                run.waits = self.is_held_back;
+                self.state.incidents.set(Kind::Stalled, number, Some(first));
+            }
+            Some(result) if is_same => {
+                let verdict =
+                    Verdict::Returned { result, effects: true, account: start.origin.account };
+                self.reply(handle_of(start), verdict)?;
+                self.state.incidents.set(Kind::Stalled, number, None);
+            }
+            _ => {
+                let words = format!(
+                    "not delivered, since lost batches had sent it before: see incident {number}"
+                );
+                self.write_off(message, Failure::new(FailureKind::Stalled, words))?;
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn handle_of(start: &Start<'_>) -> Option<Handle> {
+    if let Manner::Call(handle) = start.manner { Some(handle) } else { None }
+}
+
+fn replies_in(messages: &[Message]) -> Result<Replies<'_>, Fault> {
+    let mut replies = Replies::new();
+    for message in messages {
+        let letter = message.open()?;
+        if let Body::Reply(waiter, verdict) = letter.body {
+            replies.insert((message.lane.to, waiter), (letter.source, verdict));
+        }
+    }
+    Ok(replies)
+}
+
+fn did_nothing(reply: Option<&(Source, Verdict<'_>)>) -> bool {
+    matches!(
+        reply,
+        Some((
+            _,
+            Verdict::Failed(_)
+                | Verdict::FailedAtOnce(..)
+                | Verdict::Returned { effects: false, .. }
+        ))
+    )
+}

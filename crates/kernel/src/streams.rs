@@ -1,0 +1,4 @@
+//! The channels between kernels.
+
+pub mod parcel;
+pub mod stream;

@@ -1,0 +1,111 @@
+//! What a [stream](crate::streams::stream) carries: frames, wrapped once into parcels.
+
+use crank_abi::VatId;
+use serde::{Deserialize, Serialize};
+
+use crate::admission::congestion::Load;
+use crate::admission::jams::{Jam, Report};
+use crate::admission::limits::Limits;
+use crate::collections::encoding::{append, take};
+use crate::collections::stored::Stored;
+use crate::queue::message::Message;
+use crate::recovery::lost_work::Loss;
+use crate::recovery::recent::Progress;
+use crate::recovery::roll_call::Roll;
+use crate::{Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
+
+/// One numbered item of a stream.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Frame {
+    Message(Message),
+    /// News of one of the sender's vats.
+    Load(VatId, Load),
+    /// The sender has lost batches that some kernel had heard from.
+    Loss(Box<Loss>),
+    /// Whatever follows may come from this release of the named app.
+    Release(String, Release),
+    /// An operator has paused the home of this branch, which lives on the receiver.
+    Pause(Box<Pause>),
+    /// An operator has resumed it.
+    Resume(VatId),
+    /// It is not paused, whatever lost batches have said.
+    NotPaused(VatId),
+    /// The sender's limits, from now on.
+    Limits(Box<Limits>),
+    /// A step of the roll call that follows a loss.
+    Roll(Box<Roll>),
+    /// How far the sender has come. See [`recent`](crate::recovery::recent).
+    Taken(Box<Progress>),
+    /// News of messages that pile up at the sender.
+    Jam(Jam, Report),
+}
+
+impl Frame {
+    pub fn len(&self) -> u64 {
+        match self {
+            Self::Message(message) => message.letter.len() as u64,
+            _ => 0,
+        }
+    }
+
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Loss(_))
+    }
+
+    pub fn message(&self) -> Option<&Message> {
+        if let Self::Message(message) = self { Some(message) } else { None }
+    }
+
+    /// It is 0 for all but messages.
+    pub fn checksum(&self) -> u64 {
+        self.message().map_or(0, |message| message.letter.checksum())
+    }
+}
+
+/// Frames that left together. A receiver takes in a whole packet, so acks fall between parcels.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    /// The number of the last of them.
+    pub last: u64,
+    pub count: u32,
+    /// What they take of the window.
+    pub letter_bytes: u64,
+    pub frames: Stored,
+}
+
+impl Parcel {
+    /// Takes frames, of which the first has the given number, until they fill a packet.
+    pub fn wrap(
+        first: u64,
+        frames: &mut &[(KernelId, Frame)],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Self, Fault> {
+        let (mut count, mut letter_bytes) = (0, 0);
+        scratch.clear();
+        while scratch.len() < PACKET_BYTES_MAX
+            && let Some((_, frame)) = frames.split_off_first()
+        {
+            if let Frame::Message(message) = frame {
+                message.letter.check()?;
+            }
+            append(scratch, frame);
+            (count, letter_bytes) = (count + 1, letter_bytes + frame.len());
+        }
+        let last = first + u64::from(count) - 1;
+        Ok(Self { last, count, letter_bytes, frames: Stored::new(&scratch[..]) })
+    }
+
+    /// Its frames with their numbers.
+    pub fn open(&self) -> Result<impl Iterator<Item = (u64, Frame)>, Fault> {
+        let mut rest = &self.frames.read()?[..];
+        Ok((self.first()..=self.last).map(move |number| {
+            let frame;
+            (frame, rest) = take(rest).expect("its checksum is right");
+            (number, frame)
+        }))
+    }
+
+    pub fn first(&self) -> u64 {
+        self.last + 1 - u64::from(self.count)
+    }
+}

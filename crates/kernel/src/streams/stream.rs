@@ -1,0 +1,377 @@
+//! The numbered, acknowledged channels to and from other kernels.
+//!
+//! A frame gets its number as it enters the window. At the end of the batch a peer's frames are
+//! encoded, once, into a parcel, which is kept until it is acknowledged. The receiver takes only the
+//! next number. Nothing here has a timer: sending again is the node's job.
+
+mod losses;
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use crank_abi::Caller;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::api::rules::FORMAT;
+use crate::api::slots::Slots;
+use crate::checkpoint::changes::{Changes, Register, Tracked};
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::collections::encoding::{decode, encode, take};
+use crate::collections::prefetch::prefetch;
+use crate::collections::stored::Stored;
+use crate::crank::lookahead::Needs;
+use crate::queue::message::{Body, Letter, Manner, Sender, Start};
+use crate::recovery::recent::{Recent, Way};
+use crate::streams::parcel::{Frame, Parcel};
+use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
+
+/// The frames of a packet, which are mostly one or two.
+type Frames = SmallVec<[Frame; 2]>;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Position {
+    sent: u64,
+    acked: u64,
+    received: u64,
+    unacknowledged_bytes: u64,
+}
+
+/// What the batch under way owes a peer.
+#[derive(Default)]
+struct Owed {
+    /// How many frames were numbered.
+    frames: u64,
+    ack: bool,
+    /// The highest number that the peer is known to have sent.
+    heard_of: u64,
+}
+
+/// Both directions between this kernel and one other.
+///
+/// Invariant: between batches nothing is owed, and `parcels` are those that end after `acked`.
+struct Stream {
+    position: Register<KernelId, Position>,
+    parcels: VecDeque<Tracked<Parcel>>,
+    owed: Option<Owed>,
+}
+
+pub(crate) struct Streams {
+    id: KernelId,
+    slots: Slots,
+    /// By the peer's number.
+    streams: Vec<Stream>,
+    /// A window bounds the parcels, so they can stay young until a checkpoint.
+    parcels: Changes<(KernelId, u64), Parcel>,
+    /// The peers to which the batch under way owes something, and the frames that it has numbered.
+    creditors: Vec<KernelId>,
+    outgoing: Vec<(KernelId, Frame)>,
+    /// Derived: the frames that are sent and not acknowledged, on all streams.
+    unacknowledged: u64,
+    pub recent: Recent,
+}
+
+impl Streams {
+    pub fn restore(id: KernelId, slots: Slots, saved: &mut Saved) -> Result<Self, Fault> {
+        let damaged = || Fault::Damaged("a stream leads to no kernel of this cluster".into());
+        let mut positions = saved.take::<KernelId, Position>(Section::Streams)?;
+        let unacknowledged = positions.values().map(|at| at.sent.saturating_sub(at.acked)).sum();
+        let stream = |peer| Stream {
+            position: Register::new(Section::Streams, peer, positions.remove(&peer)),
+            parcels: VecDeque::new(),
+            owed: None,
+        };
+        let mut streams: Vec<_> = (0..slots.kernels).map(KernelId).map(stream).collect();
+        if !positions.is_empty() {
+            return Err(damaged());
+        }
+        for ((peer, _), parcel) in saved.take::<(KernelId, u64), Parcel>(Section::Unacknowledged)? {
+            let stream = streams.get_mut(peer.0 as usize).ok_or_else(damaged)?;
+            stream.parcels.push_back(Tracked::saved(parcel));
+        }
+        let (parcels, creditors, outgoing) =
+            (Changes::new(Section::Unacknowledged), vec![], vec![]);
+        let recent = Recent::restore(slots.kernels, saved)?;
+        Ok(Self { id, slots, streams, parcels, creditors, outgoing, unacknowledged, recent })
+    }
+
+    /// Fetches the streams that these packets came on. A batch of many messages will send on most others.
+    pub fn prefetch<'a>(&self, packets: impl Iterator<Item = &'a Packet>, messages: usize) {
+        if self.streams.len() <= 4 * messages {
+            return self.streams.iter().for_each(prefetch);
+        }
+        packets.filter_map(|packet| self.streams.get(packet.from.0 as usize)).for_each(prefetch);
+    }
+
+    /// Then the first few of the parcels that their acks will drop.
+    pub fn prefetch_acknowledged<'a>(&self, packets: impl Iterator<Item = &'a Packet> + Clone) {
+        let parcels = |packet: &Packet| {
+            let stream = self.streams.get(packet.from.0 as usize);
+            let acked = stream.map_or(0, |it| packet.ack.saturating_sub(it.position.acked).min(3));
+            stream.into_iter().flat_map(|it| &it.parcels).take(acked as usize)
+        };
+        packets.clone().flat_map(parcels).for_each(prefetch);
+        packets.flat_map(parcels).for_each(|parcel| parcel.frames.prefetch());
+    }
+
+    /// Whether the stream to a peer has filled less than one `share`th of its window.
+    pub fn has_room(&self, peer: KernelId, quotas: &Quotas, share: u64) -> bool {
+        let position = self.position(peer);
+        position.sent - position.acked < quotas.window_messages.div_ceil(share)
+            && position.unacknowledged_bytes < quotas.window_bytes.div_ceil(share)
+    }
+
+    /// Numbers a frame. It leaves at the end of the batch.
+    pub fn send(&mut self, peer: KernelId, frame: Frame) {
+        let position = &mut self.streams[peer.0 as usize].position;
+        position.sent += 1;
+        position.unacknowledged_bytes += frame.len();
+        self.unacknowledged += 1;
+        self.owed(peer).frames += 1;
+        if self.outgoing.capacity() == 0 {
+            self.outgoing.reserve(64);
+        }
+        self.outgoing.push((peer, frame));
+    }
+
+    /// Takes in a packet's ack, and returns those of its frames that come next. A packet that no
+    /// kernel of this cluster could have written is ignored, as if it had been lost.
+    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs) -> Option<Frames> {
+        let peer = packet.from;
+        let stream = self.streams.get(peer.0 as usize)?;
+        let Position { sent, received, .. } = *stream.position;
+        let addressed = packet.to == self.id && peer != self.id;
+        let last = packet.first.checked_add(packet.count.into())?.saturating_sub(1);
+        let has_left = sent - stream.owed.as_ref().map_or(0, |owed| owed.frames);
+        if !addressed || packet.ack > has_left || (packet.first == 0 && packet.count > 0) {
+            return None;
+        }
+        let mut frames = Frames::new();
+        if packet.first <= received + 1 && received < last {
+            let bytes = self.unpack(packet, received + 1 - packet.first, &mut frames, needs)?;
+            let (count, letter_bytes) = (frames.len() as u32, frames.iter().map(Frame::len).sum());
+            let parcel = Parcel { last, count, letter_bytes, frames: Stored::new(bytes) };
+            self.recent.keep(peer, Way::In, parcel, frames.iter().any(Frame::is_loss));
+            self.streams[peer.0 as usize].position.received = last;
+        }
+        self.acknowledge(peer, packet.ack);
+        let owed = self.owed(peer);
+        owed.ack |= packet.count > 0 || packet.probe;
+        owed.heard_of = owed.heard_of.max(last);
+        Some(frames)
+    }
+
+    /// The number of the last frame taken in from a peer, if there is such a kernel.
+    pub fn received(&self, peer: KernelId) -> Option<u64> {
+        Some(self.streams.get(peer.0 as usize)?.position.received)
+    }
+
+    /// Has the batch end with a packet on every stream that was ever used, to say where it stands.
+    pub fn announce(&mut self) {
+        self.positions().into_iter().for_each(|stream| self.owed(stream.peer).ack = true);
+    }
+
+    /// The packets that end a batch.
+    pub fn flush(&mut self, time: Time) -> Result<Vec<Packet>, Fault> {
+        let scratch = &mut Vec::with_capacity(1024);
+        self.outgoing.sort_by_key(|(peer, _)| *peer);
+        self.tell_taken(time);
+        let (mut creditors, outgoing) =
+            (mem::take(&mut self.creditors), mem::take(&mut self.outgoing));
+        creditors.sort_unstable();
+        let (mut frames, mut packets) = (&outgoing[..], Vec::with_capacity(creditors.len()));
+        for peer in creditors {
+            let stream = &mut self.streams[peer.0 as usize];
+            let (owed, position) =
+                (stream.owed.take().expect("it is a creditor"), *stream.position);
+            let gap = owed.heard_of > position.received;
+            let first = packets.len();
+            let mut due = frames.split_off(..owed.frames as usize).expect("they were counted");
+            if due.is_empty() && (owed.ack || gap) {
+                packets.push(self.packet(peer, position.sent + 1, 0, Bytes::new()));
+            }
+            while !due.is_empty() {
+                let next = position.sent + 1 - due.len() as u64;
+                let parcel = Parcel::wrap(next, &mut due, scratch)?;
+                packets.push(self.packet_of(peer, &[&parcel], scratch)?);
+                self.streams[peer.0 as usize].parcels.push_back(Tracked::young(parcel));
+            }
+            if gap {
+                packets[first].resend = true;
+            }
+        }
+        Ok(packets)
+    }
+
+    /// The unacknowledged frames after the given number, in as few packets as will hold them.
+    pub fn pack(&self, peer: KernelId, after: u64) -> Result<Vec<Packet>, Fault> {
+        let parcels = self.streams.get(peer.0 as usize).into_iter().flat_map(|it| &it.parcels);
+        let mut parcels = parcels.map(|parcel| &**parcel).filter(|it| it.last > after).peekable();
+        let mut packets = Vec::new();
+        while let Some(first) = parcels.next() {
+            let (mut load, mut bytes) = (vec![first], first.frames.len());
+            while let Some(next) = parcels.next_if(|it| bytes + it.frames.len() <= PACKET_BYTES_MAX)
+            {
+                bytes += next.frames.len();
+                load.push(next);
+            }
+            packets.push(self.packet_of(peer, &load, &mut Vec::new())?);
+        }
+        Ok(packets)
+    }
+
+    pub fn positions(&self) -> Vec<StreamPosition> {
+        let positions = (0..self.slots.kernels).map(|peer| self.position_with(KernelId(peer)));
+        positions.filter(|position| position.sent > 0 || position.received > 0).collect()
+    }
+
+    pub fn position_with(&self, peer: KernelId) -> StreamPosition {
+        let Position { sent, acked, received, .. } = *self.position(peer);
+        StreamPosition { peer, sent, acked, received }
+    }
+
+    pub fn unacknowledged(&self) -> u64 {
+        self.unacknowledged
+    }
+
+    pub fn unacknowledged_by(&self, peer: KernelId) -> u64 {
+        let position = self.position(peer);
+        position.sent - position.acked
+    }
+
+    fn position(&self, peer: KernelId) -> &Position {
+        &self.streams[peer.0 as usize].position
+    }
+
+    fn owed(&mut self, peer: KernelId) -> &mut Owed {
+        self.streams[peer.0 as usize].owed.get_or_insert_with(|| {
+            self.creditors.reserve(if self.creditors.is_empty() { 64 } else { 1 });
+            self.creditors.push(peer);
+            Owed::default()
+        })
+    }
+
+    fn acknowledge(&mut self, peer: KernelId, ack: u64) {
+        let Stream { position, parcels, .. } = &mut self.streams[peer.0 as usize];
+        if ack <= position.acked {
+            return;
+        }
+        self.unacknowledged -= ack - mem::replace(&mut position.acked, ack);
+        while let Some(parcel) = parcels.pop_front_if(|parcel| parcel.last <= ack) {
+            position.unacknowledged_bytes -= parcel.letter_bytes;
+            let parcel = self.parcels.remove(&(peer, parcel.last), parcel);
+            self.recent.keep(peer, Way::Out, parcel, false);
+        }
+    }
+
+    /// Its era and batch are filled in as it leaves the kernel.
+    pub fn packet(&self, to: KernelId, first: u64, count: u32, messages: Bytes) -> Packet {
+        let (from, ack) = (self.id, self.position(to).received);
+        let (era, batch) = <(Era, _)>::default();
+        Packet { from, to, era, batch, ack, first, count, messages, probe: false, resend: false }
+    }
+
+    /// A packet of one or more parcels that follow each other.
+    fn packet_of(
+        &self,
+        to: KernelId,
+        parcels: &[&Parcel],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Packet, Fault> {
+        encode(scratch, &(FORMAT, self.slots.epoch));
+        for parcel in parcels {
+            scratch.extend_from_slice(parcel.frames.read()?);
+        }
+        let first = parcels[0].first();
+        let count = parcels.iter().map(|parcel| parcel.count).sum();
+        Ok(self.packet(to, first, count, Bytes::copy_from_slice(scratch)))
+    }
+
+    /// Reads and checks all of a packet's frames, and keeps those after the first so many. Returns the bytes of those.
+    fn unpack<'a>(
+        &self,
+        packet: &'a Packet,
+        repeated: u64,
+        frames: &mut Frames,
+        needs: &mut Needs,
+    ) -> Option<&'a [u8]> {
+        let (header, mut rest) = take::<(u8, u64)>(&packet.messages)?;
+        let mut kept = rest;
+        for number in 0..u64::from(packet.count) {
+            let frame;
+            (frame, rest) = take(rest)?;
+            self.may_come_from(packet.from, &frame, needs).then_some(())?;
+            if number >= repeated {
+                frames.push(frame);
+            } else {
+                kept = rest;
+            }
+        }
+        (header == (FORMAT, self.slots.epoch) && rest.is_empty()).then_some(kept)
+    }
+
+    fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
+        let message = match frame {
+            Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
+            Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) | Frame::Jam(..) => return true,
+            Frame::Taken(progress) => return progress.taken.len() == self.streams.len(),
+            Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
+            Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
+            Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
+            Frame::Message(message) => message,
+        };
+        matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)
+            && self.slots.owner(message.lane.to) == self.id
+            && matches!(
+                decode::<Letter<'_>>(message.letter.unchecked())
+                    .map(|letter| letter.body)
+                    .inspect(|it| needs.note(message.lane.to, it)),
+                Some(
+                    Body::Reply(..)
+                        | Body::Start(Start {
+                            caller: Caller::Actor(_),
+                            manner: Manner::Call(_) | Manner::OneWay | Manner::BranchTimer(_),
+                            ..
+                        })
+                )
+            )
+    }
+}
+
+impl Part for Streams {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        for (peer, stream) in (0..).map(KernelId).zip(&mut self.streams) {
+            stream.position.checkpoint(delta);
+            for parcel in stream.parcels.iter_mut().rev().take_while(|parcel| parcel.is_young()) {
+                self.parcels.adopt((peer, parcel.last), parcel);
+            }
+        }
+        self.parcels.checkpoint(delta);
+        self.recent.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        // `parcels` is the list of changes. The id and the slots are those of the mail.
+        let Self {
+            id: _,
+            slots: _,
+            streams,
+            parcels: _,
+            creditors,
+            outgoing,
+            unacknowledged,
+            recent,
+        } = self;
+        recent.list(listing);
+        for (peer, Stream { position, parcels, owed }) in (0..).map(KernelId).zip(streams) {
+            position.list(listing);
+            for parcel in parcels {
+                listing.push(Section::Unacknowledged, &(peer, parcel.last), &**parcel);
+            }
+            listing.unsaved("Stream::owed", || (peer, owed.is_some()));
+        }
+        listing.unsaved("Streams::outgoing", || (creditors, outgoing));
+        listing.unsaved("Streams::unacknowledged", || unacknowledged);
+    }
+}
