@@ -32,7 +32,7 @@ Such a queue can be half as long again. A neighbour's call still waits its turn 
 ## Independent check
 
 The first fix looked for one actor with most of the calls. Beside two slow actors, the one with fewer counted as a neighbour, and its calls went into the reserve. Now each actor with about a tenth of the calls counts towards the flood
-(`node/src/replica/hog.rs`). `a_queue_that_is_full_of_calls_to_a_few_actors_takes_one_to_their_neighbour` tries two, three and five, and was seen to fail before that.
+(`node/src/replica/leader/hog.rs`). `a_queue_that_is_full_of_calls_to_a_few_actors_takes_one_to_their_neighbour` tries two, three and five, and was seen to fail before that.
 
 ## Many slow actors
 

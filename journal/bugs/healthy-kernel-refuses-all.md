@@ -16,7 +16,7 @@ node thread had 20,000 places. A larger door would only have moved the limit, si
 ## Fix
 
 A full door gives the place of its oldest lingering call to the newcomer (`node/src/door.rs`). That call ends as `unknown`, as it would have at its deadline, and runs on.
-A call lingers once it has gone unanswered for an election timeout. The leader also tells the door at once when a call repeats one that was saved in an earlier batch (`replica/intake.rs`),
+A call lingers once it has gone unanswered for an election timeout. The leader also tells the door at once when a call repeats one that was saved in an earlier batch (`replica/leader/intake.rs`),
 or repeats could fill the door for an election timeout each. Commands keep their places, since their deadline is a promise.
 
 That alone failed: the repeats now reached the leader, which logged each and had too much waiting. So a repeat of a request that is known to be running waits with it, and is not logged.

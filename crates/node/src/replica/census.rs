@@ -4,7 +4,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::hog::Sender;
+use super::leader::hog::Sender;
 
 /// Of what is left of a reserve, one actor or method may have this part. So one that turns out to be slow leaves room.
 const RESERVE_PARTS: u64 = 16;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use crank_kernel::{Answer, BatchIndex, Kernel, KernelId, Pressure, Query};
 
 use super::fences::Wish;
-use super::hog::{SAMPLE, Sender, majority};
-use super::intake::Origin;
+use super::leader::hog::{SAMPLE, Sender, majority};
+use super::leader::intake::Origin;
 use crate::run::{Produce, RanBatch};
 use crate::views::Answers;
 use crate::{Instant, Ran, Run};

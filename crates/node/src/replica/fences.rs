@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crank_kernel::{ActorId, BatchIndex};
 
-use super::intake::Origin;
+use super::leader::intake::Origin;
 use crate::{Instant, NodeId};
 
 /// A fence that holds nothing back may outlast its lease by this long. By then its reader has given up.

@@ -9,7 +9,7 @@ use crank_kernel::{BatchIndex, Query};
 
 use super::Replica;
 use super::executor::Asker;
-use super::intake::Origin;
+use super::leader::intake::Origin;
 use crate::Instant;
 
 /// Invariant: nobody waits who has not seen `news`.

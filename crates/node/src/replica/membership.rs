@@ -13,8 +13,8 @@ use crank_kernel::{Batch, BatchIndex};
 
 use super::Replica;
 use super::follow::KEEPING_UP;
-use super::jury::Juror;
-use super::lead::Lead;
+use super::leader::jury::Juror;
+use super::leader::lead::Lead;
 use crate::archive::Order;
 use crate::context::Context;
 use crate::message::Body;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use crank_kernel::BatchIndex;
 
 use super::Replica;
-use super::jury::Juror;
-use super::succession::RELUCTANT_FOR;
+use super::leader::jury::Juror;
+use super::leader::succession::RELUCTANT_FOR;
 use crate::context::Context;
 use crate::message::Obstacle;
 use crate::{Instant, Remark};

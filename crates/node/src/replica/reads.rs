@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use crank_kernel::Query;
 
-use super::intake::Origin;
+use super::leader::intake::Origin;
 
 /// More rounds at once would shorten a read's wait by less than each costs in heartbeats.
 const ROUNDS_IN_FLIGHT: usize = 2;

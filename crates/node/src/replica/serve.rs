@@ -9,9 +9,9 @@ use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RUL
 use super::Replica;
 use super::executor::Asker;
 use super::fences::{Reader, Wish};
-use super::hog::{Sender, majority};
-use super::intake::{Intake, Origin, Waiter};
-use super::lead::Lead;
+use super::leader::hog::{Sender, majority};
+use super::leader::intake::{Intake, Origin, Waiter};
+use super::leader::lead::Lead;
 use crate::context::Context;
 use crate::date::Date;
 use crate::message::{Forward, Response};

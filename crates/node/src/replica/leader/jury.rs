@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use crank_kernel::BatchIndex;
 
-use super::gate::Gate;
 use crate::archive::Checkpoint;
 use crate::message::{Hashes, Testimony};
+use crate::replica::gate::Gate;
 use crate::{Instant, Members, NodeId};
 
 /// How many agreed checkpoints are remembered, for followers that are that many behind.

@@ -2,10 +2,10 @@
 
 use rand_core::Rng;
 
-use super::Replica;
 use super::jury::Juror;
 use super::lead::Lead;
 use crate::context::Context;
+use crate::replica::Replica;
 use crate::{Instant, NodeId, Remark};
 
 /// A successor may be this many batches behind the leader's kernel, and no more.
@@ -47,7 +47,7 @@ impl Succession {
 impl Replica {
     /// Whether this is a good place to lead from: the node is fit, and the archive keeps up. A kernel
     /// waits for its archive in the end, and a leader's would make the whole group wait.
-    pub(super) fn is_fit(&self, cx: &Context) -> bool {
+    pub(in crate::replica) fn is_fit(&self, cx: &Context) -> bool {
         let is_long = |since| cx.since(since) > cx.config.timing.election;
         cx.is_fit() && !self.keeper.behind_since().is_some_and(is_long)
     }
@@ -73,7 +73,7 @@ impl Replica {
             && followers.any(|&it| lead.has(cx, it, is_coming))
     }
 
-    pub(super) fn arrange_succession(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn arrange_succession(&mut self, cx: &mut Context) {
         let (now, timing) = (cx.now.steady, cx.config.timing);
         let (is_fit, is_hemmed_in) = (self.is_fit(cx), self.is_hemmed_in(cx));
         let Some(lead) = &mut self.lead else { return };

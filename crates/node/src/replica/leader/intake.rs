@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, Request, RequestId};
 use rustc_hash::FxHashMap;
 
-use super::census::Census;
 use super::hog::{SAMPLE, Sender};
 use crate::date::Date;
 use crate::message::Slip;
+use crate::replica::census::Census;
 use crate::sizes::encoded_bytes;
 use crate::{Instant, NodeId, Reply, Until};
 

@@ -7,24 +7,24 @@ use crank_kernel::{
 };
 use rand_core::Rng;
 
-use super::Replica;
-use super::executor::Asker;
-use super::fences::Fences;
-use super::follow::OUT_OF_TOUCH_AFTER;
-use super::gate::Held;
 use super::intake::{Intake, Waiter};
 use super::jury::{Finding, Juror, Jury};
-use super::listeners::Listeners;
-use super::progress::Standstill;
-use super::reads::Reads;
-use super::serve::Register;
-use super::stopwatch::{Progress, Stopwatch};
-use super::streams::Streams;
 use crate::beat::Backlog;
 use crate::context::Context;
 use crate::door::LONGEST_RETRY;
 use crate::id::era_of;
 use crate::message::{Response, Speech, Verdict};
+use crate::replica::Replica;
+use crate::replica::executor::Asker;
+use crate::replica::fences::Fences;
+use crate::replica::follow::OUT_OF_TOUCH_AFTER;
+use crate::replica::gate::Held;
+use crate::replica::listeners::Listeners;
+use crate::replica::progress::Standstill;
+use crate::replica::reads::Reads;
+use crate::replica::serve::Register;
+use crate::replica::stopwatch::{Progress, Stopwatch};
+use crate::replica::streams::Streams;
 use crate::routes::Leader;
 use crate::way::Way;
 use crate::{Effect, Instant, Members, NodeId, Remark, Reply};
@@ -94,7 +94,7 @@ impl Replica {
         self.lead.as_ref().filter(|_| self.executor.has_kernel()).map(|lead| lead.term)
     }
 
-    pub(super) fn take_office(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn take_office(&mut self, cx: &mut Context) {
         let (term, first, now) =
             (self.consensus.term(), self.consensus.last().index, cx.now.steady);
         self.register = Register::new(term);
@@ -136,7 +136,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn leave_office(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn leave_office(&mut self, cx: &mut Context) {
         let Some(mut lead) = self.lead.take() else { return };
         cx.remark(self.id, Remark::SteppedDown(lead.term));
         cx.routes.ended(self.id, lead.term);
@@ -155,7 +155,7 @@ impl Replica {
     }
 
     /// Stops leading, and says so.
-    pub(super) fn resign(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn resign(&mut self, cx: &mut Context) {
         let Some(term) = self.lead.as_ref().map(|lead| lead.term) else { return };
         self.flush(cx);
         self.consensus.stand_down();
@@ -194,7 +194,7 @@ impl Replica {
     }
 
     /// Opens the gate as far as a majority agrees, or finds that it is this replica that does not.
-    pub(super) fn count_votes(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn count_votes(&mut self, cx: &mut Context) {
         let Some(lead) = self.lead.as_mut().filter(|_| self.executor.has_kernel()) else { return };
         let committed = self.consensus.committed();
         let agreed = match lead.jury.count(&self.gate) {
@@ -211,7 +211,7 @@ impl Replica {
         lead.stopwatch.note(progress, cx.now.steady, &mut cx.tally, &mut cx.beat);
     }
 
-    pub(super) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
+    pub(in crate::replica) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
         let Some(lead) = self.lead.as_mut().filter(|lead| outputs.batch >= lead.first) else {
             return;
         };
@@ -245,7 +245,7 @@ impl Replica {
     }
 
     /// Cuts a batch on the node's [beat](crate::beat), if there is something to do and room in the pipeline.
-    pub(super) fn cut_batches(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn cut_batches(&mut self, cx: &mut Context) {
         let time = self.group_time(cx);
         let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
         let Some(lead) = &mut self.lead else { return };
@@ -319,7 +319,7 @@ impl Replica {
     }
 
     /// Starts a round of heartbeats for the reads that no batch is coming to confirm.
-    pub(super) fn confirm_reads(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn confirm_reads(&mut self, cx: &mut Context) {
         let has_input = |lead: &Lead| !lead.intake.is_empty() && !lead.succession.is_under_way();
         let batch_is_coming =
             self.lead.as_ref().is_some_and(has_input) && self.obstacle(cx, true).is_none();
@@ -340,7 +340,7 @@ impl Replica {
     }
 
     /// Does what is periodic, if it is time. Returns whether to call the roll.
-    pub(super) fn heartbeat(&mut self, cx: &mut Context) -> bool {
+    pub(in crate::replica) fn heartbeat(&mut self, cx: &mut Context) -> bool {
         let (now, timing) = (cx.now.steady, cx.config.timing);
         if self.lead.as_ref().is_none_or(|lead| now < lead.next_heartbeat) {
             return false;
@@ -396,7 +396,7 @@ impl Replica {
     }
 
     /// Finds which checkpoints and how much history a majority stands behind.
-    pub(super) fn agree_on_archive(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn agree_on_archive(&mut self, cx: &mut Context) {
         let Some(lead) = &mut self.lead else { return };
         lead.jury.count_checkpoints(self.keeper.kept(), self.keeper.sealed());
         self.archived = lead.jury.held(self.keeper.held()).min(self.keeper.kept_batch());
@@ -409,7 +409,12 @@ impl Replica {
 
     /// Sends verdicts: to all on a roll call, and otherwise where one is news and is either wanted at
     /// once or can ride with Raft's messages.
-    pub(super) fn pronounce(&mut self, cx: &mut Context, roll_call: bool, spoken_to: &[NodeId]) {
+    pub(in crate::replica) fn pronounce(
+        &mut self,
+        cx: &mut Context,
+        roll_call: bool,
+        spoken_to: &[NodeId],
+    ) {
         for index in 0..self.peers.len() {
             let peer = self.peers[index];
             let Some(lead) = &mut self.lead else { return };
@@ -438,7 +443,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn group_time(&mut self, cx: &Context) -> Option<Time> {
+    pub(in crate::replica) fn group_time(&mut self, cx: &Context) -> Option<Time> {
         self.lead.as_ref()?;
         let time =
             self.clock.read(cx.now, (cx.config.me, &self.members), cx.config.timing.election);

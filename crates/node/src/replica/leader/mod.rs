@@ -1,0 +1,7 @@
+//! What a replica does only while it leads.
+
+pub mod hog;
+pub mod intake;
+pub mod jury;
+pub mod lead;
+pub mod succession;
