@@ -18,7 +18,7 @@ The server worked an order out from the map first, and went to the control kerne
 ## Fix
 
 Every order also writes an empty note for each thing that it is about (`control/src/order.rs`), so it is always logged. Before an order is
-refused as a conflict, the control kernel is asked whether its key is spent (`server/src/control/mod.rs`).
+refused as a conflict, the control kernel is asked whether its key is spent (`server/src/cluster/control/mod.rs`).
 
 ## Test
 

@@ -18,7 +18,7 @@ All waiting views went into one run, with no budget and no deadline. Such runs t
 - A reader whose view went far beyond its turn rests for as long as that took, by its fuel.
 - A try says how long its door waits for it. A view that was put off beyond that is dropped.
 - A full queue of reads has room in reserve for everybody but the reader that filled it.
-- The control kernel has a thread to itself (`server/src/runs.rs`).
+- The control kernel has a thread to itself (`server/src/runtime/runs.rs`).
 
 A reader is a principal. For a branch's view, and in a cluster without tokens, it is the actor that is read.
 

@@ -19,7 +19,7 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Settings;
-use crate::inbox::Inbox;
+use crate::runtime::inbox::Inbox;
 
 /// Between the starts of two reads.
 const SPACING: Duration = Duration::from_millis(10);

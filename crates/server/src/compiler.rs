@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use tokio::sync::Mutex;
 
-use crate::desk::Question;
+use crate::cluster::desk::Question;
 use crate::peer::Peers;
 
 /// A node that has not taken the module in this time is taken to be down.

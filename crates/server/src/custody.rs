@@ -18,8 +18,8 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tracing::Level;
 
-use crate::driver::Hands;
 use crate::http::Door;
+use crate::runtime::driver::Hands;
 use crate::{Settings, StartError, privacy};
 
 const ROUND: Duration = Duration::from_secs(1);

@@ -21,37 +21,28 @@
 //! stop only saves the cluster time.
 
 mod absence;
-mod archives;
 mod catalog;
 mod checkpoint_queue;
+mod cluster;
 mod compiler;
-mod control;
 mod crash;
 mod custody;
-mod desk;
-mod driver;
 mod http;
-mod inbox;
-mod join;
 mod listen;
-mod log_writer;
-mod mailbox;
 mod metrics;
 mod outbound;
 mod peer;
-mod pool;
 mod porch;
 mod privacy;
 mod pulse;
 mod restoring;
-mod runs;
+mod runtime;
 mod runtimes;
 mod server;
 mod settings;
-mod survey;
 mod trial;
-mod trust;
 
+pub use cluster::trust::Security;
 pub use custody::Archiving;
 pub use http::Offline;
 pub use outbound::Allowed;
@@ -60,4 +51,3 @@ pub use peer::reframe;
 pub use server::{StartError, serve};
 pub use settings::{Explaining, Settings, Shape, Threads};
 pub use trial::Trial;
-pub use trust::Security;

@@ -1,7 +1,7 @@
 //! How many requests a node answers, and how long its calls wait: lately, in a form that adds up.
 //!
 //! Percentiles cannot be averaged, so each node gives a histogram, which rides in its answer to a
-//! [survey](crate::survey). Whoever asked adds them together. A request costs one atomic addition.
+//! [survey](crate::cluster::survey). Whoever asked adds them together. A request costs one atomic addition.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

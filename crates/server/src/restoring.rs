@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
-use crate::control::Incarnation;
+use crate::cluster::control::Incarnation;
+use crate::cluster::trust::Revoked;
 use crate::custody::{Custody, claim_store};
-use crate::trust::Revoked;
 use crate::{Settings, StartError};
 
 const NOTE: &str = "origin";

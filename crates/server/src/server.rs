@@ -14,27 +14,27 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::archives::Archives;
 use crate::catalog::Catalog;
+use crate::cluster::control::{self, Control, Incarnation, Incarnations, Rounds};
+use crate::cluster::desk::Desk;
+use crate::cluster::join::{Membership, dismissal, profile};
+use crate::cluster::survey::Surveyor;
+use crate::cluster::trust::{Trust, Vigil};
 use crate::compiler::Compiler;
-use crate::control::{self, Control, Incarnation, Incarnations, Rounds};
 use crate::crash::{abort_on_panic, stand_still_on_panic};
 use crate::custody::{Custody, carry_history};
-use crate::desk::Desk;
-use crate::driver::{Driver, Hands};
 use crate::http::{self, Door, Guard, Phase};
-use crate::inbox::Inbox;
-use crate::join::{Membership, dismissal, profile};
 use crate::listen::Backlog;
-use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::Peers;
 use crate::restoring::restore;
-use crate::runs::Runs;
+use crate::runtime::archives::Archives;
+use crate::runtime::driver::{Driver, Hands};
+use crate::runtime::inbox::Inbox;
+use crate::runtime::log_writer::LogWriter;
+use crate::runtime::runs::Runs;
 use crate::runtimes::Runtimes;
-use crate::survey::Surveyor;
-use crate::trust::{Trust, Vigil};
 use crate::{Settings, listen};
 
 /// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.

@@ -1,6 +1,6 @@
 //! What operators see of the cluster, and what they can do to a replica.
 //!
-//! The node that is asked [surveys](crate::survey) the others at that moment, and reports those that do
+//! The node that is asked [surveys](crate::cluster::survey) the others at that moment, and reports those that do
 //! not answer quickly as unreachable. None of this needs the control plane.
 
 use std::time::Duration;
@@ -20,8 +20,8 @@ use tokio::time::Instant;
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, shared, text};
 use super::{Author, Door, Shared};
-use crate::desk::{Permit, Question, Response};
-use crate::survey::Survey;
+use crate::cluster::desk::{Permit, Question, Response};
+use crate::cluster::survey::Survey;
 
 /// Clients look for a new leader here, so a paused node must not hold up the answer for long.
 const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);

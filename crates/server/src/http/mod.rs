@@ -52,14 +52,14 @@ use self::guard::Pass;
 pub use self::offline::Offline;
 use self::route::Route;
 use crate::Settings;
-use crate::archives::Histories;
 use crate::catalog::Catalog;
-use crate::control::Control;
-use crate::inbox::Inbox;
+use crate::cluster::control::Control;
+use crate::cluster::survey::Surveyor;
+use crate::cluster::trust::Trust;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
-use crate::survey::Surveyor;
-use crate::trust::Trust;
+use crate::runtime::archives::Histories;
+use crate::runtime::inbox::Inbox;
 
 /// All that a request may touch.
 pub struct Door {

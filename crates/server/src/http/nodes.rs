@@ -18,8 +18,8 @@ use super::directives::{Answered, InKernel};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{Author, Door, Shared};
-use crate::control::issuers::{seeds, spare_last_issuer};
-use crate::control::{Unamended, sightings};
+use crate::cluster::control::issuers::{seeds, spare_last_issuer};
+use crate::cluster::control::{Unamended, sightings};
 
 /// How often, and how far apart, the nodes are asked before an expulsion is refused.
 const EXPEL_SURVEYS: u32 = 4;

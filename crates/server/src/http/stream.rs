@@ -37,7 +37,7 @@ use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
 use super::{Door, Pass, Shared};
 use crate::absence::Arrival;
-use crate::inbox::{Errand, LineReply, ReplyTo};
+use crate::runtime::inbox::{Errand, LineReply, ReplyTo};
 use crank_json::Argument;
 
 const NDJSON: &str = "application/x-ndjson";

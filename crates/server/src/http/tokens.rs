@@ -14,7 +14,7 @@ use super::error::ApiError;
 use super::guard::bearer;
 use super::route::{Route, list_of, number, object, text};
 use super::{Author, Door, Pass, Shared};
-use crate::trust::{Revoked, Trust};
+use crate::cluster::trust::{Revoked, Trust};
 
 pub fn routes() -> Vec<Route> {
     let role = json!({"enum": Need::Token.roles()});

@@ -11,7 +11,7 @@ use strum::VariantNames;
 
 use super::page::Page;
 use super::{Ending, Metrics, process};
-use crate::trust::Trust;
+use crate::cluster::trust::Trust;
 
 /// Counted from nought, so that Prometheus sees the first of each as a rise.
 const USUAL_STATUSES: [u16; 12] = [202, 400, 401, 403, 404, 409, 413, 422, 429, 500, 503, 504];

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 
 pub use self::allowed::Allowed;
 use self::attempts::{Attempts, Call};
-use crate::inbox::Inbox;
+use crate::runtime::inbox::Inbox;
 
 /// Attempts under way from one node to one entry of the list.
 const ATTEMPTS_EACH_ORIGIN: usize = 128;

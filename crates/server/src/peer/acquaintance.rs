@@ -11,9 +11,9 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::Hello;
 use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed, within};
-use crate::control::Latest;
-use crate::join::knock::{self, Knock, Member, Reception};
-use crate::survey::SQUAD;
+use crate::cluster::control::Latest;
+use crate::cluster::join::knock::{self, Knock, Member, Reception};
+use crate::cluster::survey::SQUAD;
 
 /// Between one node's calls on a seed, in a cluster of one squad. Wiped seeds wait several times as long
 /// before they found a cluster.

@@ -16,7 +16,7 @@ use tokio::time::MissedTickBehavior;
 use super::frame::{self, PAYLOAD_BYTES_MAX};
 use super::socket::{Reading, Writing};
 use super::{Frame, PeerError};
-use crate::control::Incarnations;
+use crate::cluster::control::Incarnations;
 
 /// A queue this long takes no more frames. A peer so far behind is better served by a later retry.
 const QUEUE_BYTES_MAX: usize = 16 << 20;

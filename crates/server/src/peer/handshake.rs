@@ -26,9 +26,9 @@ use tokio::net::TcpStream;
 
 use super::frame::{self, FrameError};
 use super::{Channel, PeerError, Socket};
-use crate::control::Incarnation;
-use crate::join::knock::{Knock, Reception};
-use crate::trust::{self, Inquiry, Trust};
+use crate::cluster::control::Incarnation;
+use crate::cluster::join::knock::{Knock, Reception};
+use crate::cluster::trust::{self, Inquiry, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
 const CONFIRM: u8 = b'!';

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::Frame;
 use super::connection::{Connection, Queue};
 use super::socket::Writing;
-use crate::control::Incarnations;
+use crate::cluster::control::Incarnations;
 
 /// Takes frames for one peer, connected or not.
 #[derive(Default)]

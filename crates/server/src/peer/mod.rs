@@ -38,13 +38,13 @@ use self::link::{Link, Origin, Pushed};
 pub use self::socket::Socket;
 use self::table::Table;
 use crate::Settings;
-use crate::control::Latest;
-use crate::desk::{Desk, Question, Response};
-use crate::join::knock;
+use crate::cluster::control::Latest;
+use crate::cluster::desk::{Desk, Question, Response};
+use crate::cluster::join::knock;
+use crate::cluster::trust::{self, Trust};
 use crate::listen::{accept, open_files_max};
 use crate::metrics::Metrics;
 use crate::porch::Porch;
-use crate::trust::{self, Trust};
 
 /// TCP sends a lost SYN again after a second, and then after longer and longer. Starting afresh
 /// finds a healed network sooner.

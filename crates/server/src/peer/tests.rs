@@ -9,10 +9,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::connection::{Connection, Queue};
 use super::*;
 use crate::Threads;
+use crate::cluster::control::{Control, Incarnation, Incarnations};
+use crate::cluster::survey::Surveyor;
 use crate::compiler::Compiler;
-use crate::control::{Control, Incarnation, Incarnations};
-use crate::inbox::{Inbox, Mail};
-use crate::survey::Surveyor;
+use crate::runtime::inbox::{Inbox, Mail};
 
 /// Far more than anything here needs. It only keeps a failing test from hanging.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -97,7 +97,7 @@ impl Member {
     ) -> Self {
         let seeds = map.nodes().take(1).map(|(_, first)| first.profile.peer.clone()).collect();
         let settings = Settings { seeds, ..settings() };
-        let (boot, placement) = (rand::random(), crate::control::placement(&map));
+        let (boot, placement) = (rand::random(), crate::cluster::control::placement(&map));
         let shard = crank_node::Shard::whole();
         let config = Config {
             me,

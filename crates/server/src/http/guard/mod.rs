@@ -29,7 +29,7 @@ pub use self::allowance::{Places, SMALL_ANSWER_BYTES, weight};
 pub use self::pass::Pass;
 pub use self::visit::Visit;
 use super::error::ApiError;
-use crate::trust::{Security, Vigil};
+use crate::cluster::trust::{Security, Vigil};
 
 /// Tokens whose signatures are remembered: several for each of Tidewater's firms.
 const REMEMBERED_MAX: usize = 1 << 17;

@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use super::allowance::Allowance;
 use super::unauthorized;
+use crate::cluster::trust::Triggers;
 use crate::http::error::ApiError;
-use crate::trust::Triggers;
 
 /// How long a pass that waits for its end goes without looking at the clock, which may be set forward.
 const GLANCE: Duration = Duration::from_secs(10);

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::Witnesses;
 use crate::absence::{Mark, Moment};
-use crate::control::Control;
+use crate::cluster::control::Control;
 
 const BEAT: Duration = Duration::from_millis(500);
 /// A node that has missed its beats for this long has been away.

@@ -11,11 +11,11 @@ use tokio::net::TcpListener;
 use super::issuing::Petition;
 use super::*;
 use crate::Shape;
-use crate::control::{Control, Incarnation, Incarnations, placement};
-use crate::inbox::Inbox;
-use crate::join::knock::{self, Knock, Reception};
+use crate::cluster::control::{Control, Incarnation, Incarnations, placement};
+use crate::cluster::join::knock::{self, Knock, Reception};
 use crate::peer::Channel;
 use crate::peer::handshake::{self, Greeting, Hello};
+use crate::runtime::inbox::Inbox;
 
 const DAY: Duration = Duration::from_secs(86_400);
 

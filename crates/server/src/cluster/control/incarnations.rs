@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::inbox::Inbox;
+use crate::runtime::inbox::Inbox;
 
 /// One start of a node. A later disk outranks every start of an earlier disk.
 ///

@@ -28,9 +28,9 @@ pub use self::comeback::dismissal;
 use self::knock::{Knock, Reception};
 use self::lobby::Lobby;
 pub use self::membership::{Membership, profile};
+use crate::cluster::trust::Trust;
 use crate::peer::{PeerError, Socket};
 use crate::restoring::note_origin;
-use crate::trust::Trust;
 use crate::{Settings, StartError};
 
 /// One seed usually answers at once, and spares the others sending a map too.

@@ -19,12 +19,12 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use super::Membership;
-use crate::control::{Control, Incarnation, Incarnations};
-use crate::inbox::Inbox;
+use crate::cluster::control::{Control, Incarnation, Incarnations};
+use crate::cluster::trust::Trust;
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, within};
-use crate::trust::Trust;
+use crate::runtime::inbox::Inbox;
 use crate::{Settings, StartError};
 
 /// How long a disk listens at another address than its successor's, in case the node has moved here since.

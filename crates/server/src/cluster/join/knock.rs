@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWrite;
 
 use crate::Shape;
-use crate::control::{Control, Incarnation, Latest, Unamended};
+use crate::cluster::control::{Control, Incarnation, Latest, Unamended};
+use crate::cluster::trust::{self, Trust};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, PeerError, Socket, connect, is_removed, within};
-use crate::trust::{self, Trust};
 
 /// Longer than a lobby keeps anyone waiting, and than an amendment takes.
 const PATIENCE: Duration = Duration::from_secs(30);

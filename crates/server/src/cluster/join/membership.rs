@@ -11,10 +11,10 @@ use tokio::net::TcpListener;
 
 use super::address::own_address;
 use super::knock::{self, Knock, Member};
-use crate::control::{Incarnation, Latest};
+use crate::cluster::control::{Incarnation, Latest};
+use crate::cluster::trust::Trust;
 use crate::listen::accept;
 use crate::peer::{HANDSHAKE_LIMIT, within};
-use crate::trust::Trust;
 use crate::{Settings, StartError};
 
 /// A node's place in its cluster.

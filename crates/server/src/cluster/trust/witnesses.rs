@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout_at};
 use super::testimony::{Clocks, Statement, Testimony};
 use crate::Settings;
 use crate::absence::Moment;
-use crate::control::Control;
+use crate::cluster::control::Control;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{PeerError, Socket, connect, is_removed};
 

@@ -4,7 +4,7 @@
 //!   amend ──▶ the control kernel's registry ──▶ the steward ──survey──▶ every node ──▶ its disk
 //! ```
 //!
-//! Any node amends the map, by compare-and-set. The news then travels with the [survey](crate::survey):
+//! Any node amends the map, by compare-and-set. The news then travels with the [survey](crate::cluster::survey):
 //! whichever of two nodes has the older copy asks the other for the difference. Reading the map never
 //! waits for anything, so a control plane that is down stops only changes.
 
@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::incarnations::{Incarnation, Incarnations, Latest};
 pub use self::rounds::{Rounds, sightings};
 use crate::http::Author;
-use crate::inbox::Inbox;
+use crate::runtime::inbox::Inbox;
 
 /// The longest pause between tries at an amendment that another has overtaken.
 const RETRY_PAUSE_MS: u64 = 100;

@@ -4,7 +4,7 @@ use crank_control::{Map, Standing};
 use crank_kernel::{Code, Problem};
 use crank_node::NodeId;
 
-use crate::trust::Trust;
+use crate::cluster::trust::Trust;
 
 /// The seeds of a secure cluster, each with whether it has just shown the authority's key.
 pub async fn seeds(trust: Option<&Trust>) -> Vec<(NodeId, bool)> {

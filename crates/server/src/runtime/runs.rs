@@ -6,7 +6,7 @@
 //!
 //! A beat brings many short runs at once, and waking a thread for each would cost about as much as the runs. So
 //! one thread is woken for each [`SLICE`] of work, and it wakes the node once for all that it did in that time.
-//! If a run that looked short is slow, the others of its slice wait for about [`PATIENCE`](crate::pool::PATIENCE):
+//! If a run that looked short is slow, the others of its slice wait for about [`PATIENCE`](crate::runtime::pool::PATIENCE):
 //! the node looks that often while any run is out, takes the results that were left, and has more threads woken.
 
 use std::io;
@@ -17,8 +17,8 @@ use crank_kernel::KernelId;
 use crank_node::{Event, Ran, Run};
 
 use crate::crash::catch_panic;
-use crate::inbox::Inbox;
-use crate::pool::Pool;
+use crate::runtime::inbox::Inbox;
+use crate::runtime::pool::Pool;
 
 /// About as long as a sync of the log, which a batch must wait for anyway.
 const SLICE: Duration = Duration::from_micros(500);

@@ -12,12 +12,12 @@ use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::absence::Deadline;
+use crate::cluster::control::Control;
+use crate::cluster::survey::{NodeStatus, Survey, Surveyor};
 use crate::compiler::Compiler;
-use crate::control::Control;
-use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
-use crate::survey::{NodeStatus, Survey, Surveyor};
+use crate::runtime::inbox::Inbox;
 
 /// For one node. A version is that of the asker's map.
 #[derive(Debug, Clone, Serialize, Deserialize)]

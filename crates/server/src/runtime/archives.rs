@@ -20,9 +20,9 @@ use parking_lot::Mutex;
 use crate::checkpoint_queue::CheckpointQueue;
 use crate::crash::{catch_panic, fail};
 use crate::custody::Custody;
-use crate::inbox::Inbox;
 use crate::metrics::Metrics;
-use crate::pool::Pool;
+use crate::runtime::inbox::Inbox;
+use crate::runtime::pool::Pool;
 use crate::{Settings, StartError};
 
 /// With this many orders waiting, those that may be lost are dropped. The replica sends the others
@@ -205,7 +205,7 @@ mod tests {
     use crank_storage::{MemoryStore, StoreError, Tuning};
 
     use super::*;
-    use crate::inbox::Mail;
+    use crate::runtime::inbox::Mail;
 
     /// Panics at the first read.
     #[derive(Default)]

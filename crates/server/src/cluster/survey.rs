@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::control::Control;
-use crate::desk::{Question, Response};
+use crate::cluster::control::Control;
+use crate::cluster::desk::{Question, Response};
 use crate::peer::Peers;
 use crate::pulse::Reading;
 

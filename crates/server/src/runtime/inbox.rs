@@ -15,7 +15,7 @@ use crank_node::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
 use crate::absence::Arrival;
-use crate::mailbox::Mailbox;
+use crate::runtime::mailbox::Mailbox;
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
 const ALLOWANCE_BYTES: usize = 32 << 20;

@@ -38,7 +38,7 @@ pub use self::testimony::Clocks;
 pub use self::vigil::Vigil;
 pub use self::witnesses::{Inquiry, Witnesses};
 use crate::Settings;
-use crate::control::Control;
+use crate::cluster::control::Control;
 use crate::peer::Socket;
 
 const FOREIGN: &str = "that certificate is another cluster's";

@@ -11,9 +11,9 @@ use tempfile::TempDir;
 
 use super::issuing::Petition;
 use super::*;
-use crate::control::Incarnation;
-use crate::desk::{Permit, Question, Response};
-use crate::join::Membership;
+use crate::cluster::control::Incarnation;
+use crate::cluster::desk::{Permit, Question, Response};
+use crate::cluster::join::Membership;
 use crate::peer::Channel;
 use crate::peer::handshake::{self, Greeting, Hello};
 use crate::peer::tests::Member;

@@ -15,15 +15,15 @@ use crank_node::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::archives::Archives;
-use crate::inbox::{Errand, Inbox, Mail, ReplyTo};
-use crate::log_writer::LogWriter;
-use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::{Channel, Peers};
-use crate::pool::PATIENCE;
-use crate::runs::Runs;
+use crate::runtime::archives::Archives;
+use crate::runtime::inbox::{Errand, Inbox, Mail, ReplyTo};
+use crate::runtime::log_writer::LogWriter;
+use crate::runtime::mailbox::Mailbox;
+use crate::runtime::pool::PATIENCE;
+use crate::runtime::runs::Runs;
 
 /// Mail that keeps coming must not keep the node from ever being polled.
 const MAIL_PER_ROUND_MAX: usize = 4096;

@@ -18,8 +18,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
 use crate::crash::fail;
-use crate::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::runtime::inbox::Inbox;
 
 /// Between looks at the free space, and between tries at a write that found none.
 const SPACE_PAUSE: Duration = Duration::from_millis(250);

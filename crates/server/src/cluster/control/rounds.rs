@@ -15,11 +15,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Control;
 use super::issuers::{seeds, spare_last_issuer};
-use crate::desk::Question;
+use crate::cluster::desk::Question;
+use crate::cluster::survey::{SQUAD, Survey, Surveyor};
+use crate::cluster::trust::Trust;
 use crate::metrics::{Census, Metrics};
 use crate::peer::Peers;
-use crate::survey::{SQUAD, Survey, Surveyor};
-use crate::trust::Trust;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// For a cluster that is small enough to survey often, while its map is changing.

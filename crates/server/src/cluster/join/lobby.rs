@@ -24,11 +24,11 @@ use tokio::time::{sleep, timeout};
 
 use super::CALLERS_MAX;
 use super::knock::{self, Knock, Reception};
+use crate::cluster::trust::{Clocks, Trust};
 use crate::listen::{accept, open_files_max};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, Socket, within};
 use crate::porch::{Porch, Seat};
-use crate::trust::{Clocks, Trust};
 
 /// A guest whose machine has died is counted for no longer than this.
 const WAIT_MAX: Duration = Duration::from_secs(10);

@@ -1,0 +1,7 @@
+//! A node's place in its cluster: joining it, trusting its peers, and keeping the map.
+
+pub mod control;
+pub mod desk;
+pub mod join;
+pub mod survey;
+pub mod trust;

@@ -1,0 +1,9 @@
+//! The threads that drive the node and carry out its effects, and the queues between them.
+
+pub mod archives;
+pub mod driver;
+pub mod inbox;
+pub mod log_writer;
+pub mod mailbox;
+pub mod pool;
+pub mod runs;
