@@ -42,6 +42,8 @@ pub enum FailureKind {
     Migration,
     /// A request to the world outside certainly never got there.
     Unsent,
+    /// An isolated method went to act on its actor's state, which another delivery had written since the method read it.
+    Conflict,
 }
 
 impl Failure {

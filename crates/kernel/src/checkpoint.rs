@@ -63,6 +63,7 @@ pub(crate) enum Section {
     PendingReleases = 27,
     Heirs = 28,
     LargeValues = 30,
+    WriteCounters = 31,
     Recent = 35,
     RecentMarks = 36,
     Registry = 40,

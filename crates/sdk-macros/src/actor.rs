@@ -13,6 +13,7 @@ use syn::spanned::Spanned;
 use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type};
 
 use crate::method::{self, Access, Method, State};
+use crate::overlap;
 
 /// How many changes a second split an actor, unless its type says otherwise.
 const SPLIT_ABOVE: u64 = 1_000;
@@ -75,12 +76,14 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         let markers = method::take_markers(function);
+        let mut checked = overlap::apply(function, !markers.is_empty());
         if !markers.is_empty() {
             match Method::parse(function, &markers, &block.self_ty) {
                 Ok(method) => methods.push(method),
-                Err(error) => errors.extend(error.into_compile_error()),
+                Err(error) => checked = Err(error),
             }
         }
+        errors.extend(checked.err().map(Error::into_compile_error));
     }
     let generated = generate(options, &block, &methods).unwrap_or_else(Error::into_compile_error);
     quote!(#errors #block #generated)

@@ -3,6 +3,7 @@
 mod actor;
 mod data;
 mod method;
+mod overlap;
 mod returned;
 mod shape;
 
@@ -33,7 +34,13 @@ use syn::parse_macro_input;
 ///
 /// A method takes, in this order and each only if it wants it: `&self` or `&mut self`, a
 /// `Context<Self>`, and one argument. It returns `T` or `Answer<T>`, bare or in a `Result`.
-/// An `async` method takes no `self`, and reaches the state through `Context::with`.
+/// An `async` method takes no `self`, and reaches the state through `Context::with`. Other deliveries
+/// run while it waits, so it must also have one of these marks:
+///
+/// | On an `async` method | If another delivery writes the actor after the method has read it |
+/// |---|---|
+/// | `#[isolated]` | The method fails with a conflict at its next write, call, send, fetch, hold or apply |
+/// | `#[overlapping]` | The method goes on. It must not rely on what it read before an await |
 ///
 /// A method that returns `Self` is a constructor, and fails if the actor exists. If a type has one,
 /// methods that take `self` fail until it has been called. A type with none starts as its `Default`.

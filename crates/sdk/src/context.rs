@@ -14,7 +14,9 @@ use crate::call::milliseconds;
 use crate::encoding::{check_parts, encode, with_untagged};
 use crate::question::{Question, Tag};
 use crate::task::Reply;
-use crate::{Actor, Call, Data, Escrow, Fetch, Result, Splits, crank, escrow, host, root};
+use crate::{
+    Actor, Call, Data, Escrow, Fetch, Result, Splits, crank, escrow, host, isolation, root,
+};
 
 /// Everything that a handler of an actor of type `A` can reach. It is free to copy.
 ///
@@ -67,7 +69,8 @@ pub fn context<A>() -> Context<A> {
 impl<A: Actor> Context<A> {
     /// Reads and changes the actor's state, which is how an `async` handler reaches it.
     ///
-    /// Other deliveries run while a handler waits, so each `with` may see a different state.
+    /// Other deliveries run while a handler waits, so each `with` may see a different state. In an
+    /// `#[isolated]` method it counts as a write, whatever the closure does, and so can meet a conflict.
     /// It is an error if the actor has a constructor that has not been called.
     pub fn with<R>(self, change: impl FnOnce(&mut A) -> R) -> Result<R> {
         root::write(change)
@@ -80,6 +83,7 @@ impl<A: Actor> Context<A> {
 
     /// Whether the actor has state: it was constructed, or its type needs no constructor.
     pub fn exists(self) -> bool {
+        isolation::note_read();
         root::is_stored()
             || A::initial().is_some()
             || root::is_branch::<A>() && !crate::escrow::has_heard_of_destroy(A::NAME)

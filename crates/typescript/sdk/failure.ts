@@ -15,6 +15,7 @@ export const FAILURE_KINDS = [
   "stalled",
   "migration",
   "unsent",
+  "conflict",
 ] as const;
 
 /** What went wrong. `"error"` means that a handler said no, on purpose. */

@@ -59,6 +59,7 @@ impl Auction {
 
     /// Becomes the best bid, or fails and costs nothing.
     #[public]
+    #[overlapping]
     async fn bid(ctx: Context<Self>, bid: Bid) -> Result<()> {
         ctx.read(|auction| auction.consider(&bid))??;
         let backed = back(ctx, bid).await?;
@@ -73,6 +74,7 @@ impl Auction {
     /// **Wrong, on purpose**: `bid` without its second look. It passes any test that makes one call at a time.
     /// `tests/bidding.rs` has the simulator catch it.
     #[public]
+    #[overlapping]
     async fn bid_carelessly(ctx: Context<Self>, bid: Bid) -> Result<()> {
         ctx.read(|auction| auction.consider(&bid))??;
         let backed = back(ctx, bid).await?;

@@ -32,6 +32,7 @@ pub struct Purchase {
 impl Order {
     /// Buys the whole count or nothing.
     #[public]
+    #[overlapping]
     async fn place(ctx: Context<Self>, Purchase { sale, count }: Purchase) -> Result<Status> {
         let before = ctx.with(|order| std::mem::replace(&mut order.status, Status::Waiting))?;
         ensure!(before == Status::New, "order {} has been placed already", ctx.id());

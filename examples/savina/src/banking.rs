@@ -37,6 +37,7 @@ pub struct Audit {
 impl Teller {
     /// Runs one day's business, for up to 4,096 accounts. A teller's accounts are its own.
     #[public]
+    #[overlapping]
     async fn run(ctx: Context<Self>, Day { accounts, transfers }: Day) -> Result<Audit> {
         let name = |number| format!("{}-{number}", ctx.id());
         let anyone = || name(ctx.random() % accounts);
@@ -84,6 +85,7 @@ pub struct Transfer {
 #[crankworks::actor(vats = 64)]
 impl Account {
     #[internal(Teller)]
+    #[overlapping]
     async fn transfer(ctx: Context<Self>, Transfer { to, amount }: Transfer) -> Result<()> {
         // The check and the debit are one crank, so nothing can come between them.
         ctx.with(|account| {

@@ -23,6 +23,7 @@ pub struct Order {
 impl Producer {
     /// Sends the messages, and answers with the tally's count.
     #[public]
+    #[overlapping]
     async fn run(ctx: Context<Self>, order: Order) -> Result<u64> {
         let tally = ctx.actor::<Tally>(&order.tally);
         for sent in 1..=order.messages {

@@ -16,6 +16,7 @@ pub struct Fibonacci {}
 impl Fibonacci {
     /// The `n`th number of 1, 1, 2, 3, 5 and so on.
     #[public]
+    #[overlapping]
     async fn of(ctx: Context<Self>, n: u8) -> Result<u64> {
         if n <= 2 {
             return Ok(n.min(1).into());

@@ -28,6 +28,7 @@ pub struct Primes {
 impl Sieve {
     /// Finds the primes up to a limit.
     #[public]
+    #[overlapping]
     async fn run(ctx: Context<Self>, limit: u32) -> Result<Primes> {
         let first = format!("{}-0", ctx.id());
         let first = ctx.actor::<Filter>(&first);

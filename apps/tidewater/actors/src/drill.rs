@@ -96,6 +96,7 @@ struct Baton {
 impl Drill {
     /// Has each drill on the path call the next, and answers with the number of calls.
     #[public]
+    #[overlapping]
     async fn relay(ctx: Context<Self>, relay: Relay) -> Result<Answer<Hops>> {
         require_exchange(ctx.caller());
         Self::pass(ctx, Baton { relay, hops: 0 }).await
@@ -103,6 +104,7 @@ impl Drill {
 
     /// One stage of a relay.
     #[internal(Drill)]
+    #[overlapping]
     async fn pass(ctx: Context<Self>, Baton { mut relay, hops }: Baton) -> Result<Answer<Hops>> {
         if relay.path.is_empty() {
             return Ok(Answer::Value(Hops { hops }));
@@ -114,6 +116,7 @@ impl Drill {
 
     /// Calls another drill again and again, each time after its answer, and counts the calls.
     #[public]
+    #[overlapping]
     async fn rally(ctx: Context<Self>, Rally { partner, calls }: Rally) -> Result<Hops> {
         require_exchange(ctx.caller());
         let mut hops = 0;
@@ -131,6 +134,7 @@ impl Drill {
 
     /// Sends a firm numbered notices, and answers when all are sent.
     #[public]
+    #[overlapping]
     async fn flood(ctx: Context<Self>, Flood { firm, count, spin }: Flood) -> Result<Flooded> {
         require_exchange(ctx.caller());
         let mut left = count;
@@ -152,6 +156,7 @@ impl Drill {
 
     /// Sleeps, and answers with the times before and after.
     #[public]
+    #[overlapping]
     async fn nap(ctx: Context<Self>, nap: Nap) -> Napped {
         require_exchange(ctx.caller());
         let from_ms = ctx.now_ms();

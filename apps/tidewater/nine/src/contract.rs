@@ -80,6 +80,7 @@ impl Contract {
 
     /// Delivery versus payment: both legs move, or neither.
     #[public]
+    #[overlapping]
     async fn settle(ctx: Context<Self>, trade: Trade) -> Result<Outcome> {
         let terms = ctx.read(|contract| contract.terms.clone())?;
         require_firm(ctx.caller(), &[&terms.buyer, &terms.seller]);

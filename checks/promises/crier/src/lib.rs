@@ -43,6 +43,7 @@ impl Crier {
 
     /// Calls a server, and gives what it sent with what it heard.
     #[public]
+    #[overlapping]
     async fn ask(ctx: Context<Self>, errand: Errand) -> Result<(Numbered, u64)> {
         let numbered = ctx.with(|crier| crier.number(errand.word))?;
         let request = ctx.fetch("POST", &errand.url).json(&numbered);

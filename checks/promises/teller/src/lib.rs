@@ -59,6 +59,7 @@ struct Parcel {
 impl Teller {
     /// Counts the tag, has other tellers run the parts side by side, and sleeps.
     #[public]
+    #[overlapping]
     async fn run(ctx: Context<Self>, plan: Plan) -> Result<()> {
         ctx.with(|teller| teller.count(&plan.tag, 1, 0))?;
         ctx.undo(ctx.me().revert(Plan { parts: Vec::new(), ..plan.clone() }));
@@ -79,6 +80,7 @@ impl Teller {
 
     /// Undoes a plan that has succeeded.
     #[internal(Teller)]
+    #[overlapping]
     async fn revert(ctx: Context<Self>, plan: Plan) -> Result<()> {
         ctx.with(|teller| teller.count(&plan.tag, 0, 1))?;
         for part in plan.parts {
@@ -89,6 +91,7 @@ impl Teller {
 
     /// Sleeps, and then runs a plan.
     #[public]
+    #[overlapping]
     async fn later(ctx: Context<Self>, later: Later) -> Result<()> {
         ctx.sleep(Duration::from_millis(later.sleep_ms)).await;
         ctx.me().run(later.plan).await
@@ -96,6 +99,7 @@ impl Teller {
 
     /// Sends another teller large one-way messages, each in a crank of its own.
     #[public]
+    #[overlapping]
     async fn pour(ctx: Context<Self>, pour: Pour) {
         for number in 0..pour.parcels {
             let parcel = Parcel { tag: pour.tag.clone(), number, filling: "x".repeat(pour.bytes) };

@@ -16,6 +16,7 @@ const GUIDE: &str = include_str!("../../../../docs/testing.md");
 const FETCHING: &str = r#"
 -    #[view]
 +    #[public]
++    #[overlapping]
 +    async fn ask(ctx: Context<Self>, url: String) -> Result<u64> {
 +        ctx.fetch("GET", &url).await?.json()
 +    }

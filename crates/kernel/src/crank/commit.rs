@@ -148,6 +148,8 @@ impl Crank<'_> {
             self.ask_for_receipts(task, earlier_undos)?;
         }
         self.commit_writes()?;
+        let counters = self.state.tasks.write_counters();
+        counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
         if self.trace.is_some() {
             self.note_cancelled_timers();
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use crank_abi::{CallId, VatId};
 
 use crate::apps::taken::Moves;
+use crate::crank::isolation::Access;
 use crate::crank::task::{Due, OpenCall};
 use crate::crank::undo::{OwnUndos, Receiver, Undo};
 use crate::outside::lineage::Offspring;
@@ -54,6 +55,7 @@ pub(crate) struct Effects {
     pub sent_before_answer: usize,
     /// How many random numbers were drawn.
     pub draws: u64,
+    pub access: Access,
 }
 
 impl Effects {
@@ -64,6 +66,7 @@ impl Effects {
 
     /// Forgets everything, but keeps the buffers.
     pub fn clear(&mut self) {
+        self.access = Access::default();
         self.messages.clear();
         self.alarms.clear();
         self.events.clear();

@@ -13,6 +13,7 @@ use crate::collections::index::Tag;
 use crate::collections::prefetch::{prefetch, prefetch_shared};
 use crate::collections::stored::Stored;
 use crate::crank::effects::Effects;
+use crate::crank::isolation::Isolation;
 use crate::crank::undo::{Receiver, Undos};
 use crate::outside::lineage::{Lineage, Offspring};
 use crate::queue::message::{Body, CallName, Handle, Message, Stamp, Start, Verdict, Waiter};
@@ -29,6 +30,7 @@ pub(crate) struct Task {
     pub start: Message,
     pub origin: Origin,
     pub phase: Phase,
+    pub isolation: Isolation,
     /// Nothing if the message was one-way, or once it is answered.
     pub handle: Option<Handle>,
     pub answered: bool,
@@ -132,6 +134,7 @@ impl Task {
             start: message,
             origin,
             phase: Phase::New,
+            isolation: Isolation::default(),
             handle,
             answered: false,
             calls: Vec::new(),

@@ -6,16 +6,19 @@ use std::sync::Arc;
 
 use crank_abi::VatId;
 
+use crate::actors::ActorName;
 use crate::admission::usage::{Account, Usage};
 use crate::api::id::TaskId;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::table::HashedTable;
+use crate::crank::isolation::WriteCounters;
 use crate::crank::task::{Phase, Task};
 use crate::queue::message::{Body, Message, Waiter};
 use crate::{Fault, Hash};
 
 pub(crate) struct Tasks {
     table: HashedTable<TaskId, Arc<Task>>,
+    write_counters: WriteCounters,
     /// Derived. There are seldom more than two.
     counts: Vec<(Hash, u64)>,
     usage: Usage,
@@ -32,10 +35,13 @@ impl Tasks {
             count_undecided(&mut undecided, task, 1);
             usage.add(task.origin, task.weight());
         }
-        Ok(Self { table, counts, usage, undecided })
+        Ok(Self { table, write_counters: WriteCounters::restore(saved)?, counts, usage, undecided })
     }
 
-    pub fn insert(&mut self, task: Arc<Task>) {
+    pub fn insert(&mut self, mut task: Arc<Task>) {
+        if let Some(actor) = watched_by(&task) {
+            Arc::make_mut(&mut task).isolation = self.write_counters.begin_wait(actor);
+        }
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
         self.usage.add(task.origin, task.weight());
@@ -44,11 +50,19 @@ impl Tasks {
     }
 
     pub fn remove(&mut self, id: &TaskId) -> Option<Arc<Task>> {
-        let task = self.table.remove(id)?;
+        let mut task = self.table.remove(id)?;
+        if let Some(actor) = watched_by(&task) {
+            Arc::make_mut(&mut task).isolation =
+                self.write_counters.end_wait(actor, task.isolation);
+        }
         count(&mut self.counts, &task, -1);
         count_undecided(&mut self.undecided, &task, -1);
         self.usage.remove(task.origin, task.weight());
         Some(task)
+    }
+
+    pub fn write_counters(&mut self) -> &mut WriteCounters {
+        &mut self.write_counters
     }
 
     pub fn usage(&self) -> &Usage {
@@ -81,6 +95,13 @@ impl Tasks {
     }
 }
 
+fn watched_by(task: &Task) -> Option<&ActorName> {
+    match &task.phase {
+        Phase::Waiting { actor, .. } if task.isolation.is_watching() => Some(actor),
+        _ => None,
+    }
+}
+
 fn count(counts: &mut Vec<(Hash, u64)>, task: &Task, change: i64) {
     let Phase::Waiting { module, .. } = &task.phase else { return };
     match counts.iter().position(|(other, _)| other == module) {
@@ -109,11 +130,13 @@ impl Deref for Tasks {
 impl Part for Tasks {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.table.checkpoint(delta);
+        self.write_counters.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, counts, usage, undecided } = self;
+        let Self { table, write_counters, counts, usage, undecided } = self;
         table.list(listing);
+        write_counters.list(listing);
         listing.unsaved("Tasks::usage", || usage.describe());
         listing.unsaved("Tasks::undecided", || undecided);
         listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));

@@ -12,6 +12,7 @@ use crate::apps::shape::Lens;
 use crate::collections::encoding::{append, decode_own, encode};
 use crate::collections::stored::Stored;
 use crate::crank::Crank;
+use crate::crank::isolation::{self, Isolation};
 use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
 use crate::crank::rewrite::is_same_row;
 use crate::crank::task::{OpenCall, Task, Wait, open_start};
@@ -39,6 +40,7 @@ impl Answers for Writer<'_, '_> {
         converted: &mut u64,
     ) -> Result<u64, Halt> {
         self.crank.work.effects.moves.has_outlet |= is_outlet(&ask);
+        isolation::check(self, &ask)?;
         match ask {
             Ask::Get { .. }
             | Ask::Range { .. }
@@ -155,6 +157,8 @@ impl Answers for Writer<'_, '_> {
                 return Ok(0);
             }
             Ask::Locate(actor) => append(answer, &self.locate(actor)?),
+            Ask::Watch => append(answer, &(self.task.isolation == Isolation::Overtaken)),
+            Ask::CheckConflict => return Ok(0),
             Ask::Kernels => append(answer, &self.crank.state.mail.slots.kernels),
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;

@@ -10,6 +10,7 @@ pub struct Till {
 #[crankworks::actor]
 impl Till {
     #[public]
+    #[overlapping]
     async fn add(ctx: Context<Self>) -> Result<()> {
         let cash = ctx.with(|till| &mut till.cash)?;
         ctx.yield_now().await;
@@ -18,6 +19,7 @@ impl Till {
     }
 
     #[public]
+    #[overlapping]
     async fn count(ctx: Context<Self>) -> Result<usize> {
         let sales = ctx.read(|till| till.sales.iter())?;
         ctx.yield_now().await;

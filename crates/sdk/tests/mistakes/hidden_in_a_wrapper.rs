@@ -24,6 +24,7 @@ impl Till {
     }
 
     #[internal]
+    #[overlapping]
     async fn answered() -> Answer<Paid> {
         Answer::Value(Err(Refusal::Short))
     }

@@ -208,6 +208,7 @@ pub fn failure_code(kind: FailureKind) -> &'static str {
         FailureKind::Timeout => "call_timeout",
         FailureKind::Stalled => "callee_stalled",
         FailureKind::Unsent => "call_unsent",
+        FailureKind::Conflict => "write_conflict",
         FailureKind::Migration => "migration_failed",
     }
 }

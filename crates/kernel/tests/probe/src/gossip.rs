@@ -35,12 +35,14 @@ const GOSSIPS: u64 = 24;
 impl Gossip {
     /// Starts a rumour that is passed on so many times.
     #[public]
+    #[overlapping]
     async fn start(ctx: Context<Self>, hops: u32) -> Result<()> {
         Self::spread(ctx, hops).await
     }
 
     /// Hears a rumour, and passes it on.
     #[internal(Gossip)]
+    #[overlapping]
     async fn hear(ctx: Context<Self>, rumour: Rumour) -> Result<()> {
         let other = ctx.caller().id_of::<Gossip>()?;
         ctx.emit("got", &Word { other: other.clone(), nonce: rumour.nonce });

@@ -129,6 +129,7 @@ pub enum Step {
 impl Puppet {
     /// Follows a script, and answers with what its steps told.
     #[public]
+    #[overlapping]
     async fn perform(ctx: Context<Self>, script: Script) -> Result<Answer<Vec<String>>> {
         let ask = |id: &str, script| ctx.actor::<Puppet>(id).perform(script);
         let (mut told, mut hoard) = (Vec::new(), Vec::new());
@@ -178,6 +179,13 @@ impl Puppet {
         }
         assert!(black_box(hoard).iter().all(|bytes| bytes.last() == Some(&1)), "the hoard is lost");
         Ok(Answer::Value(told))
+    }
+
+    /// The same, but fails rather than act on state that another delivery has written.
+    #[public]
+    #[isolated]
+    async fn solo(ctx: Context<Self>, script: Script) -> Result<Answer<Vec<String>>> {
+        Self::perform(ctx, script).await
     }
 
     /// Follows a script of steps that do not wait.

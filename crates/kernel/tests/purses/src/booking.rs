@@ -30,11 +30,13 @@ macro_rules! version {
                 }
 
                 #[public]
+                #[overlapping]
                 async fn linger(ctx: Context<Self>, ms: u64) {
                     ctx.sleep(Duration::from_millis(ms)).await;
                 }
 
                 #[public]
+                #[overlapping]
                 async fn buy(ctx: Context<Self>) -> Result<()> {
                     let bank = ctx.actor::<Purse>("bank");
                     bank.price().await?;
@@ -43,6 +45,7 @@ macro_rules! version {
 
                 /// Fails after a call, for which only the first version has an undo.
                 #[public]
+                #[overlapping]
                 async fn regret(ctx: Context<Self>) -> Result<()> {
                     let bank = ctx.actor::<Purse>("bank");
                     bank.order().await?;

@@ -42,12 +42,14 @@ pub mod old {
         }
 
         #[internal]
+        #[overlapping]
         async fn nap(ctx: Context<Self>) {
             ctx.sleep(Duration::from_secs(10)).await;
         }
 
         /// Waits, and then does something with the first card.
         #[public]
+        #[overlapping]
         async fn handle(ctx: Context<Self>, way: String) -> Result<Option<Card>> {
             ctx.sleep(Duration::from_secs(100)).await;
             let get = |key| ctx.read(|it| it.cards.get(&key).unwrap_or_default());

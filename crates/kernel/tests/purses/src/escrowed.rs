@@ -18,6 +18,7 @@ macro_rules! version {
             impl Purse {
                 /// After so many milliseconds, gives a coin to the nearest part of another purse.
                 #[public]
+                #[overlapping]
                 async fn give(ctx: Context<Self>, (to, wait_ms): (String, u64)) -> Result<()> {
                     ctx.sleep(Duration::from_millis(wait_ms)).await;
                     ctx.nearest::<Self>(&to).add().await
@@ -25,11 +26,13 @@ macro_rules! version {
 
                 /// Has the nearest part of another purse add a coin in a minute.
                 #[public]
+                #[overlapping]
                 async fn promise(ctx: Context<Self>, to: String) -> Result<Timer> {
                     ctx.nearest::<Self>(&to).add_later().await
                 }
 
                 #[public]
+                #[overlapping]
                 async fn retract(ctx: Context<Self>, (to, timer): (String, Timer)) -> Result<bool> {
                     ctx.nearest::<Self>(&to).cancel(timer).await
                 }
@@ -45,6 +48,7 @@ macro_rules! version {
                 }
 
                 #[public]
+                #[overlapping]
                 async fn close(ctx: Context<Self>, wait_ms: u64) {
                     ctx.sleep(Duration::from_millis(wait_ms)).await;
                     ctx.destroy();
@@ -69,11 +73,13 @@ version! {
     splitting,
     (split),
     #[internal]
+    #[overlapping]
     async fn add(ctx: Context<Self>) -> Result<()> {
         Ok(ctx.escrow().apply([("coins", 1)]).await?)
     }
 
     #[public]
+    #[overlapping]
     async fn hold(ctx: Context<Self>) -> Result<()> {
         let hold = ctx.escrow().hold([("coins", 1)]).await?;
         ctx.sleep(Duration::from_secs(60)).await;
@@ -87,6 +93,7 @@ version! {
     }
 
     #[public]
+    #[overlapping]
     async fn merge(ctx: Context<Self>) -> Result<()> {
         ctx.escrow().merge().await
     }

@@ -55,6 +55,7 @@ macro_rules! version {
 
                 /// Pays another purse by a call, a forward or a one-way message, or itself by a timer or an undo.
                 #[public]
+                #[overlapping]
                 async fn pay(ctx: Context<Self>, (way, to): (String, String)) -> Result<()> {
                     let (to, later) = (ctx.actor::<Purse>(&to), Duration::from_secs(100));
                     ctx.with(|purse| purse.coins -= Self::worth($transfer))?;

@@ -33,6 +33,7 @@ crate::purse! {
 
     /// Waits, takes out the first pocket, and puts it in some place with more coins, in one of four ways.
     #[public]
+    #[overlapping]
     async fn repack(ctx: Context<Self>, (ms, way, to, more): (u64, String, u64, i64)) -> Result<()> {
         ctx.sleep(Duration::from_millis(ms)).await;
         let coins = ctx.with(|purse| purse.pockets.get(&0))?.unwrap_or(0) + more;
@@ -51,6 +52,7 @@ crate::purse! {
 
     /// Waits, and puts the first pocket in the place of the second. What it puts in the first it later throws away.
     #[public]
+    #[overlapping]
     async fn shift(ctx: Context<Self>, (ms, takes): (u64, bool)) -> Result<()> {
         ctx.sleep(Duration::from_millis(ms)).await;
         ctx.with(|Purse { pockets, .. }| {

@@ -89,6 +89,7 @@ macro_rules! purse {
 
             /// The same, after so many milliseconds.
             #[public]
+            #[overlapping]
             async fn add_later(ctx: Context<Self>, order: (u64, i64)) -> Result<Vec<String>> {
                 ctx.sleep(Duration::from_millis(order.0)).await;
                 ctx.with(|purse| purse.add(order.1))
@@ -102,6 +103,7 @@ macro_rules! purse {
 
             /// Pays two coins to another purse, one at a time. Says which versions paid and were paid.
             #[public]
+            #[overlapping]
             async fn pay(ctx: Context<Self>, to: String) -> Result<Vec<String>> {
                 let to = ctx.actor::<Purse>(&to);
                 let (one, other) = crankworks::join(to.add(1), to.add(1)).await;

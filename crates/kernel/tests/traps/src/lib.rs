@@ -31,18 +31,21 @@ impl Stock {
 
     /// Takes items, and passes a refusal on as an error.
     #[public]
+    #[overlapping]
     async fn take(ctx: Context<Self>, items: i64) -> Result<()> {
         Ok(ctx.escrow().apply([("items", -items)]).await?)
     }
 
     /// Takes items from the nearest part of another stock.
     #[public]
+    #[overlapping]
     async fn order(ctx: Context<Self>, (stock, items): (String, i64)) -> Result<()> {
         ctx.nearest::<Self>(&stock).take(items).await
     }
 
     /// Takes items from a booth, at its nearest part or at its home.
     #[public]
+    #[overlapping]
     async fn visit(ctx: Context<Self>, plan: (String, i64, bool)) -> Result<bool> {
         match plan {
             (booth, items, true) => ctx.nearest::<Booth>(&booth).take(items).await,
@@ -52,6 +55,7 @@ impl Stock {
 
     /// Holds items, waits, releases them and fails, saying that all is undone if it is to.
     #[public]
+    #[overlapping]
     async fn waver(ctx: Context<Self>, says_undone: bool) -> Result<Answer<()>> {
         let hold = ctx.escrow().hold([("items", -1)]).await?;
         ctx.yield_now().await;
@@ -95,6 +99,7 @@ impl Booth {
 
     /// Takes items, and says whether there were enough.
     #[public]
+    #[overlapping]
     async fn take(ctx: Context<Self>, items: i64) -> bool {
         ctx.escrow().apply([("items", -items)]).await.is_ok()
     }

@@ -46,6 +46,7 @@ impl Account {
     }
 
     #[public]
+    #[overlapping]
     async fn pay_later(ctx: Context<Self>, to: String) -> Paid<()> {
         ctx.yield_now().await;
         ctx.actor::<Self>(&to).credit(10).send();
@@ -219,6 +220,7 @@ impl Store {
     }
 
     #[public]
+    #[overlapping]
     async fn write_order(ctx: Context<Self>, side: String) -> Order<u64> {
         ctx.yield_now().await;
         order(side)
@@ -226,6 +228,7 @@ impl Store {
 
     /// Says whether an order arrives as a purchase.
     #[public]
+    #[overlapping]
     async fn pass(
         ctx: Context<Self>,
         (side, as_result): (String, bool),
@@ -239,17 +242,20 @@ impl Store {
     }
 
     #[public]
+    #[overlapping]
     async fn pass_untyped(ctx: Context<Self>, side: String) -> crankworks::Result<bool> {
         ctx.call("store", "other", "is_purchase", &order(side)).await
     }
 
     #[public]
+    #[overlapping]
     async fn sell_untyped(ctx: Context<Self>, qty: u64) -> crankworks::Result<bool> {
         ctx.call("store", "other", "is_purchase", &&PlainOrder::Sell { qty }).await
     }
 
     /// Says whether a sale arrives as a purchase, if it is sent in some way whose type has no decoder at hand.
     #[public]
+    #[overlapping]
     async fn sell_as(ctx: Context<Self>, (way, qty): (String, u64)) -> crankworks::Result<bool> {
         let (store, other, method) = ("store", "other", "is_purchase");
         match way.as_str() {
@@ -279,6 +285,7 @@ impl Store {
     }
 
     #[public]
+    #[overlapping]
     async fn fetch_book(ctx: Context<Self>) -> crankworks::Result<Book> {
         ctx.call("store", "other", "book_as_text", &()).await
     }
@@ -289,6 +296,7 @@ impl Store {
     }
 
     #[public]
+    #[overlapping]
     async fn fetch_forwarded_book(ctx: Context<Self>) -> crankworks::Result<Book> {
         ctx.actor::<Self>("other").forward_book().await
     }
@@ -336,6 +344,7 @@ impl Wallet {
     }
 
     #[public]
+    #[overlapping]
     async fn pay_and_fail(ctx: Context<Self>, count: u64) -> crankworks::Result<()> {
         ctx.me().pay(count).await?;
         crankworks::bail!("it was meant to fail")
@@ -349,6 +358,7 @@ impl Wallet {
     }
 
     #[public]
+    #[overlapping]
     async fn open_book_and_fail(ctx: Context<Self>) -> crankworks::Result<()> {
         ctx.me().open_book().await?;
         crankworks::bail!("it was meant to fail")
@@ -361,6 +371,7 @@ impl Wallet {
     }
 
     #[public]
+    #[overlapping]
     async fn take_rates(ctx: Context<Self>, how: String) -> crankworks::Result<usize> {
         let mut other = Self::default();
         match how.as_str() {

@@ -47,6 +47,7 @@ pub struct Saga {}
 impl Saga {
     /// Answers with the sum of its entries.
     #[public]
+    #[overlapping]
     async fn run(ctx: Context<Self>, script: Script) -> Result<u64> {
         let mut sum = 0;
         for Step { form, account, amount, delay_ms, pause_ms, is_refused } in script.steps {
@@ -91,6 +92,7 @@ impl Saga {
 
     /// Spends at the nearest part of the pool.
     #[public]
+    #[overlapping]
     async fn spend(ctx: Context<Self>, order: (i64, bool)) -> Result<()> {
         ctx.nearest::<Pool>("pool").spend(order).await
     }
@@ -105,6 +107,7 @@ pub struct Account {
 #[crankworks::actor]
 impl Account {
     #[internal(Saga)]
+    #[overlapping]
     async fn enter(ctx: Context<Self>, order: (Entry, u64, bool)) -> Result<()> {
         let (entry, delay_ms, is_refused) = order;
         if delay_ms > 0 {
@@ -147,6 +150,7 @@ impl Pool {
     }
 
     #[internal(Saga)]
+    #[overlapping]
     async fn spend(ctx: Context<Self>, (amount, fails): (i64, bool)) -> Result<()> {
         ctx.escrow().apply([("cash".to_owned(), -amount)]).await?;
         ctx.undo(ctx.me().refund(amount));
@@ -157,6 +161,7 @@ impl Pool {
     }
 
     #[internal(Pool)]
+    #[overlapping]
     async fn refund(ctx: Context<Self>, amount: i64) -> Result<()> {
         Ok(ctx.escrow().apply([("cash".to_owned(), amount)]).await?)
     }
@@ -167,6 +172,7 @@ impl Pool {
     }
 
     #[public]
+    #[overlapping]
     async fn merge(ctx: Context<Self>) -> Result<()> {
         ctx.escrow().merge().await
     }

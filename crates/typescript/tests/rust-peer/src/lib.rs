@@ -32,6 +32,7 @@ pub struct Bat {}
 impl Bat {
     #[public]
     #[grant("script-probe")]
+    #[overlapping]
     async fn hit(ctx: Context<Self>, mut ball: Ball) -> Result<Ball> {
         ensure!(ball.count < u64::MAX, "the ball is out");
         ball.count += 1;

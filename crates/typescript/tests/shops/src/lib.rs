@@ -53,6 +53,7 @@ impl Shop {
 
     /// Tries that, and fails in a later crank.
     #[public]
+    #[overlapping]
     async fn try_and_fail(ctx: Context<Self>, amounts: Vec<(String, u64)>) -> Result<()> {
         _ = ctx.escrow().deposit(amounts);
         ctx.sleep(Duration::from_millis(1)).await;
@@ -60,11 +61,13 @@ impl Shop {
     }
 
     #[public]
+    #[overlapping]
     async fn change(ctx: Context<Self>, order: Order) -> Result<()> {
         Ok(ctx.escrow().apply(order.changes).await?)
     }
 
     #[public]
+    #[overlapping]
     async fn reserve(ctx: Context<Self>, order: Order) -> Result<()> {
         let hold = ctx.escrow().hold(order.changes).await?;
         ctx.sleep(Duration::from_millis(order.pause_ms.into())).await;
@@ -83,6 +86,7 @@ impl Shop {
 
     /// The same, but it also pauses before it sets the timer.
     #[public]
+    #[overlapping]
     async fn much_later(ctx: Context<Self>, order: Order) {
         ctx.sleep(Duration::from_millis(order.pause_ms.into())).await;
         Self::later(ctx, order);
@@ -90,6 +94,7 @@ impl Shop {
 
     /// Makes the changes here and their opposites at the other shop, or neither.
     #[public]
+    #[overlapping]
     async fn trade(ctx: Context<Self>, mut order: Order) -> Result<Answer<()>> {
         let hold = ctx.escrow().hold(order.changes.clone()).await?;
         order.changes.iter_mut().for_each(|(_, change)| *change = -*change);
@@ -108,6 +113,7 @@ impl Shop {
 
     /// Takes some steps with the changes, and then fails.
     #[public]
+    #[overlapping]
     async fn regret(ctx: Context<Self>, (order, steps): (Order, Vec<String>)) -> Result<()> {
         for step in steps {
             let changes = order.changes.clone();
@@ -166,6 +172,7 @@ impl Shop {
 
     /// Its own id, and the id that a till sees when it calls.
     #[public]
+    #[overlapping]
     async fn names(ctx: Context<Self>) -> Result<(String, String, bool)> {
         Ok((ctx.id(), ctx.actor::<Till>("mirror").caller().await?, ctx.exists()))
     }
@@ -176,6 +183,7 @@ impl Shop {
     }
 
     #[public]
+    #[overlapping]
     async fn merge(ctx: Context<Self>) -> Result<()> {
         ctx.escrow().merge().await
     }

@@ -1,0 +1,179 @@
+//! The rule for awaits: an isolated task may not act on state that another delivery has since written.
+//!
+//! A method that is declared isolated asks to [watch](Ask::Watch) its actor when it first reads it. While such a
+//! task waits, the kernel counts the deliveries that write that actor. If the count has moved when the task goes on,
+//! the task is *overtaken* for good, and its next effect fails it with a conflict.
+//!
+//! Only tasks that wait are counted. So a task's own writes never overtake it, and an actor that no waiting task
+//! watches has no counter. A counter is kept under the actor's name, apart from its state, so it outlives a `destroy`.
+//! An overlapping method never asks to watch.
+
+use crank_abi::{Ask, Envelope, Failure, FailureKind};
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+use crate::actors::ActorName;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::collections::table::Table;
+use crate::crank::reader::Halt;
+use crate::crank::writer::Writer;
+use crate::escrow::branches::ESCROW;
+
+/// The maps in which the escrow library keeps its books.
+const ESCROW_MAPS: [&str; 8] = [
+    "escrow",
+    "escrow_empty",
+    "escrow_heard",
+    "escrow_holds",
+    "escrow_moved",
+    "escrow_names",
+    "escrow_pages",
+    "escrow_status",
+];
+
+/// Whether what a task has read of its actor still stands.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Isolation {
+    /// The task may overlap with other deliveries, or has read nothing yet.
+    #[default]
+    Unwatched,
+    /// The actor's counter stood here when the task last began to wait.
+    Watching { writes: u64 },
+    /// Another delivery has written the actor since the task first read it.
+    Overtaken,
+}
+
+/// What the crank under way has done with its actor's state, as far as this rule needs to know.
+#[derive(Default)]
+pub(crate) struct Access {
+    /// Its task has begun to watch the actor.
+    begins_watch: bool,
+    /// It has written an actor that other tasks watch.
+    overtakes: bool,
+}
+
+/// A count of writing deliveries for each actor that a waiting task watches.
+///
+/// Invariant: `watchers` is the number of waiting tasks of that actor that are [`Isolation::Watching`], and is never zero.
+pub(crate) struct WriteCounters(Table<ActorName, Counter>);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counter {
+    writes: u64,
+    watchers: u64,
+}
+
+impl Isolation {
+    pub fn is_watching(self) -> bool {
+        matches!(self, Self::Watching { .. })
+    }
+}
+
+impl WriteCounters {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        Table::restore(Section::WriteCounters, saved).map(Self)
+    }
+
+    /// Counts for a watching task that begins to wait.
+    pub fn begin_wait(&mut self, actor: &ActorName) -> Isolation {
+        let Counter { writes, watchers } = self.0.get(actor).copied().unwrap_or_default();
+        self.0.insert(actor.clone(), Counter { writes, watchers: watchers + 1 });
+        Isolation::Watching { writes }
+    }
+
+    /// Says how that task stands as its wait ends.
+    pub fn end_wait(&mut self, actor: &ActorName, before: Isolation) -> Isolation {
+        let Counter { writes, watchers } = *self.0.get(actor).expect("a watcher has a counter");
+        self.0.set(actor, (watchers > 1).then(|| Counter { writes, watchers: watchers - 1 }));
+        if before == (Isolation::Watching { writes }) { before } else { Isolation::Overtaken }
+    }
+
+    /// Takes note of a crank that is committed, whose task stands at `task`.
+    #[inline]
+    pub fn commit(&mut self, actor: &ActorName, access: &Access, task: &mut Isolation) {
+        if access.overtakes
+            && let Some(&counter) = self.0.get(actor)
+        {
+            self.0.insert(actor.clone(), Counter { writes: counter.writes + 1, ..counter });
+        }
+        if access.begins_watch && *task == Isolation::Unwatched {
+            // It learns the count when it begins to wait.
+            *task = Isolation::Watching { writes: 0 };
+        }
+    }
+}
+
+impl Part for WriteCounters {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.0.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        self.0.list(listing);
+    }
+}
+
+/// Applies the rule to an ask that is about to be answered.
+#[inline]
+pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Halt> {
+    if writer.task.isolation == Isolation::Overtaken {
+        if writes_state(writer, ask) || is_other_effect(writer, ask) {
+            return Err(conflict(writer));
+        }
+    } else if matches!(ask, Ask::Watch) {
+        writer.crank.work.effects.access.begins_watch = true;
+    } else if matches!(ask, Ask::SetRoot(_) | Ask::Put { .. } | Ask::Destroy)
+        && writer.crank.state.tasks.write_counters().0.contains(writer.name)
+        && writes_state(writer, ask)
+    {
+        writer.crank.work.effects.access.overtakes = true;
+    }
+    Ok(())
+}
+
+fn writes_state(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
+    match ask {
+        // An SDK also stores fields that have not changed: a new actor's, and those in an older encoding.
+        Ask::SetRoot(_) => !writer.crank.work.effects.bookkeeping.is_on(),
+        Ask::Put { map, .. } => !(ESCROW_MAPS.contains(map) && has_escrow(writer)),
+        Ask::Destroy => true,
+        _ => false,
+    }
+}
+
+/// The escrow library asks for a check before it begins a change. What it then sends, and what ends a hold, always passes.
+fn is_other_effect(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
+    match *ask {
+        Ask::Send(Envelope { method, .. })
+        | Ask::Call { message: Envelope { method, .. }, .. }
+        | Ask::SetTimer { method, .. } => !(method == ESCROW && is_for_own_escrow(writer, ask)),
+        Ask::Forward(_)
+        | Ask::Fetch(_)
+        | Ask::CancelTimer(_)
+        | Ask::Emit { .. }
+        | Ask::CheckConflict => true,
+        _ => false,
+    }
+}
+
+fn is_for_own_escrow(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
+    let to = match ask {
+        Ask::Send(message) | Ask::Call { message, .. } => message.to,
+        _ => writer.actor,
+    };
+    to.actor_type == writer.actor.actor_type && has_escrow(writer)
+}
+
+fn has_escrow(writer: &Writer<'_, '_>) -> bool {
+    writer.program.has_escrow(writer.actor.actor_type)
+}
+
+#[cold]
+fn conflict(writer: &Writer<'_, '_>) -> Halt {
+    let message = format!(
+        "conflict: another delivery wrote {}/{} after this isolated method had read it, so the \
+         method may not act on what it read",
+        writer.actor.actor_type, writer.actor.id
+    );
+    Halt::Failure(Failure::new(FailureKind::Conflict, message))
+}

@@ -1,0 +1,143 @@
+//! The rule for awaits: an isolated method never acts on state that another delivery has since written.
+
+use crank_abi::FailureKind;
+use crank_kernel::{Finished, Outcome};
+use probe_actors::Step::{self, *};
+
+use crate::cluster::{Cluster, Ticket};
+use crate::fate::Fate;
+use crate::network::Weather::{Calm, Stormy};
+use crate::puppets::stage;
+
+const NAP_MS: u64 = 10_000;
+
+impl Cluster {
+    fn begin_solo(&mut self, id: &str, script: &[Step]) -> Ticket {
+        self.start(&format!("puppet/{id}"), "solo", &script)
+    }
+
+    /// An isolated task takes some steps, waits while another delivery runs, and takes some more.
+    fn interleave(&mut self, id: &str, before: &[Step], other: &[Step], after: &[Step]) -> Fate {
+        let ticket = self.begin_solo(id, &[before, &[Sleep(NAP_MS)], after].concat());
+        self.perform(id, other);
+        assert!(self.fate(ticket).is_open());
+        self.pass_time(NAP_MS);
+        self.wait(ticket)
+    }
+}
+
+#[test]
+fn every_effect_of_an_overtaken_task_is_a_conflict_even_after_it_has_read_again() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&a, &[After(1 << 40, vec![])]);
+    let pay = || vec![Add(1)];
+    let effects = [
+        Add(1),
+        // A stale sum may well equal the one that the other delivery has stored.
+        Add(0),
+        Put(1, "x".into()),
+        Remove(1),
+        Destroy,
+        Send(b.clone(), pay()),
+        Call(b.clone(), pay()),
+        Join(vec![(b.clone(), pay()); 2]),
+        Forward(b.clone(), pay()),
+        Fetch("POST".into(), "https://pay.example/".into(), 1000),
+        Remind,
+        Cancel,
+        Emit("paid".into()),
+    ];
+    for effect in &effects {
+        let after = [Count, Sleep(1), Count, effect.clone()];
+        let fate = cluster.interleave(&a, &[Count], &[Add(1)], &after);
+        assert_eq!(fate.failure().kind, FailureKind::Conflict, "{effect:?}");
+    }
+    assert_eq!((cluster.count(&a), cluster.count(&b)), (effects.len() as i64, 0));
+    assert!(cluster.topics().is_empty());
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn every_kind_of_write_overtakes_even_if_the_actor_ends_as_it_was() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let writes = [
+        vec![Add(1), Sleep(1), Add(-1)],
+        vec![Put(7, "x".into())],
+        vec![Remove(7)],
+        vec![Destroy],
+        vec![Destroy, Sleep(1), Count],
+    ];
+    for other in writes {
+        for read in [Count, Get(1), Scan(0, 5)] {
+            let fate = cluster.interleave(&a, &[read], &other, &[Add(1)]);
+            assert_eq!(fate.failure().kind, FailureKind::Conflict, "{other:?}");
+        }
+    }
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn nothing_else_is_a_conflict() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let others = [
+        vec![Count, Get(1)],
+        vec![Add(0)],
+        vec![Add(1), Refuse],
+        vec![Call(b.clone(), vec![Add(1)]), Emit("seen".into()), LargeTimers(1, 1)],
+    ];
+    for other in others {
+        // Its own writes do not overtake it either.
+        let after = [Add(1), Sleep(1), Put(1, "x".into()), Call(b.clone(), vec![]), Add(1)];
+        cluster.interleave(&a, &[Add(1)], &other, &after).result::<Vec<String>>();
+    }
+    let reads_late = cluster.interleave(&a, &[], &[Add(1)], &[Count, Sleep(1), Add(1)]);
+    assert_eq!(reads_late.result::<Vec<String>>(), ["13"]);
+    let only_reads = cluster.interleave(&a, &[Count], &[Destroy], &[Sleep(1), Count]);
+    assert_eq!(only_reads.result::<Vec<String>>(), ["14", "0"]);
+
+    let overlapping = cluster.begin(&a, &[Count, Sleep(50), Add(1), Count]);
+    cluster.tell(&a, &[Add(1)]);
+    assert_eq!(cluster.wait(overlapping).result::<Vec<String>>(), ["0", "2"]);
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn a_task_is_overtaken_by_a_later_version_of_its_app_but_not_by_the_upgrade() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let script = [Count, Sleep(1 << 30), Add(1)];
+    let [overtaken, alone] = [&a, &b].map(|id| cluster.begin_solo(id, &script));
+    cluster.drain();
+    // An empty custom section makes it another module.
+    cluster.deploy(&[crank_forge::app("probe"), vec![0, 2, 1, b'x']].concat()).unwrap();
+    cluster.tell(&a, &[Add(10)]);
+    cluster.pass_time(1 << 30);
+    assert_eq!(cluster.wait(overtaken).failure().kind, FailureKind::Conflict);
+    assert_eq!(cluster.wait(alone).result::<Vec<String>>(), ["0"]);
+    assert_eq!((cluster.count(&a), cluster.count(&b)), (10, 1));
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn of_tasks_that_race_no_two_succeed_on_the_same_reading() {
+    for seed in 0..4 {
+        let (mut cluster, [a, b, _]) = stage(Stormy, seed);
+        let begin = |turn: u64| {
+            (0..turn % 7).for_each(|_| cluster.step());
+            cluster.begin_solo(&a, &[Count, Call(b.clone(), vec![Sleep(turn % 5)]), Add(1)])
+        };
+        let tickets: Vec<_> = (0..60).map(begin).collect();
+        let mut readings = Vec::new();
+        for ticket in tickets {
+            match cluster.wait(ticket) {
+                Fate::Finished(Finished { outcome: Outcome::Failed(failure), .. }) => {
+                    assert_eq!(failure.kind, FailureKind::Conflict);
+                }
+                fate => readings.push(fate.result::<Vec<String>>()[0].parse::<i64>().unwrap()),
+            }
+        }
+        readings.sort_unstable();
+        assert!((2..60).contains(&readings.len()), "{readings:?}");
+        assert!(readings.iter().copied().eq(0..cluster.count(&a)), "{readings:?}");
+        cluster.assert_replays(3);
+    }
+}

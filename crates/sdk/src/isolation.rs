@@ -1,0 +1,58 @@
+//! The guest's half of the rule for `#[isolated]` methods.
+//!
+//! The kernel finds conflicts, but there are two things that it cannot see. Every crank is given the root value, so it
+//! does not know whether the handler has read that. And a write that leaves the value as it was is never sent to it.
+
+use std::cell::Cell;
+
+use crank_abi::Ask;
+
+use crate::host;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Overlapping,
+    Unread,
+    Watching,
+}
+
+thread_local! {
+    static STAGE: Cell<Stage> = const { Cell::new(Stage::Overlapping) };
+}
+
+/// Isolates the rest of the task. It is the first statement of an `#[isolated]` method, so that the mark also holds
+/// where another method calls that one as a plain function.
+pub fn isolate() {
+    if STAGE.get() == Stage::Overlapping {
+        STAGE.set(Stage::Unread);
+    }
+}
+
+/// The handler is about to read its actor.
+#[inline(always)]
+pub fn note_read() {
+    if STAGE.get() == Stage::Unread {
+        watch();
+    }
+}
+
+/// The handler is about to change something. This ends the crank if that is a conflict.
+#[inline(always)]
+pub fn check_conflict() {
+    if STAGE.get() == Stage::Watching {
+        ask_for_check();
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn watch() {
+    STAGE.set(Stage::Watching);
+    host::tell(&Ask::Watch);
+}
+
+#[cold]
+#[inline(never)]
+fn ask_for_check() {
+    host::tell(&Ask::CheckConflict);
+}
