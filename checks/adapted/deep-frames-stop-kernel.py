@@ -25,7 +25,7 @@ def module():
         + b"".join(b"\x41\0\x20" + var(i) + b"\x39\3" + var(32768 + 8 * i) for i in all) + b"\x0b")
     method = text("recurse") + text("") + b"\0\0" + vec([]) + text("true") + text("true")
     actor = text("thing") + text("") + b"\0\0" + text("true") + vec([method]) + vec([]) * 3
-    ask = bytes([15]) + text(text("things") + text("1") + vec([actor]) + b"abi\3")   # Ask::Return(manifest)
+    ask = bytes([15]) + text(text("things") + text("1") + vec([actor]) + b"abi\4")   # Ask::Return(manifest)
     # An entry of one byte asks for the manifest. Any other is a delivery.
     run = b"\0\x20\0\x41\1\x46\x04\x40\x41\0" + const(len(ask)) + b"\x10\0\x1a\x05\x10\3\x0b\x41\0\x0b"
     section = lambda number, items: bytes([number]) + text(vec(items))

@@ -17,7 +17,7 @@ def module():
     schema = json.dumps({"$ref": "#/$defs/d13", "$defs": defs}, separators=(",", ":"))
     migration = b"\0" + text("true") + text(schema + " ")   # the same schema as the state's, in other words
     actor = text("thing") + text("") + b"\0" + b"\0" + text(schema) + vec([]) + vec([]) + vec([migration]) + vec([])
-    ask = bytes([15]) + text(text("things") + text("1") + vec([actor]) + b"abi\3")   # Ask::Return(manifest)
+    ask = bytes([15]) + text(text("things") + text("1") + vec([actor]) + b"abi\4")   # Ask::Return(manifest)
     length = bytes([len(ask) & 0x7f | 0x80, len(ask) >> 7 & 0x7f | 0x80, len(ask) >> 14])
     section = lambda number, items: bytes([number]) + text(vec(items))
     return (b"\0asm\1\0\0\0" + section(1, [b"\x60\2\x7f\x7f\1\x7f", b"\x60\1\x7f\1\x7f"]) + section(2, [text("crank") + text("ask") + b"\0\0"])

@@ -5,7 +5,7 @@
 //! host can tell a module of another version before it reads anything else.
 
 /// The version of this interface. A host runs only modules that were built for its own.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// What follows a module's manifest.
 pub const VERSION_MARK: [u8; 4] = [b'a', b'b', b'i', VERSION];

@@ -16,7 +16,7 @@ pub const FIRST_RULES: u8 = 1;
 ///
 /// A build reads only its own format. Raise this with any change to those bytes, or to a result under rules
 /// that already exist.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 /// What differs between versions of the rules.
 pub(crate) struct Rules {

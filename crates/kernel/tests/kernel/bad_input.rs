@@ -110,7 +110,7 @@ fn a_module_that_cannot_be_deployed() {
         (running("(i32.const 1)"), &["manifest"]),
         (module(b"\xff\xff\xff", "", ""), &["manifest"]),
         (described_as(&good, "", ""), &["version 1 of the guest ABI", "rebuild"]),
-        (described_as(&[&good[..], b"abi\x02"].concat(), "", ""), &["version 2 of the guest ABI"]),
+        (described_as(&[&good[..], b"abi\x03"].concat(), "", ""), &["version 3 of the guest ABI"]),
         (described_as(b"any shape abi\xc8", "", ""), &["version 200 of the guest ABI"]),
         (module(&postcard(&twice), "", ""), &["twice"]),
     ] {
