@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::profile::COUNTS;
 use crate::shell::{cargo, command, read, root, run};
 
 const PROGRAMS: [&str; 2] = ["crank", "tidewater"];
@@ -45,9 +44,8 @@ impl Options {
         if self.quick {
             quick(&PROGRAMS)?;
         } else {
-            let counts = format!("-Cprofile-use={}", root().join(COUNTS).display());
-            // A function that has changed since it was counted only loses speed.
-            let flags = &[&counts, "-Cllvm-args=-no-pgo-warn-mismatch"];
+            let flags = crate::profile::flags();
+            let flags = &flags.each_ref().map(String::as_str);
             let built = Optimised { target_dir: "target", flags }.build(&PROGRAMS)?;
             fs::create_dir_all(&release)?;
             for program in PROGRAMS {

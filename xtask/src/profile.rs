@@ -12,7 +12,7 @@ use crate::build::{Optimised, quick};
 use crate::shell::{command, read, root, run};
 
 /// The counts, in LLVM's indexed format.
-pub const COUNTS: &str = "crates/cli/crank.profdata";
+const COUNTS: &str = "crates/cli/crank.profdata";
 
 #[derive(clap::Args)]
 pub struct Options {}
@@ -42,6 +42,13 @@ impl Options {
     }
 }
 
+/// The flags that have the compiler optimise by the counts.
+pub fn flags() -> [String; 2] {
+    let counts = format!("-Cprofile-use={}", root().join(COUNTS).display());
+    // A function that has changed since it was counted only loses speed.
+    [counts, "-Cllvm-args=-no-pgo-warn-mismatch".to_owned()]
+}
+
 /// Finds an `llvm-profdata` of the compiler's own version of LLVM, since the formats change.
 fn merger() -> Result<String> {
     let rustc = read(&mut command("rustc", &["--version", "--verbose"]))?;
@@ -59,4 +66,19 @@ fn merger() -> Result<String> {
         .and_then(|()| run(command("apt-get", &install).env("DEBIAN_FRONTEND", "noninteractive")))
         .context("this needs llvm-profdata: run `rustup component add llvm-tools`")?;
     Ok(debians)
+}
+
+/// Damaged counts crash the compiler. If it cannot read their header, it only warns and ignores them.
+#[test]
+fn the_compiler_can_use_the_committed_counts() {
+    // It reads only the entries that it looks up, so it is given many names.
+    let functions = (0..5_000).map(|n| format!("pub fn f{n}() {{}}\n"));
+    let folder = tempfile::tempdir().unwrap();
+    let source = folder.path().join("functions.rs");
+    fs::write(&source, functions.collect::<String>()).unwrap();
+    let mut rustc = command("rustc", &["--crate-type=lib", "--emit=llvm-bc", "--out-dir"]);
+    let output = rustc.arg(folder.path()).args(flags()).arg(source).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    let advice = "restore it from Git, or run `cargo xtask profile`";
+    assert!(output.status.success() && said.is_empty(), "{COUNTS} is unusable: {advice}\n{said}");
 }
