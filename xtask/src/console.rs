@@ -1,12 +1,13 @@
 //! Building the web console, which the server then embeds, and testing it in a browser.
 
 use std::path::Path;
-use std::process::Command;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 
-use crate::shell::{command, read, root, run};
+use crate::npm::{install, npm};
+use crate::shell::{command, last_change, read, run};
+
+pub const FOLDER: &str = "console";
 
 /// What Vite needs.
 const NODE_MIN: [u32; 2] = [20, 19];
@@ -16,10 +17,11 @@ const BROWSERS: [&str; 3] = ["chromium", "chromium-browser", "google-chrome"];
 
 /// Builds it, unless it is up to date: a new copy would have cargo link `crank` again.
 pub fn build() -> Result<()> {
-    let edited = SOURCES.map(last_change).into_iter().max().flatten();
-    if last_change("dist/index.html") < edited {
-        install()?;
-        run(&mut npm(&["run", "--silent", "build"]))?;
+    let changed = |path| last_change(&Path::new(FOLDER).join(path));
+    let edited = SOURCES.map(changed).into_iter().max().flatten();
+    if changed("dist/index.html") < edited {
+        install(FOLDER)?;
+        run(&mut npm(FOLDER, &["run", "--silent", "build"]))?;
     }
     Ok(())
 }
@@ -32,7 +34,7 @@ pub fn build_if_possible() -> Result<()> {
         eprintln!("==> no web console: it needs Node.js 20.19 or later, and npm");
         return Ok(());
     }
-    if let Err(error) = install() {
+    if let Err(error) = install(FOLDER) {
         eprintln!("==> no web console: its packages could not be fetched ({error:#})");
         return Ok(());
     }
@@ -40,8 +42,8 @@ pub fn build_if_possible() -> Result<()> {
 }
 
 pub fn lint() -> Result<()> {
-    install()?;
-    run(&mut npm(&["run", "--silent", "lint"]))
+    install(FOLDER)?;
+    run(&mut npm(FOLDER, &["run", "--silent", "lint"]))
 }
 
 /// Runs its tests, on the programs in `target/debug`.
@@ -58,26 +60,5 @@ pub fn test() -> Result<()> {
                 "the console's tests need Chromium: install it, or give its path in CHROMIUM",
             )?;
     }
-    run(&mut npm(&["test", "--silent"]))
-}
-
-fn install() -> Result<()> {
-    // npm writes this file last.
-    if last_change("node_modules/.package-lock.json") < last_change("package-lock.json") {
-        run(&mut npm(&["ci", "--ignore-scripts", "--no-audit", "--no-fund"]))?;
-    }
-    Ok(())
-}
-
-fn npm(arguments: &[&str]) -> Command {
-    let mut npm = command("npm", arguments);
-    npm.current_dir(root().join("console"));
-    npm
-}
-
-/// Of a file in `console`, or of anything inside a folder there. None if it is absent.
-fn last_change(path: impl AsRef<Path>) -> Option<SystemTime> {
-    let path = root().join("console").join(path);
-    let inside = path.read_dir().into_iter().flatten().flatten().map(|it| last_change(it.path()));
-    inside.chain([path.metadata().and_then(|it| it.modified()).ok()]).max().flatten()
+    run(&mut npm(FOLDER, &["test", "--silent"]))
 }

@@ -5,8 +5,10 @@ mod console;
 mod demo;
 mod dependencies;
 mod fuzz;
+mod npm;
 mod planted;
 mod profile;
+mod scripts;
 mod shell;
 mod test;
 mod tools;
@@ -29,6 +31,8 @@ enum Task {
     Dependencies(dependencies::Options),
     /// Fuzz the peer protocol, the files on disk, the kernel's inputs and the sandbox
     Fuzz(fuzz::Options),
+    /// Lint and type-check the Python, JavaScript and TypeScript
+    LintScripts(scripts::Options),
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
     Planted(planted::Options),
     /// Count where crank spends its work under a mix of loads, for `build` to optimise by
@@ -46,6 +50,7 @@ fn main() -> ExitCode {
         Task::Demo(options) => options.run(),
         Task::Dependencies(options) => options.run(),
         Task::Fuzz(options) => options.run(),
+        Task::LintScripts(options) => options.run(),
         Task::Planted(options) => options.run(),
         Task::Profile(options) => options.run(),
         Task::Sim(options) => options.simulate(),

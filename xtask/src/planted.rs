@@ -79,7 +79,7 @@ fn simulate(scratch: &Path, seeds: u64, patch: &str) -> Result<bool> {
     let faults = patch.lines().find_map(|line| line.strip_prefix("Faults: "));
     let app = patch.lines().any(|line| line == "App: sagas").then_some("--sagas");
     let only = faults.into_iter().flat_map(|faults| ["--only", faults]);
-    let output = command(&simulator.to_string_lossy(), &arguments).args(only).args(app).output()?;
+    let output = command(simulator, &arguments).args(only).args(app).output()?;
     let printed = String::from_utf8(output.stdout)?;
 
     let seed = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();

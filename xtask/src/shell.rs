@@ -1,8 +1,9 @@
 //! Running programs from the repository's root.
 
+use std::ffi::OsStr;
 use std::path::Path;
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 
@@ -12,7 +13,7 @@ pub fn root() -> &'static Path {
 }
 
 /// A program, to be run from the root.
-pub fn command(program: &str, arguments: &[&str]) -> Command {
+pub fn command(program: impl AsRef<OsStr>, arguments: &[&str]) -> Command {
     let mut command = Command::new(program);
     command.args(arguments).current_dir(root());
     // `cargo run` describes this package in the environment. Some build scripts watch those
@@ -48,6 +49,13 @@ pub fn read(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("cannot start `{line}`"))?;
     ensure!(output.status.success(), "`{line}`: {}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)
+}
+
+/// When a file, or anything inside a folder, last changed. None if it is absent.
+pub fn last_change(path: &Path) -> Option<SystemTime> {
+    let path = root().join(path);
+    let inside = path.read_dir().into_iter().flatten().flatten().map(|it| last_change(&it.path()));
+    inside.chain([path.metadata().and_then(|it| it.modified()).ok()]).max().flatten()
 }
 
 fn spell(command: &Command) -> String {

@@ -44,6 +44,7 @@ impl Options {
 
 fn lint() -> Result<()> {
     run(&mut cargo(&["fmt", "--all", "--check"]))?;
+    crate::scripts::lint()?;
     crate::console::lint()?;
     crate::console::build()?;
     let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
