@@ -248,6 +248,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
+- [stalled-log-freezes-node](stalled-log-freezes-node.md): A log that nobody read stopped the cluster.
 - [stalled-retry-applies-twice](stalled-retry-applies-twice.md): A retry ran again what had stalled midway.
 - [state-of-unreleased-placement](state-of-unreleased-placement.md): `crank state` looked on the wrong kernel, after a refused deploy with other `vats`.
 - [stored-values-change](stored-values-change.md): Some stored values came back as other values.

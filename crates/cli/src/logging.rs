@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 
+use crank_server::Stderr;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -29,11 +30,10 @@ enum Format {
 }
 
 impl Logging {
-    /// Sends the process's log to standard error.
-    pub fn start(&self) {
-        // A log that cannot be written, on a full disk for one, must not take the node down.
+    /// Sends the process's log to standard error, without ever waiting for its reader.
+    pub fn start(&self) -> std::io::Result<()> {
         let lines = tracing_subscriber::fmt::layer().log_internal_errors(false);
-        let lines = lines.with_writer(std::io::stderr);
+        let lines = lines.with_writer(|| Stderr);
         let lines = match self.log_format {
             Format::Text => {
                 lines.with_ansi(std::io::stderr().is_terminal()).with_target(false).boxed()
@@ -41,5 +41,6 @@ impl Logging {
             Format::Json => lines.json().flatten_event(true).boxed(),
         };
         tracing_subscriber::registry().with(lines).with(self.log.clone()).init();
+        Stderr::start_queue()
     }
 }

@@ -130,7 +130,10 @@ fn main() -> ExitCode {
     };
     let crank = Crank::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit());
     let report = Report { json: crank.json };
-    crank.command.run(report).map_or_else(|error| report.failure(&error), |()| ExitCode::SUCCESS)
+    let ended = crank.command.run(report);
+    let status = ended.map_or_else(|error| report.failure(&error), |()| ExitCode::SUCCESS);
+    crank_server::Stderr::drain();
+    status
 }
 
 impl Command {

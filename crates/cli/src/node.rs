@@ -88,7 +88,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> Result<()> {
-        self.logging.start();
+        self.logging.start()?;
         let settings = self.settings()?;
 
         // The usual soft limit of 1,024 descriptors is a few hundred clients.
@@ -101,6 +101,7 @@ impl Options {
         crank_allocator::start_memory_thread()?;
         match crank_server::serve(settings) {
             Err(StartError::Again) => {
+                crank_server::Stderr::drain();
                 let mut same = Command::new(std::env::current_exe()?);
                 Err(same.args(std::env::args_os().skip(1)).exec().into())
             }

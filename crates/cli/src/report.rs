@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::Write;
 use std::process::ExitCode;
 
+use crank_server::Stderr;
 use serde::Serialize;
 use serde_json::json;
 
@@ -41,7 +42,7 @@ impl Report {
 
     /// Says why a command failed.
     pub fn failure(self, error: &anyhow::Error) -> ExitCode {
-        eprintln!("error: {}", harmless(&format!("{error:#}")));
+        Stderr::line(format_args!("error: {}", harmless(&format!("{error:#}"))));
         let refusal = error.downcast_ref::<crank_client::Error>();
         if refusal.is_some_and(|it| it.problem.code == "unreachable") {
             eprintln!("--url or CRANK_URL says where the cluster is. `crank dev` starts one here.");

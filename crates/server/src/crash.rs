@@ -1,9 +1,12 @@
 //! The two ways in which the process ends at once, rather than go on with a part missing, and the
 //! exception for work that concerns one kernel alone.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::cell::Cell;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use crate::Stderr;
 
 /// A panic's message is saved with the halt, and may quote a value of any size.
 const MESSAGE_CHARACTERS_MAX: usize = 500;
@@ -15,16 +18,22 @@ thread_local! {
 /// Ends the process, because something that the node relies on has failed.
 pub(crate) fn fail(what: impl Display) -> ! {
     tracing::error!("stopping: {what}");
+    Stderr::drain();
     std::process::exit(1)
 }
 
 /// From now on a panic on any thread ends the process, unless storage or [`catch_panic`] is ready to catch it.
 pub(crate) fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
+    std::panic::set_hook(Box::new(|panic| {
         if !crank_storage::catches_panics() {
-            report(panic);
+            // The standard hook would wait for a log that nobody reads.
+            let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+            Stderr::line(format_args!("thread '{}' {panic}", thread.name().unwrap_or("<unnamed>")));
+            if backtrace.status() == BacktraceStatus::Captured {
+                Stderr::line(backtrace);
+            }
             if !IS_CATCHING.get() {
+                Stderr::drain();
                 std::process::abort();
             }
         }

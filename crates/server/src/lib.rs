@@ -40,6 +40,7 @@ mod runtime;
 mod runtimes;
 mod server;
 mod settings;
+mod stderr;
 mod trial;
 
 pub use cluster::trust::Security;
@@ -50,4 +51,5 @@ pub use outbound::Allowed;
 pub use peer::reframe;
 pub use server::{StartError, serve};
 pub use settings::{Explaining, Settings, Shape, Threads};
+pub use stderr::Stderr;
 pub use trial::Trial;

@@ -102,6 +102,7 @@ fn exit_on_signals() -> Result<JoinSet<()>, StartError> {
         watchers.spawn(async move {
             signal.recv().await;
             tracing::info!("stopped before the restore was done");
+            crate::Stderr::drain();
             std::process::exit(0)
         });
     }

@@ -47,3 +47,4 @@ mod streams;
 mod testing;
 mod tutorial;
 mod typescript;
+mod unread_logs;
