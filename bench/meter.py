@@ -30,7 +30,7 @@ class Meter:
                 self.times.append(time.time())
                 time.sleep(SAMPLE_PERIOD_S)
 
-    def cpu_s_between(self, start, end):
+    def cpu_s_between(self, start: float, end: float) -> float:
         return self._cpu_s_at(end) - self._cpu_s_at(start)
 
     def _cpu_s_at(self, moment):

@@ -15,9 +15,11 @@ import threading
 import time
 import uuid
 from pathlib import Path
+from typing import Any
 
 from meter import Meter, RigError
 
+ROOT = Path(__file__).resolve().parent.parent
 START_LIMIT_S = 180
 PATIENCE_S = 120
 PR_SET_PDEATHSIG = 1
@@ -27,7 +29,7 @@ class Build:
     """What `cargo xtask build` leaves in a checkout, with the app that settles by one protocol."""
 
     def __init__(self, checkout, protocol=None):
-        checkout = Path(checkout).resolve()
+        self.checkout = checkout = Path(checkout).resolve()
         self.crank = checkout / "target/release/crank"
         self.tidewater = checkout / "target/release/tidewater"
         self.app, nine = (checkout / f"target/apps/{name}.wasm" for name in ("tidewater", "tidewater-nine"))
@@ -61,7 +63,7 @@ class Rig:
             command = [self.build.crank, "dev", *shape, *place, *self.dev_flags]
             with running(command, stdout=subprocess.DEVNULL) as dev, contextlib.ExitStack() as cleanup:
                 listing = wait_until_serving(dev, Path(folder))
-                cluster = Cluster(self.generator, listing["nodes"], cleanup)
+                cluster = Cluster(self.generator, listing["nodes"], cleanup, dev)
                 if listing["token"]:
                     cluster.credentials = self._exchange_credentials(listing)
                 yield cluster
@@ -78,14 +80,19 @@ class Rig:
 class Cluster:
     """A cluster that serves. Whatever is started through it ends with it."""
 
-    def __init__(self, generator, nodes, cleanup):
-        self.generator, self.cleanup, self.credentials = generator, cleanup, []
+    def __init__(self, generator, nodes, cleanup, dev=None):
+        self.generator, self.cleanup, self.credentials, self.dev = generator, cleanup, [], dev
         self.nodes = [Node(listing, cleanup) for listing in nodes]
         self.urls = ",".join(node.url for node in self.nodes)
 
     @property
     def meters(self):
         return [node.meter for node in self.nodes]
+
+    def stop(self) -> None:
+        """Ends `crank dev`, which stops the nodes that it started. Each can then be started by itself."""
+        self.dev.terminate()
+        os.waitid(os.P_PID, self.dev.pid, os.WEXITED | os.WNOWAIT)
 
     def tidewater(self, *arguments):
         """Runs the generator to its end. Returns its report, and its own meter."""
@@ -119,19 +126,20 @@ class Node:
         self.pid, self.url, self.cleanup = listing["pid"], listing["url"], cleanup
         # Another system's processes have only the above, and are only measured.
         self.id, self.peer, self.command = map(listing.get, ("id", "peer", "command"))
-        self.data_dir = "data_dir" in listing and Path(listing["data_dir"])
+        self.data_dir = Path(listing.get("data_dir", ""))
+        self.log = Path(f"{self.data_dir}.log")
         self.meter = Meter(self.pid)
 
     def kill(self):
         os.kill(self.pid, signal.SIGKILL)
-        wait_for("a node to end", self._has_ended)
+        wait_for("a node to end", self.has_ended)
 
     def stop(self):
         """Lets it exit by itself."""
         os.kill(self.pid, signal.SIGTERM)
-        wait_for("a node to end", self._has_ended)
+        wait_for("a node to end", self.has_ended)
 
-    def _has_ended(self):
+    def has_ended(self):
         """Its ports and its folder's lock are free only once its last thread is a zombie."""
         try:
             status = Path(f"/proc/{self.pid}/status").read_text()
@@ -149,7 +157,7 @@ class Node:
         shutil.rmtree(self.data_dir)
 
     def start(self):
-        with open(self.data_dir.with_suffix(".log"), "ab") as log:
+        with open(self.log, "ab") as log:
             self.pid = self.cleanup.enter_context(running(self.command, stdout=log, stderr=log)).pid
         self.meter = Meter(self.pid)
 
@@ -168,15 +176,23 @@ class Node:
 
     def ask(self, path, body=None, headers={}):
         """One request, a POST if it has a body. Returns its status, or 0 for none, and its JSON."""
-        data = None if body is None else json.dumps(body).encode()
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        status, answer = self._send(path, data, headers)
+        return status, json.loads(answer) if answer.startswith(b"{") else None
+
+    def batch(self, lines: list[dict[str, Any]]) -> list[dict[str, Any]]:
+        """Many requests in one. Returns their answers, or none if it failed as a whole."""
+        status, answer = self._send("/v1/batch", "".join(json.dumps(line) + "\n" for line in lines).encode(), {})
+        return [json.loads(line) for line in answer.splitlines() if line] if status == 200 else []
+
+    def _send(self, path: str, data: bytes | None, headers: dict[str, str]) -> tuple[int, bytes]:
         connection = http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=15)
         try:
             connection.request("POST" if data else "GET", path, data, headers)
             response = connection.getresponse()
-            answer = response.read()
-            return response.status, json.loads(answer) if answer.startswith(b"{") else None
+            return response.status, response.read()
         except (OSError, http.client.HTTPException):
-            return 0, None
+            return 0, b""
         finally:
             connection.close()
 
@@ -208,7 +224,7 @@ class Job:
             self.said.append((time.time(), line))
             sys.stderr.write(line)
 
-    def when_it_says(self, beginning):
+    def when_it_says(self, beginning, patience_s=PATIENCE_S):
         """Waits for a line of progress. Returns when that came, and the rest of it."""
 
         def look():
@@ -219,7 +235,7 @@ class Job:
                 self.report()
                 raise RigError(f"the generator ended before it said `{beginning}`")
 
-        return wait_for(f"the generator's `{beginning}`", look)
+        return wait_for(f"the generator's `{beginning}`", look, patience_s=patience_s)
 
     def start_of_measuring(self):
         moment, rest = self.when_it_says("trading: measuring begins in")
@@ -237,17 +253,17 @@ class Job:
         return report
 
 
-def wait_for(what, look, period_s=0.01):
+def wait_for(what, look, period_s=0.01, patience_s=PATIENCE_S):
     """Returns the first thing that `look` finds."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + patience_s
     while not (found := look()):
         if time.monotonic() > deadline:
-            raise RigError(f"waited {PATIENCE_S} s for {what}")
+            raise RigError(f"waited {patience_s} s for {what}")
         time.sleep(period_s)
     return found
 
 
-def sleep_until(moment):
+def sleep_until(moment: float) -> float:
     time.sleep(max(0, moment - time.time()))
     return time.time()
 
@@ -263,6 +279,7 @@ def running(command, **pipes):
     process = subprocess.Popen(
         command,
         **pipes,
+        env=os.environ | {"CRANK_AUTO_INIT": "true"},
         start_new_session=True,
         preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGTERM),
     )

@@ -37,6 +37,8 @@ impl Options {
             rest.and(apps.join().expect("building an app does not panic"))
         })?;
         run_tests()?;
+        let bench_tests = ["-B", "-m", "unittest", "discover", "tests"];
+        run(command("python3", &bench_tests).current_dir(crate::shell::root().join("bench")))?;
         check_promises()?;
         crate::console::test()
     }

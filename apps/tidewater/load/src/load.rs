@@ -22,7 +22,7 @@ use crate::report::Report;
 use crate::skew::Skew;
 use crate::tally::Tally;
 use crate::trading::{Ending, Fate, Floor};
-use crate::traffic::{Order, Reads, Schedule, Traffic, pace};
+use crate::traffic::{Order, Reads, Schedule, Surge, Traffic, pace};
 
 /// By default a set rate may leave this many in flight: about two seconds of Tidewater's peak.
 const PACED_IN_FLIGHT: usize = 300_000;
@@ -79,14 +79,22 @@ pub struct Load {
     /// Keep the contracts to these kernels. They then have plain ids.
     #[arg(long, value_delimiter = ',', value_name = "KERNELS")]
     pub contracts_on: Vec<u32>,
-    // Gains a second at another rate. Set it to see how a cluster takes a burst. No gain was
-    // measured, no reason for the default is recorded, and there is no journal entry.
-    /// Send at --surge-rate instead during this measured second, counting from 0.
+    // Gains a span at another rate, and no speed. Off because the usual load is steady. Set it to
+    // see how a cluster takes a burst. See journal/rig.md.
+    /// Send at --surge-rate instead from this measured second, counting from 0.
     #[arg(long, requires = "surge_rate", value_name = "SECOND")]
     pub surge_at: Option<u32>,
-    /// Requests in that second, from all copies together.
+    /// Requests a second during the surge, from all copies together.
     #[arg(long, requires = "surge_at")]
     pub surge_rate: Option<f64>,
+    /// How long the surge lasts.
+    #[arg(long, requires = "surge_at", default_value_t = 1)]
+    pub surge_seconds: u32,
+    // Lets a script prepare the open market, or begin a fault with the first trade. Off because it
+    // waits for input. See journal/rig.md.
+    /// Once the market is open, print its prefix and wait for a line on standard input.
+    #[arg(long)]
+    pub on_cue: bool,
     /// Decides the actors' names, their data and the traffic [default: a fresh one].
     #[arg(long)]
     pub seed: Option<u64>,
@@ -154,6 +162,7 @@ impl Load {
         ensure!(self.rate.is_finite() && self.rate >= 0.0, "--rate must be 0 or more");
         let surges = self.surge_rate.is_none_or(|rate| rate.is_normal() && rate > 0.0);
         ensure!(surges, "--surge-rate must be more than 0");
+        ensure!(self.surge_seconds > 0, "--surge-seconds must be at least 1");
         ensure!(self.surge_at.is_none() || !self.saturates(), "a surge needs a --rate");
         ensure!(
             self.funding == Funding::Plenty || !self.saturates(),
@@ -192,6 +201,10 @@ impl Load {
         let opening = Instant::now();
         self.open(&market, &crew).context("cannot open the market")?;
         let opening_s = opening.elapsed().as_millis() as f64 / 1000.0;
+        if self.on_cue {
+            eprintln!("load: ready, with prefix {}", market.prefix);
+            std::io::stdin().read_line(&mut String::new())?;
+        }
         let tally = self.trade(&floor, &crew, watch);
         if let Err(error) = crate::closing::close(&floor, &crew, self.share(), self.progress()) {
             floor.findings.add(format!("the final books could not be checked: {error:#}"));
@@ -299,7 +312,8 @@ impl Load {
 
     fn schedule(&self) -> Schedule {
         let Self { warmup, seconds, rate, .. } = *self;
-        Schedule { warmup, seconds, rate, surge: self.surge_at.zip(self.surge_rate) }
+        let surge = |(first, rate)| Surge { first, seconds: self.surge_seconds, rate };
+        Schedule { warmup, seconds, rate, surge: self.surge_at.zip(self.surge_rate).map(surge) }
     }
 
     fn saturates(&self) -> bool {
@@ -323,7 +337,9 @@ impl Load {
     }
 
     fn threads(&self) -> usize {
-        let highest = self.rate.max(self.surge_rate.unwrap_or(0.0) / 2.0);
+        // For one second, a thread can send twice its usual rate.
+        let stretch = if self.surge_seconds == 1 { 2.0 } else { 1.0 };
+        let highest = self.rate.max(self.surge_rate.unwrap_or(0.0) / stretch);
         let for_rate = (highest / f64::from(self.copies) / RATE_A_THREAD).ceil() as usize;
         let for_opening = (self.contracts / self.copies / 250_000).min(4) as usize;
         let wanted = if self.saturates() { 4 } else { for_rate.max(for_opening) };

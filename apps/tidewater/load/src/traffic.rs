@@ -48,8 +48,15 @@ pub(crate) struct Schedule {
     pub seconds: u32,
     /// Orders a second, from all copies together.
     pub rate: f64,
-    /// One second that has another rate.
-    pub surge: Option<(u32, f64)>,
+    pub surge: Option<Surge>,
+}
+
+/// Measured seconds in a row that have another rate.
+#[derive(Clone, Copy)]
+pub(crate) struct Surge {
+    pub first: u32,
+    pub seconds: u32,
+    pub rate: f64,
 }
 
 /// An endless sequence of orders, of which one copy sends its share.
@@ -62,8 +69,9 @@ pub(crate) struct Traffic {
 
 impl Schedule {
     fn rate_at(&self, time_s: f64) -> f64 {
-        let surge = self.surge.filter(|&(second, _)| time_s.floor() == f64::from(second));
-        surge.map_or(self.rate, |(_, rate)| rate)
+        let is_on =
+            |it: &Surge| (0.0..f64::from(it.seconds)).contains(&(time_s - f64::from(it.first)));
+        self.surge.filter(is_on).map_or(self.rate, |surge| surge.rate)
     }
 }
 
@@ -160,6 +168,14 @@ mod tests {
     use crate::skew::Skew;
 
     const SCHEDULE: Schedule = Schedule { warmup: 2, seconds: 10, rate: 10_000.0, surge: None };
+
+    #[test]
+    fn a_surge_changes_the_rate_of_just_its_seconds() {
+        let surge = Some(Surge { first: 2, seconds: 3, rate: 7.0 });
+        let schedule = Schedule { rate: 1.0, surge, ..SCHEDULE };
+        let rates = [-2.0, 1.99, 2.0, 4.99, 5.0].map(|time_s| schedule.rate_at(time_s));
+        assert_eq!(rates, [1.0, 1.0, 7.0, 7.0, 1.0]);
+    }
 
     #[test]
     fn orders_that_are_overdue_are_shared_among_all_workers() {
