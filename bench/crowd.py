@@ -34,7 +34,8 @@ def start(options, number):
         "io-threads": 1, "node-threads": 1, "run-threads": 1, "archive-threads": 2,
     }
     with open(options.dir / f"{number}.log", "w") as log:
-        return subprocess.Popen([options.crank, "node", *(f"--{name}={value}" for name, value in flags.items())], stderr=log)
+        command = [options.crank, "node", *(f"--{name}={value}" for name, value in flags.items())]
+        return subprocess.Popen(command, stderr=log, env=os.environ | {"CRANK_AUTO_INIT": "true"})
 
 
 def wait_for(what, is_so, limit_s=600):

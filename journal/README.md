@@ -47,6 +47,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
 - [The control plane](control-plane.md): where the map lives, who is alive, founding once and moving little.
+- [Founding](founding.md): why a new cluster takes `crank init`, and seeds under other names.
 
 ## Disks
 

@@ -233,6 +233,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [second-change-not-taken-back](second-change-not-taken-back.md): A branch did not take back a handler's second change.
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
+- [seeds-never-know-themselves](seeds-never-know-themselves.md): Seeds that were written by name, or with spaces, waited for ever with no word of the cause.
 - [set-aside-files-stay-away](set-aside-files-stay-away.md): Intact files did not come back from a folder that had been set aside.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
 - [shrink-check-cut-short](shrink-check-cut-short.md): A replica that was left alone let the others go before it had read its history.
@@ -340,6 +341,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [what-if-says-same](what-if-says-same.md): `what-if` found no difference in a candidate that broke the recorded calls.
 - [wiped-founder-begins-again](wiped-founder-begins-again.md): A founder that was wiped began its kernel again, without a word.
 - [wiped-seed-believes-removed-node](wiped-seed-believes-removed-node.md): A seed with an empty disk took its map from a removed node.
+- [wiped-seeds-found-anew](wiped-seeds-found-anew.md): Seeds that started without their volumes founded an empty cluster, and called it ready.
 - [writes-after-destroy-half-kept](writes-after-destroy-half-kept.md): Rows that were written after a `destroy` were kept, while the fields were not.
 - [wrong-clock-locks-out-a-principal](wrong-clock-locks-out-a-principal.md): One wrong clock locked a principal out for hours.
 

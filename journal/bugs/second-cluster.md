@@ -37,3 +37,4 @@ silence, could come back wiped and hear no call in their three seconds. Calls no
 
 Seeds that no member can reach for three seconds still found a cluster, and so may seeds that the members' own `--seeds` do not name, while the
 control kernel is down. No fix was found that lets a new cluster start unaided: those seeds see exactly what a first start sees.
+So a new cluster no longer starts unaided: [founding takes `crank init`](../founding.md).

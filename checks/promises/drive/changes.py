@@ -133,7 +133,7 @@ def join_and_leave(stage):
     _order(stage, "moves", "nodes", "remove", newcomer)
     process = cluster.processes[newcomer]
     stage.wait("moves", "a removed node stops", lambda: process.poll() is not None)
-    stage.record.observe("moves", "its status is 1", {"exit": 1}, {"exit": cluster.processes.pop(newcomer).returncode})
+    stage.record.observe("moves", "its status is 2", {"exit": 2}, {"exit": cluster.processes.pop(newcomer).returncode})
     _is_placed(stage, "moves", "nothing is left on it", lambda groups: not any(newcomer in each for each in groups.values()))
     _order(stage, "moves", "move", "auto", "--kernel", kernel)
 

@@ -1,6 +1,7 @@
 //! `crank`: runs, uses and audits Crankworks clusters. `docs/running.md` is its guide.
 
 mod actors;
+mod address;
 mod audit;
 mod authority;
 mod config_file;
@@ -8,6 +9,7 @@ mod deploy;
 mod dev;
 mod events;
 mod export;
+mod init;
 mod intervene;
 mod logging;
 mod node;
@@ -61,8 +63,10 @@ enum Command {
     /// Run a local cluster, one process a node, until interrupted. In an app's folder, deploy the
     /// app, and again whenever it is saved
     Dev(dev::Options),
-    /// Run one node
+    /// Run one node. It exits with status 2 if starting it again as it is would not help
     Node(Box<node::Options>),
+    /// Found a new cluster on nodes that wait for one. It changes nothing where one exists
+    Init(remote::Remote),
     /// Make the keys of a secure cluster
     #[command(subcommand)]
     Authority(authority::Command),
@@ -145,6 +149,7 @@ impl Command {
             Self::Simulate => test::simulate(),
             Self::Dev(options) => block_on(options.run(report)),
             Self::Node(options) => options.run(),
+            Self::Init(remote) => block_on(init::run(remote, report)),
             Self::Authority(command) => command.run(report),
             Self::Token(command) => block_on(command.run(report)),
             Self::Deploy(options) => block_on(options.run(report)),

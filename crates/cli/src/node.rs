@@ -8,6 +8,7 @@ use anyhow::Result;
 use crank_server::{Settings, StartError};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::address;
 use crate::logging::Logging;
 use crate::report::Usage;
 use crate::security::{SecurityFlags, SecurityLimits};
@@ -21,10 +22,15 @@ pub struct Options {
     /// A TOML file whose keys are the names of these flags. Flags and the environment win over it
     #[arg(long, env = "CRANK_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// A few nodes' peer addresses, the same for every node. The first founds the cluster
+    /// A few nodes' peer addresses, the same for every node, each written as that node advertises it
     #[arg(long, env = "CRANK_SEEDS", value_name = "HOST:PORT,..", required = true)]
-    #[arg(value_delimiter = ',', value_parser = address)]
+    #[arg(value_delimiter = ',', value_parser = address::dialled)]
     seeds: Vec<String>,
+    // Gains a start with no further command. Off because seeds that start without their disks would
+    // found an empty cluster. Set it only where the data does not matter. See journal/founding.md.
+    /// Found the cluster without waiting for `crank init`. For development and tests
+    #[arg(long, env = "CRANK_AUTO_INIT")]
+    auto_init: bool,
     /// How many kernels the cluster has. Fixed at its founding
     #[arg(long, env = "CRANK_KERNELS", value_name = "K")]
     kernels: u32,
@@ -49,22 +55,23 @@ pub struct Options {
     data_dir: PathBuf,
     /// Where to listen for clients
     #[arg(long, env = "CRANK_HTTP", value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
-    #[arg(value_parser = address)]
+    #[arg(value_parser = address::listened)]
     http: String,
     /// Where to listen for peers [default: --advertise, or 127.0.0.1:7501]
-    #[arg(long, env = "CRANK_PEER_LISTEN", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(long, env = "CRANK_PEER_LISTEN", value_name = "HOST:PORT")]
+    #[arg(value_parser = address::listened)]
     peer_listen: Option<String>,
     /// Where peers dial this node, and so who it is if its disk is lost [default: found out]
-    #[arg(long, env = "CRANK_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(long, env = "CRANK_ADVERTISE", value_name = "HOST:PORT", value_parser = address::dialled)]
     advertise: Option<String>,
     // Gains a way to peers through a proxy. Off because it needs the proxy's addresses. Set it when
     // peers cannot be dialled directly. No gain was measured, and there is no journal entry.
     /// Dial the second address to reach the node at the first, as through a proxy
     #[arg(long, env = "CRANK_VIA", value_name = "HOST:PORT=HOST:PORT,..")]
-    #[arg(value_delimiter = ',', value_parser = detour)]
+    #[arg(value_delimiter = ',', value_parser = address::detour)]
     via: Vec<(String, String)>,
     /// Where clients are told to find this node [default: from --http]
-    #[arg(long, env = "CRANK_NODE_URL")]
+    #[arg(long, env = "CRANK_NODE_URL", value_parser = address::url)]
     url: Option<String>,
     // Gains a key that outlasts the disk; no gain was measured. Off because a lost key is harmless.
     // Set it to spare auditors a new key after a disk is replaced. See journal/signatures.md.
@@ -105,6 +112,8 @@ impl Options {
                 let mut same = Command::new(std::env::current_exe()?);
                 Err(same.args(std::env::args_os().skip(1)).exec().into())
             }
+            // Supervisors are told not to restart a node that exits with this status.
+            Err(error) if error.is_permanent() => Err(Usage(error.to_string()).into()),
             served => Ok(served?),
         }
     }
@@ -116,6 +125,7 @@ impl Options {
             cluster: self.cluster,
             seeds: self.seeds,
             founders,
+            auto_init: self.auto_init,
             replicas: self.replicas.unwrap_or(default_replicas(founders)),
             advertise: self.advertise,
             via: self.via.into_iter().collect(),
@@ -143,18 +153,4 @@ impl Options {
 
 pub fn default_replicas(nodes: usize) -> usize {
     if nodes >= 3 { 3 } else { 1 }
-}
-
-fn address(text: &str) -> Result<String, String> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
-            Ok(text.to_owned())
-        }
-        _ => Err(format!("`{text}` is not HOST:PORT")),
-    }
-}
-
-fn detour(text: &str) -> Result<(String, String), String> {
-    let (to, by) = text.split_once('=').ok_or_else(|| format!("`{text}` has no `=`"))?;
-    Ok((address(to)?, address(by)?))
 }

@@ -113,6 +113,23 @@ impl Remote {
         Ok(self.url.clone().credentials(&credentials))
     }
 
+    /// Waits until one of the given nodes says that it is ready. That takes no token.
+    pub async fn until_ready(&self) -> Result<()> {
+        let nodes = self.config()?.nodes;
+        let is_ready = async |node: &Endpoint| {
+            let answer = tokio::time::timeout(8 * RETRY_PAUSE, node.get("/readyz")).await;
+            answer.is_ok_and(|answer| answer.is_ok_and(|it| it.status == 200))
+        };
+        let began = Instant::now();
+        for node in nodes.iter().cycle().take_while(|_| began.elapsed() < self.timeout()) {
+            if is_ready(node).await {
+                return Ok(());
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        anyhow::bail!("waited {} ms; the nodes' logs say why", self.timeout_ms)
+    }
+
     pub fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms)
     }

@@ -14,7 +14,7 @@ pub struct Report {
     pub json: bool,
 }
 
-/// The command line makes no sense. Exit status 2.
+/// The command line makes no sense, or a node can never run with it. Exit status 2.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Usage(pub String);

@@ -165,6 +165,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// Takes a flag that has no value out of a node's command, from its next start on.
+    pub fn remove_switch(&mut self, id: u64, flag: &str) -> Result<()> {
+        self.nodes.get_mut(&id).context("no such node")?.command.retain(|word| word != flag);
+        Ok(())
+    }
+
     /// Lets a node open only so many files, from its next start on.
     pub fn limit_open_files(&mut self, id: u64, files: u32) -> Result<()> {
         let command = &mut self.nodes.get_mut(&id).context("no such node")?.command;

@@ -111,7 +111,9 @@ fn exit_on_signals() -> Result<JoinSet<()>, StartError> {
 
 fn open(location: &str, settings: &Settings) -> Result<Export, StartError> {
     let refuse = |why: String| StartError::Settings(format!("cannot restore {location}: {why}"));
-    let export = Export::at(location).map_err(|error| refuse(error.to_string()))?;
+    // A store that cannot be read now may be back at the next start.
+    let unread = |error| StartError::Storage(format!("cannot restore {location}: {error}").into());
+    let export = Export::at(location).map_err(unread)?;
     let crank_kernel::Settings { kernels, key_window_ms, .. } = export.settings();
     if *export.settings() != settings.kernel {
         return Err(refuse(format!(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crank_kernel::{KernelId, Optimize, Sandbox};
 use crank_node::{Config, Event, ReplicaStatus, Shards};
-use crank_storage::{Claim, Folder, OnDamage};
+use crank_storage::{Claim, Folder, FolderError, LogError, OnDamage};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -114,10 +114,11 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
     let (peer_at, http_at) = (settings.peer_listen.clone(), settings.http_listen.clone());
     let peer_listener = listen::bind(&peer_at).await.and_then(listen::open);
     let peer_listener = peer_listener.map_err(cannot_listen("peers", &peer_at))?;
-    // Until the node has joined, clients had better find it closed and try another.
+    // While the node reads its disk, clients had better find it closed and try another.
     let http_socket = listen::bind(&http_at).await.map_err(cannot_listen("clients", &http_at))?;
-    let profile =
-        profile(&settings, peer_listener.local_addr()?, http_socket.local_addr()?).await?;
+    let http_address = http_socket.local_addr()?;
+    let mut http_socket = Some(http_socket);
+    let profile = profile(&settings, peer_listener.local_addr()?, http_address).await?;
     let seeds = settings.seeds.iter().map(|seed| settings.dial(seed).to_owned()).collect();
     let trust = Trust::load(&settings.security, &profile.url, seeds)?;
     if trust.as_ref().is_some_and(|it| !it.is_issuer()) && settings.seeds[0] == profile.peer {
@@ -128,7 +129,7 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
     let enrol = async {
         let port = (&peer_listener, trust.as_ref());
         let (mut membership, folder) =
-            Membership::establish(&settings, profile, claim, port).await?;
+            Membership::establish(&settings, profile, claim, port, &mut http_socket).await?;
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
@@ -140,6 +141,12 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
         () = &mut stop => return Ok(()),
     };
 
+    // A node that has waited for its cluster has used the port meanwhile.
+    let http_socket = match http_socket {
+        Some(unused) => Ok(unused),
+        None => listen::bind(&http_address.to_string()).await,
+    };
+    let http_socket = http_socket.map_err(cannot_listen("clients", &http_at))?;
     let peer_port = (peer_listener, runtimes.greetings.handle().clone());
     let (door, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
     // Not before: reading the disk can take long, and a request must not wait unseen meanwhile.
@@ -317,6 +324,20 @@ fn cannot_listen(whom: &'static str, address: &str) -> impl FnOnce(io::Error) ->
 }
 
 impl StartError {
+    /// Whether the node would fail in the same way again, until an operator changes its settings or its files.
+    pub fn is_permanent(&self) -> bool {
+        match self {
+            Self::Settings(_) | Self::Trust(_) | Self::Sandbox(_) => true,
+            Self::Refused(_) | Self::Dismissed(_) => true,
+            Self::Listen { .. } | Self::Again | Self::System(_) => false,
+            Self::Storage(error) => {
+                use FolderError::{Foreign, Nameless};
+                matches!(error.downcast_ref(), Some(Foreign(..) | Nameless(_)))
+                    || matches!(error.downcast_ref(), Some(LogError::Damaged(..)))
+            }
+        }
+    }
+
     pub(crate) fn storage(error: impl std::error::Error + Send + Sync + 'static) -> Self {
         Self::Storage(Box::new(error))
     }

@@ -17,6 +17,8 @@ pub struct Settings {
     pub seeds: Vec<String>,
     /// How many nodes must be ready before the cluster is founded.
     pub founders: usize,
+    /// Whether the first seed founds the cluster without being told to.
+    pub auto_init: bool,
     /// The `host:port` at which peers dial this node, unless it is to find that out itself.
     pub advertise: Option<String>,
     /// Addresses that this node dials instead of others, as behind a proxy.
@@ -139,7 +141,10 @@ impl Threads {
 impl Shape {
     /// Why no cluster can have this shape, if none can.
     pub fn check(&self) -> Result<(), String> {
-        if !(1..=self.founders).contains(&self.seeds.len()) {
+        let is_repeated = |seed: &&String| self.seeds.iter().filter(|it| it == seed).count() > 1;
+        if let Some(seed) = self.seeds.iter().find(is_repeated) {
+            Err(format!("--seeds names {seed} twice"))
+        } else if !(1..=self.founders).contains(&self.seeds.len()) {
             Err("a cluster needs a seed, and at least as many nodes as seeds".to_owned())
         } else if !(1..=crank_abi::SLOTS).contains(&self.kernel.kernels) {
             Err(format!("a cluster has 1 to {} kernels", crank_abi::SLOTS))

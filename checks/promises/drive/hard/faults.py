@@ -88,7 +88,7 @@ def return_a_replaced_machine(stage):
         return process.poll() is not None
 
     stage.wait("replaced", "the old machine ends", has_ended)
-    stage.record.observe("replaced", "it ends with an error", {"exit": 1}, {"exit": cluster.processes.pop(ghost).returncode})
+    stage.record.observe("replaced", "it ends with an error", {"exit": 2}, {"exit": cluster.processes.pop(ghost).returncode})
     del cluster.nodes[ghost]
     stage.heal()
     stage.recovered("replaced")

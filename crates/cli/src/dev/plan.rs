@@ -110,6 +110,7 @@ impl Plan {
             ] {
                 command.extend([flag.to_owned(), value]);
             }
+            command.push("--auto-init".to_owned());
             command.extend(options.allow_faults.then(|| "--allow-faults".to_owned()));
             if self.secure {
                 let secret = super::keys::join_secret(dir, id <= ISSUERS);

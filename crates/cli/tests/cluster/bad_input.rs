@@ -34,10 +34,10 @@ fn command_with(cluster: &Cluster, node: u64, changes: &[(&str, &str)]) -> Vec<S
 }
 
 #[track_caller]
-fn fails_saying(cluster: &Cluster, command: &[String], words: &[&str]) {
+fn fails_saying(cluster: &Cluster, command: &[String], status: i32, words: &[&str]) {
     let output = cluster.run(command).unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert_eq!(output.status.code(), Some(1), "{said}");
+    assert_eq!(output.status.code(), Some(status), "{said}");
     assert!(words.iter().all(|word| said.contains(word)) && !said.contains("panicked"), "{said}");
 }
 
@@ -182,14 +182,14 @@ fn a_data_folder_that_is_held_or_foreign_is_left_alone() {
     while_trading(|cluster| {
         let elsewhere = [("--http", "127.0.0.1:0"), ("--peer-listen", "127.0.0.1:0")];
         let folder = cluster.node(1).data_dir.display().to_string();
-        fails_saying(cluster, &command_with(cluster, 1, &elsewhere), &[&folder, "in use"]);
+        fails_saying(cluster, &command_with(cluster, 1, &elsewhere), 1, &[&folder, "in use"]);
 
         cluster.kill(&[1]).unwrap();
         let stranger = command_with(cluster, 1, &[("--cluster", "another")]);
-        fails_saying(cluster, &stranger, &[&folder, "cluster", "another"]);
+        fails_saying(cluster, &stranger, 2, &[&folder, "cluster", "another"]);
         let neighbour =
             command_with(cluster, 2, &[elsewhere[0], elsewhere[1], ("--data-dir", &folder)]);
-        fails_saying(cluster, &neighbour, &[&folder, "node"]);
+        fails_saying(cluster, &neighbour, 2, &[&folder, "node"]);
         cluster.restart(&[1]).unwrap();
     });
 }
@@ -201,13 +201,13 @@ fn a_port_in_use_is_named() {
         let node = cluster.node(1).clone();
         for address in [node.url.trim_start_matches("http://"), &node.peer] {
             let _squatter = TcpListener::bind(address).unwrap();
-            fails_saying(cluster, &node.command, &[address, "in use"]);
+            fails_saying(cluster, &node.command, 1, &[address, "in use"]);
         }
         cluster.restart(&[1]).unwrap();
 
         let port = cluster.node(2).url.rsplit(':').next().unwrap();
         let folder = cluster.folder().join("second").display().to_string();
         let dev = [&node.command[0], "dev", "--port", port, "--dir", &folder].map(str::to_owned);
-        fails_saying(cluster, &dev, &[port, "in use"]);
+        fails_saying(cluster, &dev, 1, &[port, "in use"]);
     });
 }

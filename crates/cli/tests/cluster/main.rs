@@ -21,6 +21,7 @@ mod events;
 mod examples;
 mod failing_disks;
 mod formats;
+mod founding;
 mod full_size;
 mod http;
 mod incidents;

@@ -46,7 +46,7 @@ fn a_disk_that_was_replaced_is_turned_away_even_by_peers_that_have_restarted() {
     let is_turned_away = |cluster: &Cluster| {
         let ran = cluster.run(&line).unwrap();
         let said = String::from_utf8_lossy(&ran.stderr).into_owned();
-        assert!(ran.status.code() == Some(1) && said.contains("has taken the place"), "{said}");
+        assert!(ran.status.code() == Some(2) && said.contains("has taken the place"), "{said}");
         said
     };
     is_turned_away(&cluster);

@@ -72,7 +72,7 @@ fn it_grows_from_five_nodes_to_nine_and_shrinks_back() {
 
     let again = cluster.run(&cluster.node(9).command).unwrap();
     let said = String::from_utf8_lossy(&again.stderr);
-    assert!(again.status.code() == Some(1) && said.contains("was removed"), "{said}");
+    assert!(again.status.code() == Some(2) && said.contains("was removed"), "{said}");
 }
 
 #[test]

@@ -32,6 +32,7 @@ mod stream;
 mod tokens;
 mod trace_context;
 mod traffic;
+mod waiting;
 
 use std::sync::Arc;
 
@@ -51,6 +52,7 @@ pub use self::guard::Guard;
 use self::guard::Pass;
 pub use self::offline::Offline;
 use self::route::Route;
+pub use self::waiting::Waiting;
 use crate::Settings;
 use crate::catalog::Catalog;
 use crate::cluster::control::Control;
@@ -114,6 +116,7 @@ fn routes() -> impl Iterator<Item = Route> {
         stream::routes,
         tokens::routes,
         traffic::routes,
+        waiting::routes,
     ];
     parts.into_iter().flat_map(|routes| routes())
 }

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::handshake::Hello;
 use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed, within};
 use crate::cluster::control::Latest;
-use crate::cluster::join::knock::{self, Knock, Member, Reception};
+use crate::cluster::join::knock::{self, Knock, Member, Purpose, Reception};
 use crate::cluster::survey::SQUAD;
 
 /// Between one node's calls on a seed, in a cluster of one squad. Wiped seeds wait several times as long
@@ -35,6 +35,7 @@ impl Peers {
             profile: profile.clone(),
             is_blank: false,
             member: Some(member),
+            purpose: Purpose::Visit,
             clock_ms: 0,
         };
         let call = async |seed: &str| {

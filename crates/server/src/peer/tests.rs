@@ -47,6 +47,7 @@ pub fn settings() -> Settings {
         cluster: name,
         seeds,
         founders: 3,
+        auto_init: false,
         advertise,
         via,
         url,

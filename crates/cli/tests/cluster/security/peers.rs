@@ -48,8 +48,9 @@ fn newcomer(cluster: &Cluster, secret: Option<&Path>) -> Command {
 }
 
 fn refusal_of(command: &mut Command) -> String {
+    let status = if command.get_args().next().unwrap() == "node" { 2 } else { 1 };
     let output = command.output().unwrap();
-    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert_eq!(output.status.code(), Some(status), "{output:?}");
     String::from_utf8(output.stderr).unwrap()
 }
 

@@ -1,4 +1,5 @@
-//! Finding out what others call this node, so that every node can be given the same command.
+//! Finding out what others call this node, so that every node can be given the same command, and
+//! refusing addresses at which it could never join.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -29,6 +30,45 @@ pub async fn own_address(seeds: &[String], listening: SocketAddr) -> io::Result<
     Ok(SocketAddr::new(ip, listening.port()).to_string())
 }
 
+/// Fails if the seeds are on other machines, and those could never dial this node at its address.
+pub async fn check_reachable<'a>(
+    own: &str,
+    listening: SocketAddr,
+    seeds: impl IntoIterator<Item = &'a str>,
+) -> Result<(), String> {
+    let resolve = async |address| Vec::from_iter(lookup_host(address).await.into_iter().flatten());
+    // A machine's own name often stands for loopback there, and for a real address everywhere else.
+    let is_own_name = own.parse::<SocketAddr>().is_err() && !own.starts_with("localhost:");
+    let ours = resolve(own).await;
+    let is_loopback = !ours.is_empty() && ours.iter().all(|it| it.ip().is_loopback());
+    if !is_loopback || (is_own_name && !listening.ip().is_loopback()) {
+        return Ok(());
+    }
+    for seed in seeds {
+        let theirs = resolve(seed).await;
+        let is_here = |it: &SocketAddr| UdpSocket::bind((it.ip(), 0)).is_ok();
+        if !theirs.is_empty() && !theirs.iter().any(is_here) {
+            return Err(format!(
+                "the seed {seed} is on another machine, and cannot reach this node at {own}, which \
+                 is a loopback address; give --peer-listen 0.0.0.0:{}, and no --advertise or one \
+                 that other machines can dial",
+                listening.port()
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a seed's address is the one on which this node serves clients.
+pub async fn check_not_http(seeds: &[String], http: SocketAddr) -> Result<(), String> {
+    match own_address(seeds, http).await {
+        Ok(seed) if seeds.contains(&seed) => Err(format!(
+            "the seed {seed} is this node's --http address; --seeds takes the ports for peers"
+        )),
+        _ => Ok(()),
+    }
+}
+
 /// Connecting a datagram socket only looks the route up. Nothing is sent.
 fn facing(other: SocketAddr) -> io::Result<IpAddr> {
     let any =
@@ -45,4 +85,19 @@ async fn a_seed_knows_itself_by_its_name_and_any_other_node_by_its_route() {
     assert_eq!(own(&seeds, "0.0.0.0:7501").await, "localhost:7501");
     assert_eq!(own(&seeds, "127.0.0.1:7502").await, "127.0.0.1:7502");
     assert_eq!(own(&seeds[1..], "0.0.0.0:7502").await.rsplit(':').next(), Some("7502"));
+}
+
+/// These checks only look at this machine's own addresses. Nothing is sent.
+#[tokio::test]
+async fn addresses_that_cannot_work_together_are_refused() {
+    let check = async |own, at: &str, seed| check_reachable(own, at.parse().unwrap(), [seed]).await;
+    let (near, far) = ("127.0.0.1:7502", "192.0.2.1:7501");
+    assert_eq!(check("127.0.0.1:7501", "127.0.0.1:7501", near).await, Ok(()));
+    assert_eq!(check("192.0.2.2:7501", "127.0.0.1:7501", far).await, Ok(()), "behind a proxy");
+    for (own, at) in [("127.0.0.1:7501", "127.0.0.1:7501"), ("localhost:7501", "0.0.0.0:7501")] {
+        assert!(check(own, at, far).await.unwrap_err().contains("--peer-listen"));
+    }
+    let http = "127.0.0.1:7401".parse().unwrap();
+    assert!(check_not_http(&["localhost:7401".into()], http).await.is_err());
+    assert!(check_not_http(&["localhost:7501".into()], http).await.is_ok());
 }

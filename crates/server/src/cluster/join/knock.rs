@@ -37,8 +37,20 @@ pub struct Knock {
     pub is_blank: bool,
     /// It is a member already, and only comes to say that its cluster runs, and where it is itself.
     pub member: Option<Member>,
+    pub purpose: Purpose,
     /// Its clock. [`at`] sets it.
     pub clock_ms: u64,
+}
+
+/// What a knock means to a node that has no cluster either. A member treats all alike.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Nothing beyond the knock itself.
+    Visit,
+    /// The caller waits to join, and knows the other by this address.
+    JoinAt(String),
+    /// The caller passes `crank init` on to the first seed.
+    Init,
 }
 
 /// A member that calls on a seed.
@@ -63,6 +75,8 @@ pub enum Reception {
     Later(String),
     /// It cannot be let in as it is.
     Refused(String),
+    /// The first seed founds the cluster, as it was asked to.
+    Founding,
 }
 
 /// The newcomer's side. A node that lacks the authority's key can welcome it only if `is_vouched` says so.

@@ -23,7 +23,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::CALLERS_MAX;
-use super::knock::{self, Knock, Reception};
+use super::knock::{self, Knock, Purpose, Reception};
+use crate::Settings;
 use crate::cluster::trust::{Clocks, Trust};
 use crate::listen::{accept, open_files_max};
 use crate::peer::handshake::{self, Greeting};
@@ -44,6 +45,9 @@ const GUESTS_MAX: usize = 4096;
 pub struct Lobby {
     ours: Knock,
     trust: Option<Arc<Trust>>,
+    /// What to dial to reach the first seed.
+    first_seed: String,
+    auto_init: bool,
     guests: watch::Sender<Guests>,
     places: Semaphore,
 }
@@ -56,13 +60,23 @@ struct Guests {
     was_called: bool,
     /// Those of them that can be believed, with their addresses.
     callers: Vec<(NodeId, String)>,
+    /// For how many pauses all the founders have been here.
+    calm_pauses: u32,
+    /// `crank init` was accepted. That lapses if a founder leaves before the next pause ends.
+    is_init_accepted: bool,
+    /// A seed's address that leads here, though this node advertises another.
+    alias: Option<String>,
+    /// What this node was last told where it knocked, in words.
+    answers: String,
 }
 
 impl Lobby {
-    pub fn new(ours: Knock, trust: Option<Arc<Trust>>) -> Self {
+    pub fn new(settings: &Settings, ours: Knock, trust: Option<Arc<Trust>>) -> Self {
         // No client is served yet, so the guests may have the clients' share of the files.
         let places = Semaphore::new(GUESTS_MAX.min(open_files_max() / 2));
-        Self { ours, trust, guests: watch::Sender::default(), places }
+        let (first_seed, auto_init) =
+            (settings.dial(&settings.seeds[0]).into(), settings.auto_init);
+        Self { ours, trust, first_seed, auto_init, guests: watch::Sender::default(), places }
     }
 
     /// Takes connections until it is dropped. Those that wait are then hung up on, and knock again.
@@ -103,14 +117,53 @@ impl Lobby {
         self.guests.borrow().callers.iter().any(|(node, _)| socket.is_held_by(Holder::Node(node.0)))
     }
 
-    /// Waits until the cluster can be founded, and makes its first map. Also gives the time by most clocks.
+    /// Keeps what this node was told elsewhere, for [`describe`](Self::describe).
+    pub fn note_answers(&self, answers: String) {
+        self.guests.send_modify(|guests| guests.answers = answers);
+    }
+
+    /// Fails if this node is a seed under another name, since the first seed would wait for that name for ever.
+    pub fn check_name(&self) -> Result<(), String> {
+        let (guests, own) = (self.guests.borrow(), &self.ours.profile.peer);
+        match &guests.alias {
+            Some(_) if guests.was_called => Ok(()),
+            Some(seed) if self.ours.shape.seeds.contains(own) => Err(format!(
+                "the seed {seed} leads to this node, which advertises itself as the seed {own}; \
+                 name each node once in --seeds, and give each its own --advertise"
+            )),
+            Some(seed) => Err(format!(
+                "the seed {seed} leads to this node, which advertises itself as {own}; start it \
+                 with --advertise {seed}, or write {own} in every node's --seeds"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Has the first seed found the cluster now, or says why it cannot. A refusal leaves nothing pending.
+    pub async fn init(&self) -> Result<(), String> {
+        let first = &self.ours.shape.seeds[0];
+        if *first == self.ours.profile.peer {
+            return self.check_init().map(|()| self.accept_init());
+        }
+        let knock = Knock { purpose: Purpose::Init, ..self.ours.clone() };
+        match knock::at(&self.first_seed, self.trust.as_deref(), &knock, |_| false).await {
+            Ok(Reception::Founding) => Ok(()),
+            Ok(Reception::Later(why) | Reception::Refused(why)) => Err(why),
+            Ok(_) => Err("the cluster exists, and this node is about to join it".to_owned()),
+            Err(error) => Err(format!("the first seed, {first}, cannot be asked: {error}")),
+        }
+    }
+
+    /// Waits until the cluster is to be founded, and makes its first map. Also gives the time by most clocks.
     pub async fn found(&self) -> (Map, u64) {
-        let mut calm = 0;
         let (founders, clocks) = loop {
             sleep(FOUNDING_PAUSE).await;
+            self.guests.send_modify(|guests| match self.can_found(guests) {
+                true => guests.calm_pauses = guests.calm_pauses.saturating_add(1),
+                false => (guests.calm_pauses, guests.is_init_accepted) = (0, false),
+            });
             let guests = self.guests.borrow();
-            calm = if self.can_found(&guests) { calm + 1 } else { 0 };
-            if calm >= FOUNDING_PAUSES {
+            if self.is_calm(&guests) && (self.auto_init || guests.is_init_accepted) {
                 let (now_ms, ahead) = (now_ms(), guests.waiting.values().map(|(_, ahead)| *ahead));
                 let clocks =
                     ahead.chain([0]).map(|ahead_ms| now_ms.saturating_add_signed(ahead_ms));
@@ -126,15 +179,49 @@ impl Lobby {
 
     /// What it waits for, in words.
     pub fn describe(&self) -> String {
-        let (shape, guests) = (&self.ours.shape, self.guests.borrow());
+        let guests = self.guests.borrow();
+        let advice = match self.ours.is_blank && !guests.was_called && !self.auto_init {
+            true => {
+                "; its data folder is empty, so run `crank init` if the cluster is new, and \
+                 otherwise check that the right disk is mounted"
+            }
+            false => "",
+        };
+        format!("{}{advice}{}", self.progress(&guests), guests.answers)
+    }
+
+    fn progress(&self, guests: &Guests) -> String {
+        let shape = &self.ours.shape;
         if guests.was_called && guests.callers.is_empty() {
             return "a member has called, but none has shown the current join secret".to_owned();
         }
-        if !self.may_found(&guests) {
+        if !self.may_found(guests) {
             return format!("no member has welcomed {} yet", self.ours.profile.peer);
         }
-        let (here, needed) = (self.founders(&guests).len(), shape.founders);
-        format!("{here} nodes are ready to found {shape}; it takes {needed}, every seed among them")
+        let founders = self.founders(guests);
+        let (here, needed) = (founders.len(), shape.founders);
+        let mut words = format!("{here} nodes are ready to found {shape}, and it takes {needed}");
+        for seed in shape.seeds.iter().filter(|seed| founders.iter().all(|it| it.peer != **seed)) {
+            words += &format!("; the seed {seed} is not among them");
+        }
+        words
+    }
+
+    fn check_init(&self) -> Result<(), String> {
+        let guests = self.guests.borrow();
+        if !self.may_found(&guests) {
+            Err("the first seed knows of a cluster that exists, and waits to join it".to_owned())
+        } else if !self.can_found(&guests) {
+            Err(format!("{}{}", self.progress(&guests), guests.answers))
+        } else if !self.is_calm(&guests) {
+            Err("the nodes first listen for three seconds for a cluster that exists".to_owned())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn accept_init(&self) {
+        self.guests.send_modify(|guests| guests.is_init_accepted = true);
     }
 
     async fn visit(self: Arc<Self>, tcp: TcpStream, mut seat: Seat, number: u64) {
@@ -153,6 +240,10 @@ impl Lobby {
             Greeting::Knock(knock) => {
                 let reception = self.seat(&mut stream, number, knock).await;
                 knock::answer(&mut stream, &reception).await;
+                // Only now, since founding hangs up on all guests.
+                if matches!(reception, Reception::Founding) {
+                    self.accept_init();
+                }
             }
             Greeting::Peer(_) | Greeting::Inquiry(_) => {}
         }
@@ -168,6 +259,23 @@ impl Lobby {
         if knock.shape != self.ours.shape {
             let (ours, theirs) = (&self.ours.shape, &knock.shape);
             return Reception::Later(format!("it would found {ours:?}, and this node {theirs:?}"));
+        }
+        match knock.purpose {
+            // The caller has checked the operator's token, and the join secret alone does not prove that.
+            Purpose::Init if self.trust.is_some() && !stream.is_issuers() => {
+                return Reception::Refused(
+                    "only a seed with the authority's key takes that".into(),
+                );
+            }
+            Purpose::Init => {
+                return self.check_init().map_or_else(Reception::Later, |()| Reception::Founding);
+            }
+            Purpose::JoinAt(name)
+                if name != self.ours.profile.peer && knock.shape.seeds.contains(&name) =>
+            {
+                self.guests.send_modify(|guests| guests.alias = Some(name));
+            }
+            Purpose::JoinAt(_) | Purpose::Visit => {}
         }
         if knock.is_blank {
             let guest = (knock.profile, knock.clock_ms.wrapping_sub(now_ms()).cast_signed());
@@ -204,6 +312,10 @@ impl Lobby {
             let is_here = |seed: &String| founders.iter().any(|founder| founder.peer == *seed);
             founders.len() >= shape.founders && shape.seeds.iter().all(is_here)
         }
+    }
+
+    fn is_calm(&self, guests: &Guests) -> bool {
+        guests.calm_pauses >= FOUNDING_PAUSES && self.can_found(guests)
     }
 
     /// In the order of their numbers to be: the seeds, and then the others as people would sort them.

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use crank_control::{Charter, Map, Profile};
 use crank_node::NodeId;
 use crank_storage::{Claim, Folder, FolderError, Identity, Memo};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 use super::address::own_address;
-use super::knock::{self, Knock, Member};
+use super::knock::{self, Knock, Member, Purpose};
 use crate::cluster::control::{Incarnation, Latest};
 use crate::cluster::trust::Trust;
 use crate::listen::accept;
@@ -77,12 +77,13 @@ async fn is_taken(
 }
 
 impl Membership {
-    /// Needs nobody's help if the folder has a map, however old.
+    /// Needs nobody's help if the folder has a map, however old. A node that must wait may take `http` meanwhile.
     pub async fn establish(
         settings: &Settings,
         profile: Profile,
         claim: Claim,
         port: (&TcpListener, Option<&Arc<Trust>>),
+        http: &mut Option<TcpSocket>,
     ) -> Result<(Self, Folder), StartError> {
         let (path, memo, is_blank) = (&settings.data_dir, claim.memo(), claim.is_blank());
         let failed = |error| StartError::storage(FolderError::Io(path.clone(), error));
@@ -90,9 +91,10 @@ impl Membership {
         let (me, map, last, latest): (NodeId, Map, Incarnation, Latest) = match remembered {
             Some(remembered) => remembered,
             None => {
-                let (shape, own) = (settings.shape(), profile.clone());
-                let knock = Knock { shape, profile: own, is_blank, member: None, clock_ms: 0 };
-                let (me, map, is_replacement) = super::join(settings, knock, port).await?;
+                let (shape, own, purpose) = (settings.shape(), profile.clone(), Purpose::Visit);
+                let knock =
+                    Knock { shape, profile: own, is_blank, member: None, purpose, clock_ms: 0 };
+                let (me, map, is_replacement) = super::join(settings, knock, port, http).await?;
                 let first = Incarnation::default().replaced(&profile.peer);
                 (me, map, Incarnation { is_replacement, ..first }, Latest::new())
             }
@@ -107,6 +109,7 @@ impl Membership {
                 profile: profile.clone(),
                 is_blank: false,
                 member,
+                purpose: Purpose::Visit,
                 clock_ms: 0,
             };
             if is_taken(settings, &knock, port).await {

@@ -2,11 +2,11 @@
 //!
 //! It [knocks](knock) at every seed, and at any member that happens to dial it. A member answers with
 //! the map and the node's number. Meanwhile it keeps a [lobby], where it hears the knocks of others.
-//! The first seed founds the cluster once every seed, and enough nodes in all, have waited in its lobby
-//! together for three seconds, and no member has called on any of them.
 //!
-//! So a wiped seed never founds a second cluster while any other seed has its disk, or is merely down,
-//! or while a member of the first can reach a seed.
+//! Empty folders do not tell a first start from one without the disks, so founding takes `crank init`. The
+//! first seed obeys it only once every seed, and enough nodes in all, have waited in its lobby together for
+//! three seconds, and no member has called on any of them. So not even that command founds a second cluster
+//! while any seed has its disk, or is merely down, or while a member of the first can reach a seed.
 
 mod address;
 mod comeback;
@@ -21,17 +21,18 @@ use std::time::Duration;
 use crank_control::Map;
 use crank_node::NodeId;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{Instant, interval_at, sleep};
 
 pub use self::comeback::dismissal;
-use self::knock::{Knock, Reception};
-use self::lobby::Lobby;
+use self::knock::{Knock, Purpose, Reception};
+pub use self::lobby::Lobby;
 pub use self::membership::{Membership, profile};
 use crate::cluster::trust::Trust;
+use crate::http::Waiting;
 use crate::peer::{PeerError, Socket};
 use crate::restoring::note_origin;
-use crate::{Settings, StartError};
+use crate::{Settings, StartError, listen};
 
 /// One seed usually answers at once, and spares the others sending a map too.
 const STAGGER: Duration = Duration::from_millis(50);
@@ -50,14 +51,31 @@ async fn join(
     settings: &Settings,
     ours: Knock,
     (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
+    http: &mut Option<TcpSocket>,
 ) -> Result<(NodeId, Map, bool), StartError> {
+    let dialled = settings.seeds.iter().map(|seed| settings.dial(seed));
+    let reachable = address::check_reachable(&ours.profile.peer, listener.local_addr()?, dialled);
+    reachable.await.map_err(StartError::Settings)?;
+    if let Some(http) = http {
+        let apart = address::check_not_http(&settings.seeds, http.local_addr()?);
+        apart.await.map_err(StartError::Settings)?;
+    }
     let others = settings.seeds.iter().filter(|seed| **seed != ours.profile.peer);
     let seeds: Vec<_> = others.cloned().collect();
-    let lobby = Arc::new(Lobby::new(ours.clone(), trust.cloned()));
+    let lobby = Arc::new(Lobby::new(settings, ours.clone(), trust.cloned()));
+    // The port stays closed if no `crank init` is to come, or the node has no certificate to show yet.
+    let takes_init = !settings.auto_init && trust.is_none_or(|it| it.is_issuer());
+    let http = http.take_if(|_| takes_init).map(listen::open).transpose()?;
+    let mut answering = std::pin::pin!(async {
+        let Some(http) = http else { return std::future::pending().await };
+        let hosts = settings.security.hosts_with(&ours.profile.url);
+        Waiting::new(Arc::clone(&lobby), trust.cloned(), hosts).serve(http).await
+    });
     let knock_after = async |pause, address: String| {
         sleep(pause).await;
         // A node that a member has called on stops offering to found a cluster.
-        let ours = Knock { is_blank: ours.is_blank && !lobby.was_called(), ..ours.clone() };
+        let is_blank = ours.is_blank && !lobby.was_called();
+        let ours = Knock { is_blank, purpose: Purpose::JoinAt(address.clone()), ..ours.clone() };
         let is_vouched = |answering: &Socket| lobby.vouches_for(answering);
         let reception = tokio::select! {
             said = knock::at(settings.dial(&address), trust.map(Arc::as_ref), &ours, is_vouched) => said,
@@ -79,6 +97,7 @@ async fn join(
     loop {
         tokio::select! {
             never = &mut hosting => match never {},
+            never = &mut answering => match never {},
             (map, now_ms) = &mut founding => return Ok((NodeId(1), note_origin(settings, map, now_ms)?, false)),
             address = lobby.caller(callers) => {
                 callers += 1;
@@ -90,12 +109,13 @@ async fn join(
                 let longer = (pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
                 let (said, is_refusal, pause) = match reception {
                     Ok(Reception::Welcome(node, map, is_known)) => return Ok((node, *map, is_known)),
-                    Ok(Reception::Again | Reception::Noted(_)) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
+                    Ok(Reception::Again | Reception::Noted(_) | Reception::Founding) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
                     Ok(Reception::Later(why)) => (why, false, longer),
                     Ok(Reception::Refused(why)) | Err(PeerError::Stranger(why)) => (why, true, longer),
                     Err(error) => (error.to_string(), false, longer),
                 };
                 heard.insert(address.clone(), (said, is_refusal));
+                lobby.note_answers(recount(&heard));
                 let refuses = |seed| heard.get(seed).is_some_and(|(_, is_refusal)| *is_refusal);
                 if is_refusal && !seeds.is_empty() && seeds.iter().all(refuses) {
                     return Err(StartError::Refused(recount(&heard)));
@@ -103,7 +123,9 @@ async fn join(
                 knocks.push(knock_after(pause, address));
             }
             _ = progress.tick() => {
-                let words = format!("waiting to join: {}{}", lobby.describe(), recount(&heard));
+                // Not at once: a cluster that exists welcomes a node under any name.
+                lobby.check_name().map_err(StartError::Settings)?;
+                let words = format!("waiting to join: {}", lobby.describe());
                 if warned.elapsed() >= WARNING_PAUSE {
                     warned = Instant::now();
                     tracing::warn!("{words}");

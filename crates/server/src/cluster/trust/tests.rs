@@ -121,6 +121,7 @@ async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
         profile: profile(9),
         is_blank: true,
         member: None,
+        purpose: knock::Purpose::Visit,
         clock_ms: 0,
     });
     assert!(seed.hears(&node, &seed.hello(2)).await && seed.hears(applicant, &knock).await);
@@ -141,7 +142,14 @@ async fn a_removed_node_neither_announces_a_move_nor_hears_of_others() {
         let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
         let incarnation = Incarnation::default().restarted("elsewhere:1");
         let member = Some(knock::Member { cluster: 7, node: NodeId(node), incarnation });
-        let knock = Knock { shape, profile: profile(node), is_blank: false, member, clock_ms: 0 };
+        let knock = Knock {
+            shape,
+            profile: profile(node),
+            is_blank: false,
+            member,
+            purpose: knock::Purpose::Visit,
+            clock_ms: 0,
+        };
         knock::receive(&control, &knock).await
     };
     assert!(matches!(announce(2).await, Reception::Noted(_)));

@@ -95,8 +95,7 @@ impl Guard {
 
 impl Tokens {
     fn pass(&self, headers: &HeaderMap, visit: &Visit) -> Result<Pass, ApiError> {
-        let absent = || unauthorized("no_token", "send `Authorization: Bearer TOKEN`");
-        let token = bearer(headers).ok_or_else(absent)?;
+        let token = bearer(headers).ok_or_else(no_token)?;
         if let Some(pass) = self.remembered.read().get(token) {
             return Ok(pass.clone());
         }
@@ -104,8 +103,7 @@ impl Tokens {
     }
 
     fn learn(&self, token: &str) -> Result<Pass, ApiError> {
-        let forged = || unauthorized("bad_token", "this cluster's authority did not sign that");
-        let grant = self.checker.check(token).ok_or_else(forged)?;
+        let grant = self.checker.check(token).ok_or_else(bad_token)?;
         let rate = grant.rate.or((grant.role != Role::Admin).then_some(self.rate));
         let allowance = Allowance::new(rate.map(|rate| (rate, self.account(&grant.principal))));
         let pass = Pass::new(grant, allowance, self.maps.clone());
@@ -134,6 +132,27 @@ impl Tokens {
 pub fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+/// Fails unless a request shows an admin's token. This is for a node with no map, which knows of no revocation.
+pub fn check_admin(checker: &TokenChecker, headers: &HeaderMap) -> Result<(), ApiError> {
+    let grant = checker.check(bearer(headers).ok_or_else(no_token)?).ok_or_else(bad_token)?;
+    if grant.expires_s <= crank_trust::now_ms() / 1000 {
+        return Err(token_expired());
+    }
+    pass::check_role(grant.role, Need::Administer)
+}
+
+fn no_token() -> ApiError {
+    unauthorized("no_token", "send `Authorization: Bearer TOKEN`")
+}
+
+fn bad_token() -> ApiError {
+    unauthorized("bad_token", "this cluster's authority did not sign that")
+}
+
+fn token_expired() -> ApiError {
+    unauthorized("token_expired", "this token has expired; get a new one")
 }
 
 fn unauthorized(code: &'static str, detail: &str) -> ApiError {

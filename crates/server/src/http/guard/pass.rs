@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::allowance::Allowance;
-use super::unauthorized;
+use super::{token_expired, unauthorized};
 use crate::cluster::trust::Triggers;
 use crate::http::error::ApiError;
 
@@ -68,9 +68,7 @@ impl Pass {
     /// Whether it is still good.
     pub fn check(&self) -> Result<(), ApiError> {
         match &self.0 {
-            Some(holder) if holder.time_left().is_zero() => {
-                Err(unauthorized("token_expired", "this token has expired; get a new one"))
-            }
+            Some(holder) if holder.time_left().is_zero() => Err(token_expired()),
             Some(holder) if holder.triggers.are_in(&holder.maps.borrow()) => {
                 Err(unauthorized("token_revoked", "this token was revoked"))
             }
@@ -95,14 +93,7 @@ impl Pass {
 
     /// Whether the role is good for something more than the route itself asks.
     pub fn meets(&self, need: Need) -> Result<(), ApiError> {
-        match self.grant() {
-            Some(Grant { role, .. }) if !need.roles().contains(role) => {
-                let roles: Vec<String> = need.roles().iter().map(Role::to_string).collect();
-                let detail = format!("this needs the role {}, not {role}", roles.join(" or "));
-                Err(Problem::new(Code::Forbidden, detail).into())
-            }
-            _ => Ok(()),
-        }
+        self.grant().map_or(Ok(()), |grant| check_role(grant.role, need))
     }
 
     /// Whether a scope takes in a method or view of an actor.
@@ -122,6 +113,15 @@ impl Pass {
     fn has_scope(&self, wanted: impl Fn(&Scope) -> bool) -> bool {
         self.grant().is_none_or(|grant| grant.scopes.iter().any(wanted))
     }
+}
+
+pub(super) fn check_role(role: Role, need: Need) -> Result<(), ApiError> {
+    if need.roles().contains(&role) {
+        return Ok(());
+    }
+    let roles: Vec<String> = need.roles().iter().map(Role::to_string).collect();
+    let detail = format!("this needs the role {}, not {role}", roles.join(" or "));
+    Err(Problem::new(Code::Forbidden, detail).into())
 }
 
 impl Holder {
