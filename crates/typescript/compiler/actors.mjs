@@ -3,6 +3,7 @@
 import ts from "typescript";
 import { Mistake, SDK } from "./complaints.mjs";
 import { docsOf, keySchemaOf, schemaOf, schemaOfFields, UNDEFINED } from "./schema.mjs";
+import { within } from "./syntax.mjs";
 
 const { ModifierFlags, SymbolFlags } = ts;
 
@@ -10,6 +11,11 @@ const { ModifierFlags, SymbolFlags } = ts;
 const SPLIT_ABOVE = 1000;
 /** The methods and maps that a type gains with an escrow. */
 const ESCROW_NAMES = ["escrow", "escrow_part", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds", "escrow_empty", "escrow_names", "escrow_heard"];
+const CHOOSE = `other deliveries run on this actor while this method waits, so it must have one of two marks, from "crankworks":
+    @isolated     if another delivery writes the actor after this method has read it, the method fails
+                  with a conflict at its next write, call, send, fetch, hold or apply. Choose this if in doubt.
+    @overlapping  it never meets a conflict. Choose this if many must run at once on one actor, and only if
+                  it relies on nothing that it read before an await and that may have changed since.`;
 
 /** Each has its class's `node`, its `fields`, the SDK's `description` of it, and its part of the `manifest`. */
 export function describeActors(checker, files, complaints) {
@@ -116,6 +122,9 @@ function describeClass(checker, node, complaints) {
   const { fields, tables, migrations } = describeState(checker, node, type, complaints);
   const describe = (member) => complaints.about(member, () => describeMethod(checker, member, type, isForeign));
   const methods = node.members.filter(ts.isMethodDeclaration).map(describe).filter(Boolean);
+  for (const member of isForeign ? [] : node.members.filter(ts.isMethodDeclaration)) {
+    complaints.about(member, () => checkOverlap(checker, member, methods.find((method) => method.node === member)));
+  }
   const needsArguments = node.members.find(ts.isConstructorDeclaration)?.parameters.some((it) => !checker.isOptionalParameter(it));
   if (needsArguments && !isForeign && !methods.some((method) => method.use === "creates")) {
     throw new Mistake(
@@ -145,7 +154,7 @@ function describeClass(checker, node, complaints) {
       state,
       tables,
       migrations,
-      methods: methods.map(({ name, use, takesArgument, argument, result }) => ({ name, use, takesArgument, argument, result })),
+      methods: methods.map(({ name, use, overlaps, takesArgument, argument, result }) => ({ name, use, overlaps, takesArgument, argument, result })),
     },
     manifest: {
       name,
@@ -228,6 +237,7 @@ function describeMethod(checker, node, actorType, isForeign) {
   if (view && (answersLater || use === "creates")) throw new Mistake("a view answers at once, from its own actor's state");
   if (use === "creates" && answersLater) throw new Mistake("a constructor makes the state in one crank: it cannot be `async`");
 
+  const overlaps = markOn(checker, node, "overlapping") !== undefined;
   const takesArgument = node.parameters.length > 0;
   const argument = takesArgument ? schemaOf(checker, [signature.getTypeParameterAtPosition(0)]) : UNDEFINED;
   const answerOf = (outcome) => (isUndone(outcome) ? [] : isForward(outcome) ? checker.getTypeArguments(outcome)[0] : outcome);
@@ -243,5 +253,32 @@ function describeMethod(checker, node, actorType, isForeign) {
     argument_schema: JSON.stringify(argument),
     result_schema: JSON.stringify(result),
   };
-  return { node, name, use, takesArgument, argument, result, manifest };
+  return { node, name, use, overlaps, takesArgument, argument, result, manifest };
+}
+
+/** A method that waits must say whether it may overlap with other deliveries. */
+function checkOverlap(checker, node, method) {
+  const marks = ["isolated", "overlapping"].filter((name) => markOn(checker, node, name));
+  if (marks.length > 1) throw new Mistake("a method is either `@isolated` or `@overlapping`");
+  if (method?.manifest.kind === "Update") {
+    if (marks.length === 0 && waits(checker, node)) throw new Mistake(CHOOSE);
+  } else if (marks.length > 0 && !["method", "internal"].some((name) => markOn(checker, node, name))) {
+    throw new Mistake(`only a \`@method\` or an \`@internal\` takes \`@${marks[0]}\`: remove it`);
+  }
+}
+
+/** Whether a method returns a promise or a call, or leaves work behind: it makes a promise, or a function that it calls does. */
+function waits(checker, method) {
+  const returned = checker.getSignatureFromDeclaration(method).getReturnType();
+  if (checker.getAwaitedType(returned) !== returned) return true;
+  const reached = new Set([method]);
+  for (const code of reached) {
+    if (within(code, (it) => ts.isFunctionLike(it) && has(it, ModifierFlags.Async), true).length > 0) return true;
+    for (const call of within(code, ts.isCallExpression, true)) {
+      if (checker.getTypeAtLocation(call).symbol?.name === "Promise") return true;
+      const callee = checker.getResolvedSignature(call)?.declaration;
+      if (callee?.body && !callee.getSourceFile().fileName.startsWith(SDK)) reached.add(callee);
+    }
+  }
+  return false;
 }

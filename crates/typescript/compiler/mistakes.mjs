@@ -1,12 +1,10 @@
 // What type-checks, but would lose a write or a message.
 //
-// These look only at the text, so they can be evaded. A stale write that gets past them still meets `copies.mjs`,
-// or else `sdk/runtime/state.ts`, which has it throw.
+// These look only at the text, so they can be evaded. At run time, a write to an old object of the state throws, and an
+// `@isolated` method cannot act on a stale value.
 
 import ts from "typescript";
 import { isOurs } from "./actors.mjs";
-import { findStaleCopies } from "./copies.mjs";
-import { Source } from "./flow/source.mjs";
 import { leadsTo, memberOf, STALE, targetOf, within } from "./syntax.mjs";
 
 const { SyntaxKind } = ts;
@@ -31,7 +29,6 @@ export function findMistakes(program, files, actors, complaints) {
     findUnsentByName(checker, call, complaints);
   }
   const waiting = files.flatMap((file) => within(file, (it) => it.body && within(it.body, ts.isAwaitExpression).length > 0, true));
-  const source = new Source(program, files, actors);
   for (const actor of actors) {
     const { node, fields, methods, description } = actor;
     const tables = new Set(description.tables.map((table) => table.name));
@@ -41,8 +38,8 @@ export function findMistakes(program, files, actors, complaints) {
     for (const { body } of waiting) {
       findStaleWrites(state, body, complaints);
       findStaleAliases(state, body, complaints);
+      findStoredGetters(state, body, complaints);
     }
-    if (!description.isForeign) findStaleCopies(source, actor, complaints);
     const isEscrow = (it) => ts.isPropertyAccessExpression(it) && isOurs(checker.getSymbolAtLocation(it), "escrow");
     for (const use of description.splitAbove === undefined ? within(node, isEscrow, true) : []) {
       complaints.add(use, "this type has no escrow: mark its class `@actor({ split: true })`");
@@ -149,6 +146,17 @@ function findStaleWrites({ fields, tables, isActor }, body, complaints) {
     if (stale) {
       complaints.add(stale, `${STALE}, and \`${stale.getText()}\` is read before this one: await into a \`const\` first`);
     }
+  }
+}
+
+/** An object whose getter would be stored. `sdk/runtime/freeze.ts` would refuse it at the next wait. */
+function findStoredGetters({ checker, fields, isActor }, body, complaints) {
+  const isField = (node) => fields.has(memberOf(node, isActor)?.name.text);
+  const stored = (node) => (isField(targetOf(node)) ? node.right && [node.right] : ts.isCallExpression(node) && isField(node.expression) && [...node.arguments]);
+  for (const value of within(body, stored, true).flatMap(stored)) {
+    const declared = checker.getContextualType(value)?.getNonNullableType();
+    const getter = checker.getTypeAtLocation(value).getProperties().find((it) => it.flags & ts.SymbolFlags.Accessor && declared?.getProperty(it.name));
+    if (getter) complaints.add(value, `\`${getter.name}\` is a getter, so a change to it after an \`await\` would not be stored: put a plain copy of this object in the field`);
   }
 }
 

@@ -7,6 +7,7 @@ import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
 import { branchId, homeId } from "./runtime/branch.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
+import { noteRead } from "./runtime/isolation.ts";
 import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
@@ -64,6 +65,7 @@ export const ctx = {
 
   /** Whether the actor has state: it was constructed, or its type needs no constructor. */
   get exists(): boolean {
+    noteRead();
     return state.isStored() || !current().type.isConstructed || (state.isBranch() && !current().type.hasHeardOfDestroy!());
   },
 

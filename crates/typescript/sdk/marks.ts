@@ -1,4 +1,6 @@
-// The marks on classes and methods. `crank build` reads them in the source; at run time they do nothing.
+// The marks on classes and methods. `crank build` reads them in the source.
+
+import { isolate } from "./runtime/isolation.ts";
 
 type Class = abstract new (...parameters: any[]) => object;
 type ClassMark = (marked: Class) => void;
@@ -40,6 +42,25 @@ export const method: MethodMark = mark;
 
 /** Only the app's actors may call this; with `@internal("trip")`, only those of the types named. */
 export const internal: MethodMark & ((...types: string[]) => MethodMark) = mark;
+
+/**
+ * For a method that waits. If another delivery writes the actor after this method has read it, the method fails with a
+ * conflict at its next write, call, send, fetch, hold or apply. Choose this if in doubt.
+ */
+export const isolated: MethodMark = (_owner, _name, method) => {
+  const handler = method.value;
+  // The mark also holds where an overlapping method calls this one as a plain function.
+  method.value = function (this: unknown, argument: unknown) {
+    isolate();
+    return handler.call(this, argument);
+  };
+};
+
+/**
+ * For a method that waits, and never meets a conflict. Choose this if many must run at once on one actor, and only if it
+ * relies on nothing that it read before an await and that may have changed since.
+ */
+export const overlapping: MethodMark = mark;
 
 /** This only reads, so clients can run it without a batch. */
 export const view: MethodMark = mark;

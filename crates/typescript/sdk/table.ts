@@ -1,10 +1,8 @@
 // Ordered maps that live on the host, so that a crank costs only the rows that it touches.
 
 import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
-import { digest } from "./runtime/engine.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
-import { ABSENT } from "./runtime/readings.ts";
-import { changes, checkAlive, isRewritten, isWatched, mayBeRewritten, noteChange, rowsRead, rowsWritten } from "./runtime/state.ts";
+import { changes, checkAlive, noteChange } from "./runtime/state.ts";
 import * as wire from "./runtime/wire.ts";
 
 type KeyPart = string | number | bigint | boolean;
@@ -28,11 +26,6 @@ export interface Range<K> {
 const FIRST_PAGE_ROWS = 4;
 const LARGEST_PAGE_ROWS = 256;
 
-/** The digest of the stored value that has just been passed over. A view has no use for it. */
-function digestSince(start: number): string {
-  return isWatched() ? digest(start, wire.at - start) : ABSENT;
-}
-
 /**
  * An ordered map, as a field of an actor: `items = new Table<string, u64>()`.
  *
@@ -49,9 +42,7 @@ export class Table<K extends Key, V> {
     const start = this.begin(wire.Ask.Get, key);
     wire.ask(start);
     const value = wire.readByte() === 1 ? readStored(this.valueCodec, this.name) : undefined;
-    const read = wire.at === start + 1 ? ABSENT : digestSince(start + 1);
     wire.seek(start);
-    this.watch(key, read);
     return value;
   }
 
@@ -61,15 +52,12 @@ export class Table<K extends Key, V> {
     wire.ask(start);
     const isThere = wire.readByte() === 1;
     wire.seek(start);
-    // That there is no row is all there is to see of it.
-    if (!isThere) this.watch(key, ABSENT);
     return isThere;
   }
 
   /** Writes a row, over any that has the same key. */
   set(key: K, value: V): void {
     checkAlive();
-    this.checkWrite(key, false);
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(1);
     writeValue(this.valueCodec, value, "row");
@@ -79,7 +67,6 @@ export class Table<K extends Key, V> {
 
   /** Removes a row, if it is there. */
   delete(key: K): void {
-    this.checkWrite(key, true);
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(0);
     wire.tell(start);
@@ -93,14 +80,9 @@ export class Table<K extends Key, V> {
     return value;
   }
 
-  /** The rows in a range. Each is as it stands when it is reached, whatever was written or awaited before. */
-  entries(range?: Range<K>): Generator<[K, V], void, undefined> {
-    return this.scan(range, true);
-  }
-
   /** The keys in a range. */
   keys(range?: Range<K>): IteratorObject<K, undefined> {
-    return this.scan(range, false).map(([key]) => key);
+    return this.entries(range).map(([key]) => key);
   }
 
   /** The values in a range. */
@@ -112,37 +94,8 @@ export class Table<K extends Key, V> {
     return this.entries();
   }
 
-  /** The digest of a row as it is now. */
-  private look(key: K): string {
-    const start = this.begin(wire.Ask.Get, key);
-    wire.ask(start);
-    const isThere = wire.readByte() === 1;
-    if (isThere) wire.skip(wire.readVarint());
-    const now = isThere ? digestSince(start + 1) : ABSENT;
-    wire.seek(start);
-    return now;
-  }
-
-  /** Notes that the handler has seen a row's value. */
-  private watch(key: K, read: string): void {
-    if (isWatched()) rowsRead.note(this.nameOf(key), read);
-  }
-
-  private checkWrite(key: K, isRemoval: boolean): void {
-    const kept = (Array.isArray(key) ? [...key] : key) as K;
-    const name = this.nameOf(key), look = () => this.look(kept);
-    rowsRead.checkWrite(name, isRemoval, look);
-    if (!isRemoval && isRewritten(this.name)) rowsRead.note(name, look);
-    if (!mayBeRewritten(this.name) || rowsRead.has(name)) return;
-    rowsWritten.checkWrite(name, isRemoval, look);
-    if (!isRemoval) rowsWritten.note(name, look);
-  }
-
-  private nameOf(key: K): string {
-    return `${this.name}[${Array.isArray(key) ? key.map((part) => JSON.stringify(String(part))) : key}]`;
-  }
-
-  private *scan(range: Range<K> = {}, givesValues: boolean): Generator<[K, V], void, undefined> {
+  /** The rows in a range. Each is as it stands when it is reached, whatever was written or awaited before. */
+  *entries(range: Range<K> = {}): Generator<[K, V], void, undefined> {
     const codec = this.keyCodec;
     const prefix = range.under === undefined ? undefined : keyBytes(codec, [range.under], 1);
     let from = range.from === undefined ? (prefix ?? []) : keyBytes(codec, range.from);
@@ -152,14 +105,13 @@ export class Table<K extends Key, V> {
     }
     const reverse = range.reverse ?? false;
     for (let limit = FIRST_PAGE_ROWS, more = true; more; ) {
-      const rows: [K, V, string][] = [];
+      const rows: [K, V][] = [];
       more = this.readPage(from, until, reverse, limit, rows);
       limit = Math.min(limit * 2, LARGEST_PAGE_ROWS);
       const readAt = changes;
       let last: number[] = [];
-      for (const [key, value, read] of rows) {
+      for (const [key, value] of rows) {
         last = keyBytes(codec, key);
-        if (givesValues) this.watch(key, read);
         yield [key, value];
         if (changes !== readAt) {
           [more, limit] = [true, 1];
@@ -172,7 +124,7 @@ export class Table<K extends Key, V> {
   }
 
   /** Says whether the range holds further rows. */
-  private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V, string][]) {
+  private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V][]) {
     const start = wire.begin(wire.Ask.Range);
     wire.writeString(this.name);
     wire.writeBytes(from);
@@ -183,8 +135,7 @@ export class Table<K extends Key, V> {
     wire.ask(start);
     for (let count = wire.readVarint(); count > 0; count--) {
       wire.readVarint();
-      const key = this.keyCodec.read(), valueAt = wire.at;
-      rows.push([key, readStored(this.valueCodec, this.name), digestSince(valueAt)]);
+      rows.push([this.keyCodec.read(), readStored(this.valueCodec, this.name)]);
     }
     const more = wire.readByte() === 1;
     wire.seek(start);

@@ -29,6 +29,8 @@
   (import "engine" "JS_NewUint8Array" (func $JS_NewUint8Array (param i32 i32 i32 i32 i32 i32) (result i64)))
   (import "engine" "JS_NewStringLen" (func $JS_NewStringLen (param i32 i32 i32) (result i64)))
   (import "engine" "JS_ToCStringLen2" (func $JS_ToCStringLen2 (param i32 i32 i64 i32) (result i32)))
+  (import "engine" "JS_WriteObject" (func $JS_WriteObject (param i32 i32 i64 i32) (result i32)))
+  (import "engine" "js_free" (func $js_free (param i32 i32)))
   (import "engine" "JS_FreeCString" (func $JS_FreeCString (param i32 i32)))
 
   ;; Our variables are in memory, since memory is all that the snapshot keeps.
@@ -44,10 +46,8 @@
   (global $NO_NAME i32 (i32.const 0x120078))  ;; an empty C string
   (global $LISTS i32 (i32.const 0x120080))    ;; the first free block of each size
   (global $LISTS_BYTES i32 (i32.const 448))
-  (global $IV i32 (i32.const 0x120240))       ;; the digest's first state, of 64 bytes
-  (global $SIGMA i32 (i32.const 0x120280))    ;; its ten orders of words, of 16 bytes each
-  (global $HASH i32 (i32.const 0x120320))     ;; its state, of 64
-  (global $BLOCK i32 (i32.const 0x120360))    ;; its input, of 128
+  (global $SEEN i32 (i32.const 0x120240))     ;; the engine's encoding of what `$js_has_changed` last saw
+  (global $SEEN_BYTES i32 (i32.const 0x120244))
 
   ;; Room for the largest entry, and after it for the largest ask or answer. See `sdk/runtime/wire.ts`.
   (global $WIRE i32 (i32.const 0x120400))
@@ -67,7 +67,7 @@
   ;; C's function pointers. They follow the engine's own.
   (table 1036 funcref)
   (elem (i32.const 1024) $calloc $malloc $free $realloc $usable_size)
-  (elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_digest)
+  (elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_has_changed)
   (elem (i32.const 1035) $on_rejection)
   (global $ALLOCATOR i32 (i32.const 1024))
   (global $NATIVES i32 (i32.const 1029))
@@ -94,7 +94,6 @@
   (func (export "crank_boot") (param $manifest_bytes i32) (param $script_bytes i32)
     (local $script i32) (local $value i64) (local $index i32)
     (call $initialize)
-    (call $lay_constants)
     (i32.store (global.get $TOP) (global.get $HEAP))
     (i32.store (global.get $MANIFEST) (call $receive (local.get $manifest_bytes)))
     (i32.store (global.get $MANIFEST_BYTES) (local.get $manifest_bytes))
@@ -219,128 +218,19 @@
       (br_if $each (i32.gt_s (local.get $ran) (i32.const 0))))
     (select (global.get $EXCEPTION) (global.get $UNDEFINED) (local.get $ran)))
 
-  ;; ---- The digest: BLAKE2b with 32 bytes of output (RFC 7693) ----
-
-  ;; Each byte loses its top bit, so that the result is a text. That leaves 224 bits.
-  (func $js_digest (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
-    (local $at i32) (local $left i32) (local $bytes i32) (local $text i64)
-    (local.set $at (i32.add (global.get $WIRE) (i32.load (local.get $arguments))))
-    (local.set $left (local.tee $bytes (i32.load offset=8 (local.get $arguments))))
-    (memory.copy (global.get $HASH) (global.get $IV) (i32.const 64))
-    (i64.store (global.get $HASH) (i64.xor (i64.load (global.get $IV)) (i64.const 0x01010020)))
-    (loop $each
-      (if (i32.gt_u (local.get $left) (i32.const 128)) (then
-        (memory.copy (global.get $BLOCK) (local.get $at) (i32.const 128))
-        (local.set $at (i32.add (local.get $at) (i32.const 128)))
-        (local.set $left (i32.sub (local.get $left) (i32.const 128)))
-        (call $compress (i32.sub (local.get $bytes) (local.get $left)) (i64.const 0))
-        (br $each))))
-    (memory.fill (global.get $BLOCK) (i32.const 0) (i32.const 128))
-    (memory.copy (global.get $BLOCK) (local.get $at) (local.get $left))
-    (call $compress (local.get $bytes) (i64.const -1))
-    (local.set $at (global.get $HASH))
-    (loop $each
-      (i64.store (local.get $at) (i64.and (i64.load (local.get $at)) (i64.const 0x7f7f7f7f7f7f7f7f)))
-      (br_if $each (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 8))) (global.get $BLOCK))))
-    (local.set $text (call $JS_NewStringLen (local.get $context) (global.get $HASH) (i32.const 32)))
-    ;; Or the hash and the block would be saved with a task.
-    (memory.fill (global.get $HASH) (i32.const 0) (i32.const 192))
-    (local.get $text))
-
-  ;; Mixes $BLOCK into $HASH. A call for each step would nearly double the fuel, so a round is written out.
-  ;; An offset cannot be named: the large one is $BLOCK.
-  (func $compress (param $bytes i32) (param $is_last i64)
-    (local $round i32) (local $order i32)
-    (local $a0 i64) (local $a1 i64) (local $a2 i64) (local $a3 i64) (local $b0 i64) (local $b1 i64) (local $b2 i64) (local $b3 i64)
-    (local $c0 i64) (local $c1 i64) (local $c2 i64) (local $c3 i64) (local $d0 i64) (local $d1 i64) (local $d2 i64) (local $d3 i64)
-    (local.set $a0 (i64.load (global.get $HASH))) (local.set $a1 (i64.load offset=8 (global.get $HASH)))
-    (local.set $a2 (i64.load offset=16 (global.get $HASH))) (local.set $a3 (i64.load offset=24 (global.get $HASH)))
-    (local.set $b0 (i64.load offset=32 (global.get $HASH))) (local.set $b1 (i64.load offset=40 (global.get $HASH)))
-    (local.set $b2 (i64.load offset=48 (global.get $HASH))) (local.set $b3 (i64.load offset=56 (global.get $HASH)))
-    (local.set $c0 (i64.load (global.get $IV))) (local.set $c1 (i64.load offset=8 (global.get $IV)))
-    (local.set $c2 (i64.load offset=16 (global.get $IV))) (local.set $c3 (i64.load offset=24 (global.get $IV)))
-    (local.set $d0 (i64.xor (i64.load offset=32 (global.get $IV)) (i64.extend_i32_u (local.get $bytes))))
-    (local.set $d2 (i64.xor (i64.load offset=48 (global.get $IV)) (local.get $is_last)))
-    (local.set $d1 (i64.load offset=40 (global.get $IV))) (local.set $d3 (i64.load offset=56 (global.get $IV)))
-    (loop $each
-      (local.set $order (i32.add (global.get $SIGMA) (i32.shl (i32.rem_u (local.get $round) (i32.const 10)) (i32.const 4))))
-      (local.set $a0 (i64.add (i64.add (local.get $a0) (local.get $b0)) (i64.load offset=0x120360 (i32.load8_u offset=0 (local.get $order)))))
-      (local.set $d0 (i64.rotr (i64.xor (local.get $d0) (local.get $a0)) (i64.const 32)))
-      (local.set $b0 (i64.rotr (i64.xor (local.get $b0) (local.tee $c0 (i64.add (local.get $c0) (local.get $d0)))) (i64.const 24)))
-      (local.set $a0 (i64.add (i64.add (local.get $a0) (local.get $b0)) (i64.load offset=0x120360 (i32.load8_u offset=1 (local.get $order)))))
-      (local.set $d0 (i64.rotr (i64.xor (local.get $d0) (local.get $a0)) (i64.const 16)))
-      (local.set $b0 (i64.rotr (i64.xor (local.get $b0) (local.tee $c0 (i64.add (local.get $c0) (local.get $d0)))) (i64.const 63)))
-      (local.set $a1 (i64.add (i64.add (local.get $a1) (local.get $b1)) (i64.load offset=0x120360 (i32.load8_u offset=2 (local.get $order)))))
-      (local.set $d1 (i64.rotr (i64.xor (local.get $d1) (local.get $a1)) (i64.const 32)))
-      (local.set $b1 (i64.rotr (i64.xor (local.get $b1) (local.tee $c1 (i64.add (local.get $c1) (local.get $d1)))) (i64.const 24)))
-      (local.set $a1 (i64.add (i64.add (local.get $a1) (local.get $b1)) (i64.load offset=0x120360 (i32.load8_u offset=3 (local.get $order)))))
-      (local.set $d1 (i64.rotr (i64.xor (local.get $d1) (local.get $a1)) (i64.const 16)))
-      (local.set $b1 (i64.rotr (i64.xor (local.get $b1) (local.tee $c1 (i64.add (local.get $c1) (local.get $d1)))) (i64.const 63)))
-      (local.set $a2 (i64.add (i64.add (local.get $a2) (local.get $b2)) (i64.load offset=0x120360 (i32.load8_u offset=4 (local.get $order)))))
-      (local.set $d2 (i64.rotr (i64.xor (local.get $d2) (local.get $a2)) (i64.const 32)))
-      (local.set $b2 (i64.rotr (i64.xor (local.get $b2) (local.tee $c2 (i64.add (local.get $c2) (local.get $d2)))) (i64.const 24)))
-      (local.set $a2 (i64.add (i64.add (local.get $a2) (local.get $b2)) (i64.load offset=0x120360 (i32.load8_u offset=5 (local.get $order)))))
-      (local.set $d2 (i64.rotr (i64.xor (local.get $d2) (local.get $a2)) (i64.const 16)))
-      (local.set $b2 (i64.rotr (i64.xor (local.get $b2) (local.tee $c2 (i64.add (local.get $c2) (local.get $d2)))) (i64.const 63)))
-      (local.set $a3 (i64.add (i64.add (local.get $a3) (local.get $b3)) (i64.load offset=0x120360 (i32.load8_u offset=6 (local.get $order)))))
-      (local.set $d3 (i64.rotr (i64.xor (local.get $d3) (local.get $a3)) (i64.const 32)))
-      (local.set $b3 (i64.rotr (i64.xor (local.get $b3) (local.tee $c3 (i64.add (local.get $c3) (local.get $d3)))) (i64.const 24)))
-      (local.set $a3 (i64.add (i64.add (local.get $a3) (local.get $b3)) (i64.load offset=0x120360 (i32.load8_u offset=7 (local.get $order)))))
-      (local.set $d3 (i64.rotr (i64.xor (local.get $d3) (local.get $a3)) (i64.const 16)))
-      (local.set $b3 (i64.rotr (i64.xor (local.get $b3) (local.tee $c3 (i64.add (local.get $c3) (local.get $d3)))) (i64.const 63)))
-      (local.set $a0 (i64.add (i64.add (local.get $a0) (local.get $b1)) (i64.load offset=0x120360 (i32.load8_u offset=8 (local.get $order)))))
-      (local.set $d3 (i64.rotr (i64.xor (local.get $d3) (local.get $a0)) (i64.const 32)))
-      (local.set $b1 (i64.rotr (i64.xor (local.get $b1) (local.tee $c2 (i64.add (local.get $c2) (local.get $d3)))) (i64.const 24)))
-      (local.set $a0 (i64.add (i64.add (local.get $a0) (local.get $b1)) (i64.load offset=0x120360 (i32.load8_u offset=9 (local.get $order)))))
-      (local.set $d3 (i64.rotr (i64.xor (local.get $d3) (local.get $a0)) (i64.const 16)))
-      (local.set $b1 (i64.rotr (i64.xor (local.get $b1) (local.tee $c2 (i64.add (local.get $c2) (local.get $d3)))) (i64.const 63)))
-      (local.set $a1 (i64.add (i64.add (local.get $a1) (local.get $b2)) (i64.load offset=0x120360 (i32.load8_u offset=10 (local.get $order)))))
-      (local.set $d0 (i64.rotr (i64.xor (local.get $d0) (local.get $a1)) (i64.const 32)))
-      (local.set $b2 (i64.rotr (i64.xor (local.get $b2) (local.tee $c3 (i64.add (local.get $c3) (local.get $d0)))) (i64.const 24)))
-      (local.set $a1 (i64.add (i64.add (local.get $a1) (local.get $b2)) (i64.load offset=0x120360 (i32.load8_u offset=11 (local.get $order)))))
-      (local.set $d0 (i64.rotr (i64.xor (local.get $d0) (local.get $a1)) (i64.const 16)))
-      (local.set $b2 (i64.rotr (i64.xor (local.get $b2) (local.tee $c3 (i64.add (local.get $c3) (local.get $d0)))) (i64.const 63)))
-      (local.set $a2 (i64.add (i64.add (local.get $a2) (local.get $b3)) (i64.load offset=0x120360 (i32.load8_u offset=12 (local.get $order)))))
-      (local.set $d1 (i64.rotr (i64.xor (local.get $d1) (local.get $a2)) (i64.const 32)))
-      (local.set $b3 (i64.rotr (i64.xor (local.get $b3) (local.tee $c0 (i64.add (local.get $c0) (local.get $d1)))) (i64.const 24)))
-      (local.set $a2 (i64.add (i64.add (local.get $a2) (local.get $b3)) (i64.load offset=0x120360 (i32.load8_u offset=13 (local.get $order)))))
-      (local.set $d1 (i64.rotr (i64.xor (local.get $d1) (local.get $a2)) (i64.const 16)))
-      (local.set $b3 (i64.rotr (i64.xor (local.get $b3) (local.tee $c0 (i64.add (local.get $c0) (local.get $d1)))) (i64.const 63)))
-      (local.set $a3 (i64.add (i64.add (local.get $a3) (local.get $b0)) (i64.load offset=0x120360 (i32.load8_u offset=14 (local.get $order)))))
-      (local.set $d2 (i64.rotr (i64.xor (local.get $d2) (local.get $a3)) (i64.const 32)))
-      (local.set $b0 (i64.rotr (i64.xor (local.get $b0) (local.tee $c1 (i64.add (local.get $c1) (local.get $d2)))) (i64.const 24)))
-      (local.set $a3 (i64.add (i64.add (local.get $a3) (local.get $b0)) (i64.load offset=0x120360 (i32.load8_u offset=15 (local.get $order)))))
-      (local.set $d2 (i64.rotr (i64.xor (local.get $d2) (local.get $a3)) (i64.const 16)))
-      (local.set $b0 (i64.rotr (i64.xor (local.get $b0) (local.tee $c1 (i64.add (local.get $c1) (local.get $d2)))) (i64.const 63)))
-      (br_if $each (i32.lt_u (local.tee $round (i32.add (local.get $round) (i32.const 1))) (i32.const 12))))
-    (i64.store (global.get $HASH) (i64.xor (i64.load (global.get $HASH)) (i64.xor (local.get $a0) (local.get $c0))))
-    (i64.store offset=8 (global.get $HASH) (i64.xor (i64.load offset=8 (global.get $HASH)) (i64.xor (local.get $a1) (local.get $c1))))
-    (i64.store offset=16 (global.get $HASH) (i64.xor (i64.load offset=16 (global.get $HASH)) (i64.xor (local.get $a2) (local.get $c2))))
-    (i64.store offset=24 (global.get $HASH) (i64.xor (i64.load offset=24 (global.get $HASH)) (i64.xor (local.get $a3) (local.get $c3))))
-    (i64.store offset=32 (global.get $HASH) (i64.xor (i64.load offset=32 (global.get $HASH)) (i64.xor (local.get $b0) (local.get $d0))))
-    (i64.store offset=40 (global.get $HASH) (i64.xor (i64.load offset=40 (global.get $HASH)) (i64.xor (local.get $b1) (local.get $d1))))
-    (i64.store offset=48 (global.get $HASH) (i64.xor (i64.load offset=48 (global.get $HASH)) (i64.xor (local.get $b2) (local.get $d2))))
-    (i64.store offset=56 (global.get $HASH) (i64.xor (i64.load offset=56 (global.get $HASH)) (i64.xor (local.get $b3) (local.get $d3)))))
-
-  (func $lay_constants
-    (i64.store offset=0 (global.get $IV) (i64.const 0x6a09e667f3bcc908)) (i64.store offset=8 (global.get $IV) (i64.const 0xbb67ae8584caa73b))
-    (i64.store offset=16 (global.get $IV) (i64.const 0x3c6ef372fe94f82b)) (i64.store offset=24 (global.get $IV) (i64.const 0xa54ff53a5f1d36f1))
-    (i64.store offset=32 (global.get $IV) (i64.const 0x510e527fade682d1)) (i64.store offset=40 (global.get $IV) (i64.const 0x9b05688c2b3e6c1f))
-    (i64.store offset=48 (global.get $IV) (i64.const 0x1f83d9abfb41bd6b)) (i64.store offset=56 (global.get $IV) (i64.const 0x5be0cd19137e2179))
-    (call $lay_order (i32.const 0) (i64.const 0x0123456789abcdef)) (call $lay_order (i32.const 1) (i64.const 0xea489fd61c02b753))
-    (call $lay_order (i32.const 2) (i64.const 0xb8c052fdae367194)) (call $lay_order (i32.const 3) (i64.const 0x7931dcbe265a40f8))
-    (call $lay_order (i32.const 4) (i64.const 0x905724afe1bc683d)) (call $lay_order (i32.const 5) (i64.const 0x2c6a0b834d75fe19))
-    (call $lay_order (i32.const 6) (i64.const 0xc51fed4a0763928b)) (call $lay_order (i32.const 7) (i64.const 0xdb7ec13950f4862a))
-    (call $lay_order (i32.const 8) (i64.const 0x6fe9b308c2d714a5)) (call $lay_order (i32.const 9) (i64.const 0xa2847615fb9e3cd0)))
-
-  ;; Each digit names a word of the block. It is kept as that word's offset.
-  (func $lay_order (param $round i32) (param $digits i64)
-    (local $at i32)
-    (local.set $at (i32.add (global.get $SIGMA) (i32.shl (local.get $round) (i32.const 4))))
-    (loop $each
-      (local.set $digits (i64.rotl (local.get $digits) (i64.const 4)))
-      (i64.store8 (local.get $at) (i64.shl (i64.and (local.get $digits) (i64.const 15)) (i64.const 3)))
-      (br_if $each (i32.and (local.tee $at (i32.add (local.get $at) (i32.const 1))) (i32.const 15)))))
+  (func $js_has_changed (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
+    (local $old i32) (local $new i32) (local $bytes i32) (local $is_same i32)
+    (if (i64.ne (i64.load (local.get $arguments)) (global.get $UNDEFINED)) (then
+      (if (local.tee $new (call $JS_WriteObject (local.get $context) (global.get $SCRATCH) (i64.load (local.get $arguments)) (i32.const 0)))
+        (then (local.set $bytes (i32.load (global.get $SCRATCH))))
+        (else (call $JS_FreeValue (local.get $context) (call $JS_GetException (local.get $context)))))))
+    (if (local.tee $old (i32.load (global.get $SEEN))) (then
+      (if (i32.eq (local.get $bytes) (i32.load (global.get $SEEN_BYTES))) (then
+        (local.set $is_same (i32.eqz (call $memcmp (local.get $old) (local.get $new) (local.get $bytes))))))
+      (call $js_free (local.get $context) (local.get $old))))
+    (i32.store (global.get $SEEN) (local.get $new))
+    (i32.store (global.get $SEEN_BYTES) (local.get $bytes))
+    (i64.or (global.get $FALSE) (i64.extend_i32_u (i32.eqz (local.get $is_same)))))
 
   ;; ---- The allocator ----
   ;;

@@ -1,6 +1,6 @@
 // An order takes stock, money and a courier, in that order, or gives back whatever it took.
 
-import { actor, ctx, ensure, internal, method, type u32, type u64, view } from "crankworks";
+import { actor, ctx, ensure, internal, method, overlapping, type u32, type u64, view } from "crankworks";
 import { Item } from "./item.ts";
 
 interface Wish {
@@ -31,7 +31,7 @@ export class Order {
   state: Status = "new";
 
   /** Each step names what takes it back. If any throws, those that took effect are undone before the client hears of it. */
-  @method async place({ item, count, card, address }: Wish): Promise<{ paid: u64; tracking: string }> {
+  @method @overlapping async place({ item, count, card, address }: Wish): Promise<{ paid: u64; tracking: string }> {
     ensure(this.state === "new", `order ${ctx.id} is already ${this.state}`);
     const [order, me, stock] = [ctx.id, ctx.me(Order), ctx.actor(Item, item)];
     this.state = "placing";
@@ -70,7 +70,7 @@ export class Order {
    * It names the order and not the charge, since it must work even if the charge's answer never came. Should it
    * fail, the order is `stalled`, and `crank incidents` shows an operator this call, to be tried again.
    */
-  @internal("order") async revoke(collection: string): Promise<void> {
+  @internal("order") @overlapping async revoke(collection: string): Promise<void> {
     const response = await ctx.fetch(`${collection}/${encodeURIComponent(ctx.id)}`, { method: "DELETE" });
     ensure(response.ok, `${collection} would not revoke order ${ctx.id}: ${response.status}`);
   }

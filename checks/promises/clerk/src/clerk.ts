@@ -1,7 +1,7 @@
 // The teller's twin in TypeScript. It also keeps its tallies in records with number keys, and
 // returns from some handlers while their work goes on.
 
-import { actor, ctx, ensure, internal, method, Table, type u32, view } from "crankworks";
+import { actor, ctx, ensure, internal, method, overlapping, Table, type u32, view } from "crankworks";
 
 interface Plan {
   tag: string;
@@ -28,14 +28,14 @@ const TALLIES_PER_PAGE = 200;
 export class Clerk {
   counts = new Table<string, Record<u32, u32>>();
 
-  @method async run(plan: Plan): Promise<void> {
+  @method @overlapping async run(plan: Plan): Promise<void> {
     this.count(tagOf(plan), DONE);
     ctx.undo(ctx.me(Clerk).revert(toSend({ ...plan, parts: [] })));
     const rest = this.finish(plan);
     if (plan.parts.length !== 1) await rest;
   }
 
-  @internal("clerk") async revert(plan: Plan): Promise<void> {
+  @internal("clerk") @overlapping async revert(plan: Plan): Promise<void> {
     this.count(tagOf(plan), UNDONE);
     for (const part of plan.parts) await ctx.actor(Clerk, part.to).revert(toSend(part.plan));
   }

@@ -8,6 +8,7 @@ use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
 use crate::network::Weather::{Calm, Stormy};
 use crate::puppets::stage;
+use crate::typescript::build_project;
 
 const NAP_MS: u64 = 10_000;
 
@@ -140,4 +141,40 @@ fn of_tasks_that_race_no_two_succeed_on_the_same_reading() {
         assert!(readings.iter().copied().eq(0..cluster.count(&a)), "{readings:?}");
         cluster.assert_replays(3);
     }
+}
+
+/// The ways are in `crates/typescript/tests/probe/src/tally.ts`.
+#[test]
+fn the_same_holds_in_typescript() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let mut run = |method: &str, way: &str, meanwhile: &str| {
+        let tally = format!("tally/{method}-{way}-{meanwhile}");
+        let ticket = cluster.start(&tally, method, &way);
+        cluster.call(&tally, meanwhile, &()).bytes();
+        assert!(cluster.fate(ticket).is_open(), "{tally}");
+        cluster.pass_time(1_000_000);
+        match cluster.wait(ticket) {
+            Fate::Finished(Finished { outcome: Outcome::Returned(_), .. }) => None,
+            Fate::Finished(Finished { outcome: Outcome::Stalled(why), .. }) => Some(why.kind),
+            fate => Some(fate.failure().kind),
+        }
+    };
+    let conflict = Some(FailureKind::Conflict);
+    let ways = "number maximum member row copy refill ifAbsent ifUnset scanned savedAgain \
+                ifExists caught calls sends holds applies deposits";
+    for way in ways.split(' ') {
+        assert_eq!(run("alone", way, "change"), conflict, "{way}");
+        assert_eq!(run("alone", way, "earn"), None, "{way}");
+        assert_eq!(run("together", way, "change"), None, "{way}");
+    }
+    for way in ["number", "member", "row"] {
+        assert_eq!(run("alone", way, "end"), conflict, "{way}");
+        assert_eq!(run("callsAlone", way, "change"), conflict, "{way}");
+        assert_eq!(run("unmarked", way, "change"), conflict, "{way}");
+    }
+    for way in ["readsLate", "onlyReads", "endsHold"] {
+        assert_eq!(run("alone", way, "change"), None, "{way}");
+    }
+    cluster.assert_replays(50);
 }

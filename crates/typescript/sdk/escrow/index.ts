@@ -9,6 +9,7 @@ import { type Amounts, type Escrow, type Hold, Refusal } from "../escrow.ts";
 import { ensure } from "../failure.ts";
 import { fail } from "../runtime/blame.ts";
 import { branchOf, homeId } from "../runtime/branch.ts";
+import { checkConflict } from "../runtime/isolation.ts";
 import { types } from "../runtime/registry.ts";
 import { scene } from "../runtime/scene.ts";
 import { Ask, begin, tell } from "../runtime/wire.ts";
@@ -32,7 +33,7 @@ const LATENESS_MS_MAX = 30_000;
 /** Gives a type that was just registered its escrow. */
 export function addEscrow(actorType: string): void {
   const type = types.get(actorType)!;
-  const common = { actorType, use: "none", takesArgument: true } as const;
+  const common = { actorType, use: "none", overlaps: true, takesArgument: true } as const;
   type.methods.set(store.METHOD, { ...common, name: store.METHOD, argument: MESSAGE, result: VERDICT, handler: hear });
   type.methods.set(VIEW, { ...common, name: VIEW, argument: NOTHING, result: ANY_STATUS, handler: showStatus });
   type.escrow = escrow;
@@ -230,6 +231,7 @@ function pauseMs(beganMs: number): number {
 
 /** Everything is checked before the first write, since a handler may catch the exception and go on. */
 function checked(amounts: Amounts): Changes {
+  checkConflict();
   const changes: Changes = [];
   for (const asset of Object.keys(amounts)) {
     const given = amounts[asset], change = Number.isSafeInteger(given) ? BigInt(given) : given;

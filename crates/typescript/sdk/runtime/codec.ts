@@ -310,7 +310,7 @@ function list(itemAt: (index: number) => Codec, fixedLength?: number): Codec {
       const length = items.length, inner = deeper(depth);
       checkLength(length);
       cbor.writeHead(Major.Array, length);
-      if (scene.onMember) for (let index = 0; index < length; index++) scene.onMember(items, index, itemAt(index));
+      if (scene.onMember) for (let index = 0; index < length; index++) scene.onMember(items, index);
       let index = 0;
       try {
         for (; index < length; index++) itemAt(index).write(items[index], inner);
@@ -357,7 +357,7 @@ function record(member: Codec, checkName?: (name: string) => void): Codec {
     },
     write(value, depth) {
       if (Object.prototype.toString.call(value) !== "[object Object]") throw unfit(value, "plain data");
-      if (scene.onMember) for (const name of Object.keys(value)) scene.onMember(value, name, member);
+      if (scene.onMember) for (const name of Object.keys(value)) scene.onMember(value, name);
       const names = Object.keys(value).filter((name) => value[name] !== undefined), inner = deeper(depth);
       cbor.writeHead(Major.Map, names.length);
       kept += names.length;
@@ -404,7 +404,7 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
       if (typeof value !== "object" || value === null || Array.isArray(value)) throw unfit(value, "an object");
       const extra = isExact ? Object.keys(value).find((name) => !named.has(name) && value[name] !== undefined) : undefined;
       if (extra !== undefined) throw new Misfit(`unknown field \`${extra}\``);
-      if (scene.onMember) for (let each = 0; each < count; each++) scene.onMember(value, members[each].name, members[each].codec);
+      if (scene.onMember) for (let each = 0; each < count; each++) scene.onMember(value, members[each].name);
       const inner = deeper(depth);
       let present = count, index = 0;
       for (let each = 0; each < optional.length; each++) if (value[optional[each].name] === undefined) present--;

@@ -5,7 +5,7 @@ import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readStored, readValue, writeValue } from "./codec.ts";
 import { drain } from "./engine.ts";
-import { checkGetters, watchGetters } from "./getters.ts";
+import { isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
@@ -76,6 +76,7 @@ export function onCrank(entryLength: number): Status {
     } else {
       deliver();
       seek(end);
+      watch();
       state.reload();
     }
     drain();
@@ -97,7 +98,9 @@ function start(end: number): void {
   const argument = readArgument();
   seek(end);
 
-  const { use, handler } = method;
+  const { use, overlaps, handler } = method;
+  // A method with no mark can wait only in a way that the build does not see, such as inside a package.
+  if (!overlaps) isolate();
   if (use === "creates") {
     state.create(construct.bind(undefined, argument));
   } else {
@@ -133,15 +136,15 @@ function readArgument(): unknown {
 function finish(): Status {
   // Work that failed unseen would leave the rest of this crank half done.
   if (unhandled.size > 0) failWith(unhandled.values().next().value);
-  checkGetters();
   // Whatever the handler began runs to its end, as it would anywhere else, and only then is the caller answered.
   const waits = !hasEnded || hasWorkLeft();
-  if (method.use !== "reads") waits ? watchGetters(state.save) : state.save();
+  if (method.use !== "reads") state.save(waits);
   if (waits) {
     if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");
     if (result instanceof Undone) fail("panic", "`ctx.undone` was returned while other work was under way: await that first");
     if (hasEnded && !(result instanceof Ending)) result = new Held(result);
     state.release();
+    watch();
     wipe();
     return Status.Waiting;
   }

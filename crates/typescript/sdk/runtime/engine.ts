@@ -7,7 +7,7 @@ declare const __engine: [
   writeText: (start: number, text: string) => number,
   same: (start: number, other: number, length: number) => boolean,
   drain: () => void,
-  digest: (start: number, length: number) => string,
+  hasChanged: (value: object | undefined) => boolean,
 ];
 
 /** For each line of the script, `column:place` for each part of it that is the app's own, with tabs between. */
@@ -25,7 +25,10 @@ export const writeText = __engine[3];
 export const same = __engine[4];
 /** Runs promises' reactions until there are none. */
 export const drain = __engine[5];
-/** A cryptographic hash of a run of bytes, as 32 characters. */
-export const digest = __engine[6];
+/**
+ * Whether a value differs, in depth, from the one that this was last given. One with a getter or a function in it always
+ * does. The engine compares them itself, for a small part of the fuel that encoding takes. `undefined` frees its copy.
+ */
+export const hasChanged = __engine[6];
 
 export const sourceLines = __sourceLines();

@@ -19,7 +19,7 @@ export interface Description {
   splitAbove?: number;
   state: Exclude<Schema, true>;
   tables: { name: string; key: Schema; value: Schema }[];
-  methods: { name: string; use: Use; takesArgument: boolean; argument: Schema; result: Schema; rewrites?: string[]; mayRewrite?: string[] }[];
+  methods: { name: string; use: Use; overlaps: boolean; takesArgument: boolean; argument: Schema; result: Schema }[];
   migrations: { table?: string; step: number; before: Schema; after: Schema }[];
 }
 
@@ -36,7 +36,7 @@ export interface ActorType {
   /** The same for whether a branch knows that its actor is gone. */
   hasHeardOfDestroy?: () => boolean;
   readonly state: Codec;
-  readonly fields: Map<string, Codec>;
+  readonly fields: Set<string>;
   /** What a stored actor is read into. It is made when the app is built, so that it takes no room in a task. */
   readonly blank: Watched;
   readonly tables: string[];
@@ -47,10 +47,8 @@ export interface ActorType {
 export interface Method extends Target {
   readonly use: Use;
   readonly takesArgument: boolean;
-  /** The fields and tables to which it writes a value of its own, and after a wait the same again. */
-  readonly rewrites?: string[];
-  /** Those to which it does so under keys that may all differ, as in a load of any size. */
-  readonly mayRewrite?: string[];
+  /** Whether it is marked `@overlapping`. */
+  readonly overlaps: boolean;
   readonly handler: Function;
 }
 
@@ -90,7 +88,6 @@ export function register(actorClass: Class, description: Description): void {
     }
     Object.defineProperty(prototype, name, { get: () => table, set });
   }
-  const field = ([name, schema]: [string, Schema]) => [name, compile(schema === true ? true : { ...schema, $defs: state.$defs })] as const;
   types.set(name, {
     name,
     class: actorClass,
@@ -98,7 +95,7 @@ export function register(actorClass: Class, description: Description): void {
     splitAbove: description.splitAbove,
     escrow: undefined,
     state: compile(state),
-    fields: new Map(Object.entries(state.properties ?? {}).map(field)),
+    fields: new Set(Object.keys(state.properties ?? {})),
     blank: watched(Object.create(prototype)),
     tables: tables.map((table) => table.name),
     methods,

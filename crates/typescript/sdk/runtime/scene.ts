@@ -1,6 +1,5 @@
 // What the host said about the crank that is running.
 
-import type { Codec } from "./codec.ts";
 import type { ActorType } from "./registry.ts";
 import { outsideDelivery } from "./wire.ts";
 
@@ -12,7 +11,7 @@ export const scene = {
   callerType: undefined as string | undefined,
   callerName: "",
   /** While this is set, it is shown each member and item that is encoded. */
-  onMember: undefined as ((holder: object, name: string | number, codec: Codec) => void) | undefined,
+  onMember: undefined as ((holder: object, name: string | number) => void) | undefined,
 };
 
 export function current(what = "`ctx`"): typeof scene {

@@ -5,7 +5,7 @@
 // One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
 // so a getter that asks while a value is being written does no harm.
 
-import { askHost, bytes, digest, readText, writeText } from "./engine.ts";
+import { askHost, bytes, readText, writeText } from "./engine.ts";
 
 /** In the order of `crank_abi::Ask`. */
 export const enum Ask {
@@ -39,6 +39,8 @@ export const enum Ask {
   Name,
   Total,
   Totals,
+  Watch,
+  CheckConflict,
 }
 
 /** The glue sets this byte when the engine reads the time. */
@@ -178,36 +180,18 @@ export function begin(ask?: Ask): number {
   return at++;
 }
 
-/** While this is set, an ask that it has seen gets the answer that it got then, and the host is told nothing. */
-let answers: Map<string, any> | undefined;
-/** Every draw is the same ask, so they are told apart by their order. */
-let draws = 0;
-
-export function answerFrom(earlier: Map<string, any> | undefined): void {
-  answers = earlier;
-  draws = 0;
-}
-
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
 export function ask(start: number): void {
   checkRoom(start);
-  const end = start + (answers === undefined ? askHost(start, at - start) : askOnce(start, answers));
+  const end = start + askHost(start, at - start);
   seek(end);
   seek(start);
-}
-
-function askOnce(start: number, answers: Map<string, Uint8Array>): number {
-  const question = bytes[start] === Ask.Random ? `draw ${draws++}` : digest(start, at - start);
-  const answer = answers.get(question) ?? bytes.slice(start, start + askHost(start, at - start));
-  answers.set(question, answer);
-  bytes.set(answer, start);
-  return answer.length;
 }
 
 /** Puts an ask that has no answer. */
 export function tell(start: number): void {
   checkRoom(start);
-  if (answers === undefined) askHost(start, at - start);
+  askHost(start, at - start);
   if (at > reached) reached = at;
   at = start;
 }

@@ -1,7 +1,7 @@
 // What would lose a write or a message. Each `error:` is part of what must be said of its line, and of
 // the other lines nothing may be said.
 
-import { actor, ctx, method, Table, type u64, view } from "crankworks";
+import { actor, ctx, method, overlapping, Table, type u64, view } from "crankworks";
 
 async function charge(till: Till): Promise<void> {
   till.cash += await ctx.actor(Till, "other").price(); // error: `till.cash` is read before this one
@@ -17,7 +17,7 @@ export class Till {
     return this.cash;
   }
 
-  @method async stale(): Promise<void> {
+  @method @overlapping async stale(): Promise<void> {
     const other = ctx.actor(Till, "other");
     this.cash += await other.price(); // error: `this.cash` is read before this one
     this.cash = this.cash + (await other.price()); // error: await into a `const` first
@@ -34,7 +34,7 @@ export class Till {
     }
   }
 
-  @method async inPatterns(): Promise<void> {
+  @method @overlapping async inPatterns(): Promise<void> {
     const { sales, cash, owed } = this;
     const [first] = this.sales;
     const [...copy] = this.sales;
@@ -44,55 +44,19 @@ export class Till {
     owed.set(String(copy.length), cash);
   }
 
-  @method async copied(): Promise<void> {
-    const old = this.sales[0].amount;
-    this.sales[0].amount = old + 1n;
-    await ctx.sleep(1);
-    this.sales[0].amount = old + 1n; // error: `old` is stale here: read `this.sales[0].amount` again
-    this.sales[0].amount = this.sales[0].amount + old;
-    this.sales[1].amount = old;
-  }
-
-  private counted(): u64 {
-    return this.cash;
-  }
-
-  @method async readInVain(): Promise<void> {
-    const { cash } = this;
-    const more = cash + 1n, counted = this.counted(), debt = this.owed.get("a") ?? 0n;
-    let sum = 0n;
-    sum += this.cash;
-    const { amount } = this.sales[0];
-    const debts = [...this.owed.entries()], sale = { ...this.sales[0] };
-    await ctx.sleep(1);
-    console.log(this.counted(), this.owed.get("a"));
-    this.cash = more; // error: `more` is stale here: read `this.cash` again
-    this.cash = counted + 1n; // error: `counted` is stale here
-    this.cash = sum; // error: `sum` is stale here
-    this.sales[0].amount = amount + 1n; // error: `amount` is stale here
-    this.sales[0].amount = sale.amount + 1n; // error: `sale.amount` is stale here
-    this.owed.set("count", BigInt(debts.length));
-    for (const [name] of debts) this.owed.set(name, BigInt(name.length));
-    this.owed.set("a", debt + 1n); // error: read `this.owed.get("a")` again
-    for (const [name, owed] of debts) this.owed.set(name, owed + 1n); // error: `owed` is stale here
-    for (const [name, owed] of debts) this.owed.set(name, this.owed.get(name)! - owed);
-    const now = this.cash;
-    this.cash = now - cash;
-  }
-
-  @method async compared(): Promise<void> {
+  @method @overlapping async compared(): Promise<void> {
     const old = this.sales[0].amount;
     await ctx.sleep(1);
     if (this.sales[0].amount === old) this.sales[0].amount = old + 1n;
   }
 
-  @method async answered(): Promise<void> {
+  @method @overlapping async answered(): Promise<void> {
     const price = await ctx.actor(Till, String(this.cash)).price();
     await ctx.sleep(1);
     if (price > this.cash) this.cash = price;
   }
 
-  @method async waitsElsewhere(): Promise<void> {
+  @method @overlapping async waitsElsewhere(): Promise<void> {
     const sale = this.sales[0], old = this.sales[0].amount;
     if (old === 0n) return await ctx.sleep(1);
     if (old === 1n) {
@@ -115,7 +79,7 @@ export class Till {
     all.forEach((call) => call.send());
   }
 
-  @method dropped(): void {
+  @method @overlapping dropped(): void {
     ctx.me(Till).stale(); // error: a call does nothing by itself
     ctx.sleep(1); // error: `await` it
     void ctx.me(Till).stale(); // error: a call does nothing by itself
@@ -139,7 +103,7 @@ export class Till {
     this.cash++; // error: a view only reads
   }
 
-  @method async fine(): Promise<void> {
+  @method @overlapping async fine(): Promise<void> {
     const other = ctx.actor(Till, "other");
     const sale = this.sales[0];
     sale.amount = 1n;

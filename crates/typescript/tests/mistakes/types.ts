@@ -1,7 +1,7 @@
 // What TypeScript itself refuses. Each `error:` is part of what must be said of its line.
 
 import { readFileSync } from "node:fs"; // error: actors have no files
-import { actor, ctx, method, type u64 } from "crankworks";
+import { actor, ctx, method, overlapping, type u64 } from "crankworks";
 
 @actor
 export class Till {
@@ -11,7 +11,7 @@ export class Till {
     return (this.cash += amount);
   }
 
-  @method async misuse(): Promise<void> {
+  @method @overlapping async misuse(): Promise<void> {
     await ctx.actor(Till, "other").add("five"); // error: not assignable to parameter of type 'u64'
     await ctx.actor(Till, "other").add(5); // error: write `5n`
     await ctx.actor(Till, "other").subtract(5n); // error: 'subtract' does not exist

@@ -135,7 +135,7 @@ fn to_store_the_same_values_with_other_bytes_is_no_effect() {
     let module = load(&probe(), Optimize::None);
     let asks = |root| Delivery::start("tally.idle", &root, NONE).run(&module).asks;
     let is_bookkeeping = |ask: &[u8]| matches!(postcard::from_bytes(ask), Ok(Ask::Bookkeeping(_)));
-    let asks = asks(json!({"count": 1, "names": [], "retired": 2}));
+    let asks = asks(json!({"count": 1, "names": [], "dials": [], "retired": 2}));
     let stores = asks.iter().position(|it| matches!(postcard::from_bytes(it), Ok(Ask::SetRoot(_))));
     assert!(stores.is_some_and(|at| at > 0 && is_bookkeeping(&asks[at - 1])));
 }
@@ -210,7 +210,7 @@ fn a_write_to_an_actor_that_its_handler_has_destroyed_fails() {
 #[test]
 fn a_new_object_cannot_be_assigned_over_an_actor_with_a_table() {
     let module = load(&probe(), Optimize::None);
-    for root in [NONE, &json!({"count": 1, "names": []})] {
+    for root in [NONE, &json!({"count": 1, "names": [], "dials": []})] {
         let run = Delivery::start("tally.resets", root, NONE).run(&module);
         assert!(run.result().unwrap_err().message.contains("delete its rows"));
     }

@@ -4,9 +4,9 @@
 mod actor;
 mod deliveries;
 mod errands;
+mod frozen;
 mod messages;
 mod post;
 mod rig;
-mod stale;
 mod twins;
 mod values;

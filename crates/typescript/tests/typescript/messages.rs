@@ -5,17 +5,6 @@ use std::path::Path;
 
 use crank_forge::lay;
 
-/// A package, of which the compiler sees only the types.
-const PACKAGE_TYPES: &str = "
-    export function keep(n: number): void;
-    export function kept(): number;
-    export function add(a: number, b: number): number;
-    export function sortBy<T>(items: T[], rank: (item: T) => unknown): T[];
-    export function equal(a: unknown, b: unknown): boolean;
-    export function retry<T>(work: () => Promise<T>): Promise<T>;
-    export class Big { constructor(n: string); plus(n: Big | string): Big; toString(): string }
-";
-
 fn build(files: &[(&str, &str)]) -> Result<(), String> {
     let folder = tempfile::tempdir().unwrap();
     let package = ("package.json", r#"{"name": "trial", "crankworks": {}}"#);
@@ -29,8 +18,7 @@ fn build(files: &[(&str, &str)]) -> Result<(), String> {
 fn each_mistake_is_laid_at_its_line_with_what_to_do_instead() {
     for file in Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/mistakes").read_dir().unwrap() {
         let source = std::fs::read_to_string(file.unwrap().path()).unwrap();
-        let types = ("node_modules/lib/index.d.ts", PACKAGE_TYPES);
-        let said = build(&[("src/app.ts", &source), types]).unwrap_err();
+        let said = build(&[("src/app.ts", &source)]).unwrap_err();
         // Less the source that each quotes, or the comment there would always be found.
         let complaints: BTreeMap<usize, &str> = (said.split("\nsrc/app.ts:").skip(1))
             .map(|complaint| complaint.split_once(':').unwrap())

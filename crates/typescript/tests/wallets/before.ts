@@ -1,4 +1,4 @@
-import { actor, ctx, method, Table, type u64, view } from "crankworks";
+import { actor, ctx, method, overlapping, Table, type u64, view } from "crankworks";
 
 @actor
 export class Wallet {
@@ -11,7 +11,7 @@ export class Wallet {
   }
 
   /** Waits for the next earning, which the test makes only after the upgrade. */
-  @method async bonus(): Promise<void> {
+  @method @overlapping async bonus(): Promise<void> {
     const before = this.cash;
     while (this.cash === before) await ctx.sleep(100);
     this.cash += 10n;

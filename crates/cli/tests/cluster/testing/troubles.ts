@@ -1,4 +1,4 @@
-import { actor, ctx, ensure, method, type u64 } from "crankworks";
+import { actor, ctx, ensure, method, overlapping, type u64 } from "crankworks";
 
 @actor
 export class Trouble {
@@ -16,16 +16,16 @@ export class Trouble {
     ctx.actor(Trouble, "other").refuse().send();
   }
 
-  @method async stall(): Promise<void> {
+  @method @overlapping async stall(): Promise<void> {
     this.touched = true;
     await ctx.actor(Trouble, "other").refuse();
   }
 
-  @method async doze(): Promise<void> {
+  @method @overlapping async doze(): Promise<void> {
     await ctx.sleep(400_000);
   }
 
-  @method async rate(): Promise<string> {
+  @method @overlapping async rate(): Promise<string> {
     return (await ctx.fetch("http://bank.test/rate")).text;
   }
 

@@ -1,12 +1,12 @@
 // An app that has more than a megabyte of objects before any delivery.
 
-import { actor, ctx, method } from "crankworks";
+import { actor, ctx, method, overlapping } from "crankworks";
 
 const PLACES = Array.from({ length: 20_000 }, (_, number) => ({ number }));
 
 @actor
 export class Atlas {
-  @method async waits(): Promise<number> {
+  @method @overlapping async waits(): Promise<number> {
     await ctx.sleep(1);
     return PLACES.length;
   }

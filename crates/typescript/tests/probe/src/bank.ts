@@ -1,6 +1,6 @@
 // Calls, waits and undo. Whatever happens, no money may be made or lost.
 
-import { actor, ctx, ensure, Failure, type Forward, internal, method, Table, type u32, type u64, view } from "crankworks";
+import { actor, ctx, ensure, Failure, type Forward, internal, method, overlapping, Table, type u32, type u64, view } from "crankworks";
 
 export interface Transfer {
   to: string;
@@ -29,7 +29,7 @@ export class Account {
   }
 
   /** Answers with what the other account then has. */
-  @method async transfer({ to, amount, pauseMs, gate }: Transfer): Promise<u64> {
+  @method @overlapping async transfer({ to, amount, pauseMs, gate }: Transfer): Promise<u64> {
     ensure(this.cash >= amount, "not enough");
     this.cash -= amount;
     ctx.undo(ctx.me(Account).add(amount));
@@ -51,13 +51,13 @@ export class Account {
     return { cash: this.cash, sent: this.sent, payers: Object.fromEntries(this.payers) };
   }
 
-  @method async close(): Promise<void> {
+  @method @overlapping async close(): Promise<void> {
     ctx.destroy();
     await ctx.sleep(0);
   }
 
   /** Waits until it has been closed, and then touches its state. */
-  @method async outlive(): Promise<u64> {
+  @method @overlapping async outlive(): Promise<u64> {
     await ctx.me(Account).close();
     return this.cash;
   }
@@ -71,14 +71,14 @@ export class Gate {
     this.isOpen = true;
   }
 
-  @internal async pass(): Promise<void> {
+  @internal @overlapping async pass(): Promise<void> {
     while (!this.isOpen) await ctx.sleep(500);
   }
 }
 
 @actor({ vats: 16 })
 export class Teller {
-  @method async total(accounts: string[]): Promise<u64> {
+  @method @overlapping async total(accounts: string[]): Promise<u64> {
     const statements = await Promise.all(accounts.map((id) => ctx.actor(Account, id).statement()));
     return statements.reduce((sum, statement) => sum + statement.cash, 0n);
   }
@@ -92,14 +92,14 @@ export class Teller {
   }
 
   /** Pays in, and then thinks better of it. */
-  @method async regret(to: string): Promise<void> {
+  @method @overlapping async regret(to: string): Promise<void> {
     const other = ctx.actor(Account, to);
     await other.add(5n).undoWith(other.transfer({ to: "sink", amount: 5n }));
     throw new Failure("on second thoughts");
   }
 
   /** Moves an amount from each account to the sink, and then fails. */
-  @method async charge({ from, amount, undo }: { from: string[]; amount: u64; undo: "attached" | "after" }): Promise<void> {
+  @method @overlapping async charge({ from, amount, undo }: { from: string[]; amount: u64; undo: "attached" | "after" }): Promise<void> {
     const accounts = from.map((id) => ctx.actor(Account, id));
     const charge = (id: string) => ctx.actor(Account, id).transfer({ to: "sink", amount });
     if (undo === "attached") {
@@ -117,7 +117,7 @@ export class Teller {
     other.add(1n).undoWith(other.add(0n)).send();
   }
 
-  @method async stall(to: string): Promise<void> {
+  @method @overlapping async stall(to: string): Promise<void> {
     const other = ctx.actor(Account, to);
     await other.add(0n).undoWith(other.add(0n));
     ctx.pointOfNoReturn();
@@ -126,7 +126,7 @@ export class Teller {
   }
 
   /** The kinds of failure that it is told of. */
-  @method async mishaps(from: string): Promise<string[]> {
+  @method @overlapping async mishaps(from: string): Promise<string[]> {
     const account = ctx.actor(Account, from);
     const calls = [
       account.transfer({ to: from, amount: 1n << 62n }),

@@ -1,6 +1,6 @@
 // Actors at the edges of their room and of their lives.
 
-import { actor, ctx, method, Table } from "crankworks";
+import { actor, ctx, method, overlapping, Table } from "crankworks";
 
 @actor
 export class Essay {
@@ -30,7 +30,7 @@ export class Folder {
     ctx.destroy();
   }
 
-  @method async note(): Promise<void> {
+  @method @overlapping async note(): Promise<void> {
     const { notes } = this;
     await ctx.sleep(1);
     notes.set("late", 1);
@@ -49,7 +49,7 @@ export class Pad {
     ctx.destroy();
   }
 
-  @method async note(): Promise<void> {
+  @method @overlapping async note(): Promise<void> {
     const { notes } = this;
     await ctx.sleep(1);
     notes.set("late", 1);

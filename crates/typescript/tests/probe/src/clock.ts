@@ -1,6 +1,6 @@
 // Time and chance.
 
-import { actor, ctx, internal, method, type Timer, view } from "crankworks";
+import { actor, ctx, internal, method, overlapping, type Timer, view } from "crankworks";
 
 @actor
 export class Clock {
@@ -13,7 +13,7 @@ export class Clock {
     return { ms: Date.now(), date: new Date().getTime(), zone: new Date().getTimezoneOffset(), drawn: [Math.random(), Math.random()] };
   }
 
-  @method async nap(durationMs: number): Promise<number> {
+  @method @overlapping async nap(durationMs: number): Promise<number> {
     const before = Date.now();
     await ctx.sleep(durationMs);
     return new Date().getTime() - before;
@@ -66,7 +66,7 @@ export class Trial {
 
   @internal end(): void {}
 
-  @method async leave(): Promise<void> {
+  @method @overlapping async leave(): Promise<void> {
     ctx.destroy();
     await ctx.sleep(0);
   }

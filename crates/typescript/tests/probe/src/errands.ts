@@ -1,6 +1,6 @@
 // Handlers that end while work of theirs is still under way. Each payment credits another, and then debits us.
 
-import { actor, ctx, Failure, type Forward, internal, method, type Undone } from "crankworks";
+import { actor, ctx, Failure, type Forward, internal, method, overlapping, type Undone } from "crankworks";
 
 @actor
 export class Errand {
@@ -13,42 +13,42 @@ export class Errand {
     this.debits++;
   }
 
-  @method async caught(): Promise<string> {
+  @method @overlapping async caught(): Promise<string> {
     return Promise.all([this.pay(), Promise.reject(new Failure("no"))]).then(() => "done", () => "caught");
   }
 
-  @method each(): number[] {
+  @method @overlapping each(): number[] {
     const done: number[] = [];
     [1, 2].forEach(async (number) => done.push((await this.pay(), number)));
     return done;
   }
 
-  @method later(): void {
+  @method @overlapping later(): void {
     void ctx.sleep(5).then(() => this.pay());
   }
 
-  @method laterOrNever(): void {
+  @method @overlapping laterOrNever(): void {
     void Promise.race([ctx.sleep(5), new Promise(() => {})]).then(() => this.pay());
   }
 
-  @method async outrun(): Promise<void> {
+  @method @overlapping async outrun(): Promise<void> {
     await Promise.race([ctx.sleep(5), this.pay()]);
   }
 
-  @method async inTime(): Promise<void> {
+  @method @overlapping async inTime(): Promise<void> {
     await Promise.race([this.pay(), ctx.sleep(3_600_000)]);
   }
 
-  @method passOn(): Forward<void> {
+  @method @overlapping passOn(): Forward<void> {
     void this.pay();
     return ctx.actor(Errand, "other").credit().forward();
   }
 
-  @method failLater(): void {
+  @method @overlapping failLater(): void {
     void this.pay().then(() => Promise.reject(new Failure("too late")));
   }
 
-  @method disown(): Undone {
+  @method @overlapping disown(): Undone {
     void this.pay();
     return ctx.undone("nothing has happened");
   }

@@ -1,6 +1,6 @@
-// Stored members that freezing does not hold still.
+// Handlers that put an object in a field, wait, and change that object.
 
-import { actor, ctx, method, Table } from "crankworks";
+import { actor, ctx, method, overlapping } from "crankworks";
 
 const pause = () => ctx.sleep(10);
 
@@ -9,11 +9,11 @@ interface Dial {
   note?: string;
 }
 
-class Doubled {
-  constructor(private readonly half: number) {}
+class Plain {
+  constructor(public level: number) {}
 
-  get level(): number {
-    return 2 * this.half;
+  get doubled(): number {
+    return 2 * this.level;
   }
 }
 
@@ -24,7 +24,7 @@ export class Gauge {
   levels: number[] = [];
   byName: Record<string, number | undefined> = {};
 
-  @method async stores({ way, changes }: { way: string; changes: boolean }): Promise<void> {
+  @method @overlapping async stores(way: string): Promise<void> {
     let level = 0;
     const get = () => level, shared = { level }, defaults: Partial<Dial> = {}, ifSet = () => level || undefined;
     if (way === "inherited") this.dial = Object.create(Object.defineProperty({}, "level", { get }));
@@ -39,145 +39,24 @@ export class Gauge {
     if (way === "revocable gains") this.dial = Proxy.revocable({ level }, gains).proxy;
     if (way === "prototype gains") this.dial = Object.assign(Object.create(defaults), { level });
     await pause();
+    [shared.level, defaults.note] = [++level, "late"];
+  }
+
+  @method @overlapping async frozenInPart(): Promise<void> {
+    const dial = { level: 0 }, dials = [dial];
+    Object.freeze(Object.assign((this.dials = dials), { itself: dials }));
     await pause();
-    if (changes) [shared.level, defaults.note] = [++level, "late"];
+    dial.level++;
   }
 
-  /** One of its getters is stored each time, and the others change but are not stored. */
-  @method async storesInRounds(rounds: number): Promise<void> {
-    const same = new Doubled(1);
-    for (let round = 0; round < rounds; round++) {
-      const dial = {
-        level: round,
-        get left() {
-          return rounds;
-        },
-      };
-      [this.dial, this.dials] = [dial, [same]];
-      await pause();
-      if (round === 0) rounds++;
-    }
-  }
-
-  @method async storesMany(count: number): Promise<void> {
-    this.dials = Array.from({ length: count }, (_, half) => new Doubled(half));
+  /** Bytes and getters do no harm where they are not stored. */
+  @method @overlapping async besideOthers(): Promise<void> {
+    const dial = { level: 1, bytes: Uint8Array.of(1) };
+    this.dials = [dial, new Plain(2)];
     await pause();
   }
 
-  @method async followsTheClock(rounds: number): Promise<number[]> {
-    this.dial = {
-      get level() {
-        return Date.now() + new Date().getTime();
-      },
-    };
-    for (let round = 0; round < rounds; round++) await pause();
-    return [Date.now(), new Date().getTime()];
-  }
-}
-
-const dialOf = (read: () => number): Dial => ({
-  get level() {
-    return read();
-  },
-});
-
-/** Its getters read the actor, which others may rightly change. */
-@actor
-export class Meter {
-  count = 0;
-  rows = new Table<string, number>();
-  levels: number[] = [];
-  dial: Dial = { level: 0 };
-  first: Dial = dialOf(() => this.count);
-
-  @method idle(): void {}
-
-  @method change(): void {
-    this.count += 10;
-    this.rows.set("a", 10);
-  }
-
-  @method end(): void {
-    ctx.destroy();
-  }
-
-  @method async follows(): Promise<void> {
-    this.dial = dialOf(() => this.count + (this.rows.get("a") ?? 0) + Math.random());
-    await pause();
-  }
-
-  @method async draws(): Promise<void> {
-    this.dial = dialOf(() => {
-      const first = Math.random();
-      while (Math.random() === first);
-      return first;
-    });
-    await pause();
-  }
-
-  @method async mixes(): Promise<void> {
-    let extra = 0;
-    this.dial = dialOf(() => this.count + (this.rows.get("a") ?? 0) + extra);
-    await pause();
-    extra++;
-  }
-
-  @method async revokes(): Promise<void> {
-    const { proxy, revoke } = Proxy.revocable({ level: 1 }, {});
-    this.dial = proxy;
-    await pause();
-    revoke();
-  }
-
-  @method async goesOn(): Promise<number[]> {
-    this.dial = dialOf(() => this.count + (this.rows.get("a") ?? 0) + this.levels.length);
-    await pause();
-    this.count++;
-    await pause();
-    return [this.count, this.rows.get("a") ?? 0, this.dial.level];
-  }
-}
-
-@actor
-export class Lamp {
-  count = 0;
-  rows = new Table<string, number>();
-  dial: Dial = { level: 0 };
-
-  @method change(): void {
-    this.count += 10;
-    this.rows.set("a", 10);
-  }
-
-  @method end(): void {
-    ctx.destroy();
-  }
-
-  @method async waits(): Promise<void> {
-    this.dial = dialOf(() => Math.min(this.count, 0));
-    await pause();
-  }
-
-  @method async addsAtOnce(): Promise<void> {
-    const old = this.count;
-    this.dial = dialOf(() => Math.min(this.count, 0));
-    await pause();
-    this.count = old + 1;
-  }
-
-  @method async addsToAField(): Promise<void> {
-    const old = this.count;
-    this.dial = dialOf(() => Math.min(this.count, 0));
-    await pause();
-    await pause();
-    this.count = old + 1;
-  }
-
-  @method async addsToARow(): Promise<void> {
-    const old = this.rows.get("a") ?? 0;
-    this.dial = dialOf(() => Math.min(this.rows.get("a") ?? 0, 0));
-    await pause();
-    await pause();
-    this.rows.set("a", old + 1);
+  @method neverWaits(): void {
+    this.dial = new Proxy({ level: 3 }, {});
   }
 }

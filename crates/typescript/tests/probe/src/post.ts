@@ -1,6 +1,6 @@
 // Handlers that send the numbers from 1 up, each in its own way, and one that sends JSON.
 
-import { actor, ctx, internal, method } from "crankworks";
+import { actor, ctx, internal, method, overlapping } from "crankworks";
 
 const note = (number: number) => ctx.actor(Post, "other").note(number);
 const awaits = async (number: number) => void (await note(number));
@@ -65,11 +65,11 @@ const BODIES: Record<string, () => unknown> = {
 export class Post {
   @internal note(_number: number): void {}
 
-  @method async count(way: string): Promise<void> {
+  @method @overlapping async count(way: string): Promise<void> {
     await WAYS[way]();
   }
 
-  @method async put(body: string): Promise<void> {
+  @method @overlapping async put(body: string): Promise<void> {
     await ctx.fetch("http://example.com", { json: { body: BODIES[body]() } });
   }
 }

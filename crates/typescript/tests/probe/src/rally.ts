@@ -1,6 +1,6 @@
 // The TypeScript half of a rally with `rust-peer`.
 
-import { actor, ctx, foreign, grant, method, type u32, type u64 } from "crankworks";
+import { actor, ctx, foreign, grant, method, overlapping, type u32, type u64 } from "crankworks";
 
 interface Ball {
   count: u64;
@@ -15,7 +15,7 @@ export abstract class Bat {
 
 @actor
 export class Racket {
-  @method @grant("rust-peer") async hit(ball: Ball): Promise<Ball> {
+  @method @grant("rust-peer") @overlapping async hit(ball: Ball): Promise<Ball> {
     const { caller } = ctx;
     ball.count += 1n;
     ball.path.push({ Script: { from: caller.kind === "actor" ? caller.type : null } });

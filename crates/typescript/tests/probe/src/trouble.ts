@@ -1,6 +1,6 @@
 // Ways to go wrong, none of which may leave a trace. A test finds lines by the comments that end them.
 
-import { actor, ctx, method, type u64, view } from "crankworks";
+import { actor, ctx, method, overlapping, type u64, view } from "crankworks";
 
 let deliveries = 0;
 
@@ -29,7 +29,7 @@ export class Trouble {
     return [++deliveries, mark];
   }
 
-  @method async crash(waitFirst: boolean): Promise<number> {
+  @method @overlapping async crash(waitFirst: boolean): Promise<number> {
     if (waitFirst) await ctx.sleep(0);
     this.count += 1n;
     return dig({}); // crashes
@@ -60,24 +60,24 @@ export class Trouble {
     for (const heap = []; ; ) heap.push(new Uint8Array(1 << 20));
   }
 
-  @method async hang(): Promise<void> {
+  @method @overlapping async hang(): Promise<void> {
     await new Promise(() => {});
   }
 
-  @method ignore(): void {
+  @method @overlapping ignore(): void {
     this.count += 1n;
     void Promise.reject(new Error("unseen")); // ignores
   }
 
   /** Hides what it does from the compiler. */
-  @method async smuggle(): Promise<void> {
+  @method @overlapping async smuggle(): Promise<void> {
     const held = [this.list];
     await ctx.sleep(0);
     held[0].push(1); // smuggles
   }
 
   /** Waits with more memory than it began with, and with cycles for the engine to find. */
-  @method async churn(): Promise<number> {
+  @method @overlapping async churn(): Promise<number> {
     const large = new Uint8Array(3 << 20).fill(7, 0, 1000);
     for (let round = 0; round < 3; round++) {
       for (let index = 0; index < 10_000; index++) {

@@ -1,6 +1,6 @@
 // The TypeScript twin of `lib.rs`. `tests/typescript/twins.rs` demands the same of both.
 
-import { actor, ctx, ensure, Failure, type Forward, type i64, method, type u32, type u64, type Undone, view } from "crankworks";
+import { actor, ctx, ensure, Failure, type Forward, type i64, method, overlapping, type u32, type u64, type Undone, view } from "crankworks";
 
 interface Order {
   shop: string;
@@ -34,17 +34,17 @@ export class Shop {
   }
 
   /** Tries that, and fails in a later crank. */
-  @method async try_and_fail(amounts: [string, u64][]): Promise<void> {
+  @method @overlapping async try_and_fail(amounts: [string, u64][]): Promise<void> {
     this.try_deposit(amounts);
     await ctx.sleep(1);
     throw new Error("no");
   }
 
-  @method async change({ changes }: Order): Promise<void> {
+  @method @overlapping async change({ changes }: Order): Promise<void> {
     await ctx.escrow.apply(Object.fromEntries(changes));
   }
 
-  @method async reserve({ changes, pause_ms, commits }: Order): Promise<void> {
+  @method @overlapping async reserve({ changes, pause_ms, commits }: Order): Promise<void> {
     const hold = await ctx.escrow.hold(Object.fromEntries(changes));
     await ctx.sleep(pause_ms);
     await (commits ? hold.commit() : hold.release());
@@ -56,13 +56,13 @@ export class Shop {
   }
 
   /** The same, but it also pauses before it sets the timer. */
-  @method async much_later(order: Order): Promise<void> {
+  @method @overlapping async much_later(order: Order): Promise<void> {
     await ctx.sleep(order.pause_ms);
     ctx.after(order.pause_ms, ctx.me(Shop).change(order));
   }
 
   /** Makes the changes here and their opposites at the other shop, or neither. */
-  @method async trade(order: Order): Promise<void | Undone> {
+  @method @overlapping async trade(order: Order): Promise<void | Undone> {
     const hold = await ctx.escrow.hold(Object.fromEntries(order.changes));
     try {
       await ctx.nearest(Shop, order.other).change({ ...order, changes: order.changes.map(([asset, change]) => [asset, -change]) });
@@ -75,7 +75,7 @@ export class Shop {
   }
 
   /** Takes some steps with the changes, and then fails. */
-  @method async regret([order, steps]: [Order, string[]]): Promise<void> {
+  @method @overlapping async regret([order, steps]: [Order, string[]]): Promise<void> {
     const changes = Object.fromEntries(order.changes), holds = [];
     for (const step of steps) {
       if (step === "apply") await ctx.escrow.apply(changes);
@@ -118,7 +118,7 @@ export class Shop {
   }
 
   /** Its own id, and the id that a till sees when it calls. */
-  @method async names(): Promise<[string, string, boolean]> {
+  @method @overlapping async names(): Promise<[string, string, boolean]> {
     return [ctx.id, await ctx.actor(Till, "mirror").caller(), ctx.exists];
   }
 
@@ -126,7 +126,7 @@ export class Shop {
     ctx.escrow.split();
   }
 
-  @method async merge(): Promise<void> {
+  @method @overlapping async merge(): Promise<void> {
     await ctx.escrow.merge();
   }
 

@@ -1,6 +1,6 @@
 // A part of the kernel's `purses/src/cards.rs`, in TypeScript.
 
-import { actor, ctx, method, Table, type u32 } from "crankworks";
+import { actor, ctx, method, overlapping, Table, type u32 } from "crankworks";
 
 type Card = { holder: string; coins: u32 };
 
@@ -14,7 +14,7 @@ export class Purse {
   }
 
   /** Waits, and then does something with the first card. */
-  @method async handle(way: string): Promise<void> {
+  @method @overlapping async handle(way: string): Promise<void> {
     await ctx.sleep(100_000);
     if (way === "remove") return this.cards.delete(0);
     if (way === "archive") return this.archive.set(0, this.cards.take(0)!);

@@ -1,6 +1,6 @@
 // The next version of `../../old`.
 
-import { actor, ctx, Failure, method, type Migration, migrations, Table, type u32 } from "crankworks";
+import { actor, ctx, Failure, method, type Migration, migrations, overlapping, Table, type u32 } from "crankworks";
 
 type Bill = { due: u32; paid: u32 };
 type Noted = { due: u32; paid: u32; note: string };
@@ -27,7 +27,7 @@ export class Till {
     if (table === "migrated") this.migrated.set(0, paid(this.migrated.get(0)!, change));
   }
 
-  @method async touchAndFail(touch: [string, number]): Promise<void> {
+  @method @overlapping async touchAndFail(touch: [string, number]): Promise<void> {
     await ctx.actor(Till, "t").touch(touch);
     throw new Failure("it was meant to fail");
   }

@@ -1,6 +1,6 @@
 // Rows whose types `../../new` changes.
 
-import { actor, ctx, Failure, method, Table, type u32 } from "crankworks";
+import { actor, ctx, Failure, method, overlapping, Table, type u32 } from "crankworks";
 
 type Bill = { due: u32; paid: u32 };
 
@@ -25,7 +25,7 @@ export class Till {
     this.migrated.set(0, paid(this.migrated.get(0)!, change));
   }
 
-  @method async rewriteAndFail(change: number): Promise<void> {
+  @method @overlapping async rewriteAndFail(change: number): Promise<void> {
     await ctx.actor(Till, "t").rewrite(change);
     throw new Failure("it was meant to fail");
   }
