@@ -6,10 +6,12 @@ import * as esbuild from "esbuild";
 import { quit, SDK } from "./complaints.mjs";
 
 /** A function of what the glue hands over, which returns what the glue is to call. See `sdk/runtime/engine.ts`. */
-const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks; try {\n`;
+const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall; try {\n`;
 const CLOSING = `} catch (thrown) { throw __explain(thrown); } return __hooks;\n`;
 
-export async function bundle(actors) {
+/** `rewritten` has the text to use in place of some files, by their paths. */
+export async function bundle(actors, rewritten) {
+  const load = ({ path }) => (rewritten.has(path) ? { contents: rewritten.get(path), loader: "ts" } : undefined);
   const [sdk, quote] = [`./${relative(".", SDK)}/runtime`, JSON.stringify];
   const file = (actor) => `./${relative(".", actor.node.getSourceFile().fileName)}`;
   const splitting = actors.map((actor) => actor.description).filter((type) => type.splitAbove !== undefined);
@@ -28,6 +30,7 @@ export async function bundle(actors) {
       stdin: { contents: entry.join("\n"), resolveDir: process.cwd() },
       tsconfig: join(SDK, "tsconfig.json"),
       alias: { crankworks: join(SDK, "index.ts") },
+      plugins: [{ name: "rewritten", setup: (build) => build.onLoad({ filter: /\.ts$/ }, load) }],
       bundle: true,
       format: "iife",
       platform: "neutral",

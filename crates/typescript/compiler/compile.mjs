@@ -7,6 +7,8 @@ import { describeActors, manifestOf } from "./actors.mjs";
 import { advise } from "./advice.mjs";
 import { bundle } from "./bundle.mjs";
 import { Complaints, quit, SDK } from "./complaints.mjs";
+import { sendListsInOrder } from "./lists.mjs";
+import { findLocales } from "./locales.mjs";
 import { findMistakes } from "./mistakes.mjs";
 
 const scratch = process.argv[2];
@@ -32,10 +34,12 @@ complaints.quitIfAny();
 const files = sources.map((source) => program.getSourceFile(source));
 const actors = describeActors(program.getTypeChecker(), files, complaints);
 findMistakes(program, files, actors, complaints);
+findLocales(program, files, complaints);
+const rewritten = sendListsInOrder(program.getTypeChecker(), files, complaints);
 complaints.quitIfAny();
 if (actors.every((actor) => actor.description.isForeign)) {
   quit("there is no actor in src/: export a class, and mark it `@actor`");
 }
 
 writeFileSync(join(scratch, "manifest.json"), JSON.stringify(manifestOf(name, version, actors)));
-writeFileSync(join(scratch, "script.js"), await bundle(actors));
+writeFileSync(join(scratch, "script.js"), await bundle(actors, rewritten));

@@ -66,7 +66,7 @@ export class Undone extends Ending {
  * A message that is written but not yet sent, to a method that answers with a `T`.
  *
  * Await it for the answer, {@link send} it one way, or {@link forward} it. To have several under way at
- * once, await them together with `Promise.all`, which sends them in the order written, but after what any helper in the list sends.
+ * once, await them together with `Promise.all`, which sends them in the order written.
  */
 export class Call<T> implements PromiseLike<T> {
   /** Encoded at once, so that a later change to the value does not reach it. Gone once it is sent. */
@@ -123,7 +123,7 @@ export class Call<T> implements PromiseLike<T> {
   static {
     const { value } = Object.getOwnPropertyDescriptor(this.prototype, "then")!;
     function get(this: Call<unknown>) {
-      if (this.reply === undefined) this.sendForReply();
+      Call.sendIfCall(this);
       return value;
     }
     Object.defineProperty(this.prototype, "then", { get });
@@ -132,6 +132,12 @@ export class Call<T> implements PromiseLike<T> {
   /** Sends it, and handles its failure. */
   catch<B>(failed: (reason: any) => B | PromiseLike<B>): Promise<T | B> {
     return this.then(undefined, failed);
+  }
+
+  /** Sends a call that is about to be awaited, unless that has been done. Anything else is left alone. */
+  static sendIfCall<T>(item: T): T {
+    if (item instanceof Call && item.reply === undefined) item.sendForReply();
+    return item;
   }
 
   /** Writes the bare message, for the uses in which nobody here waits for its reply. */
@@ -196,8 +202,9 @@ export function registerUndo(ask: Ask.Undo | Ask.AttachUndo | Ask.Revert, undo: 
   tell(start);
 }
 
-/** Rounds up, so that nothing happens earlier than was asked. */
+/** Rounds up, so that nothing happens earlier than was asked. A time that has passed, as `due - Date.now()` may be, counts as 0. */
 export function milliseconds(value: number): number {
-  if (!(value >= 0)) throw new RangeError(`${value} is not a number of milliseconds from 0 up`);
-  return Math.min(Math.ceil(value), Number.MAX_SAFE_INTEGER);
+  const whole = Math.ceil(value);
+  if (Number.isNaN(whole)) throw new RangeError(`${value} is not a number of milliseconds`);
+  return Math.min(Math.max(whole, 0), Number.MAX_SAFE_INTEGER);
 }

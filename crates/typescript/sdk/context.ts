@@ -131,7 +131,7 @@ export const ctx = {
     return new Undone(typeof why === "string" ? why : why.message);
   },
 
-  /** Ends the crank, and goes on after this much batch time. With 0, as soon as others have had a turn. */
+  /** Ends the crank, and goes on after this much batch time. With 0 or less, as soon as others have had a turn. */
   sleep(durationMs: number): Promise<void> {
     const start = begin(Ask.Sleep);
     writeVarint(milliseconds(durationMs));

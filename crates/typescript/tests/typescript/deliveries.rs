@@ -231,6 +231,28 @@ fn a_timer_in_a_first_value_is_set_once() {
 }
 
 #[test]
+fn a_sleep_until_a_moment_that_has_passed_takes_no_time() {
+    let run = Delivery::start("clock.nap", NONE, &json!(-200)).run(&load(&probe(), Optimize::None));
+    let first = postcard::from_bytes(&run.asks[0]);
+    assert!(matches!(first, Ok(Ask::Sleep { duration_ms: 0 })), "{first:?}");
+}
+
+#[test]
+fn a_locale_that_the_build_cannot_see_is_refused_and_not_ignored() {
+    let module = load(&probe(), Optimize::None);
+    let others = [
+        (0, "toLocaleDateString"),
+        (0, "toLocaleTimeString"),
+        (5, "toLocaleUpperCase"),
+        (5, "localeCompare"),
+    ];
+    for case in (0..5).map(|place| (place, "toLocaleString")).chain(others) {
+        let result = Delivery::start("clock.inTurkish", NONE, &json!(case)).run(&module).result();
+        assert!(format!("{result:?}").contains("no locales"), "{case:?}: {result:?}");
+    }
+}
+
+#[test]
 fn a_timer_is_cancelled_however_large_its_number() {
     let module = load(&probe(), Optimize::None);
     let mut clock = Actor::new(&module, "clock");

@@ -48,11 +48,12 @@ fn a_list_may_hold_calls_beside_a_request_or_an_undo() {
 }
 
 #[test]
-#[should_panic(expected = "a later item of the list was sent first")]
 fn a_list_of_calls_and_helpers_is_sent_in_the_order_written() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
-    for way in ["mixed", "nested", "overtaken"] {
-        assert!(sent(&module, way).is_sorted(), "{way}: a later item of the list was sent first");
+    for (way, count) in
+        [("mixed", 6), ("nested", 4), ("overtaken", 4), ("spread", 6), ("untyped", 3)]
+    {
+        assert_eq!(sent(&module, way), Vec::from_iter(1..=count), "{way}");
     }
 }
 

@@ -26,6 +26,12 @@ export class Clock {
     return replaced;
   }
 
+  /** Gives a locale as a package might, unseen by the build. */
+  @method static inTurkish([place, name]: [number, string]): unknown {
+    const value: any = [new Date(0), 1234.5, 1234n, [1234.5], Uint16Array.of(1234), "i"][place];
+    return name === "localeCompare" ? value[name]("j", "tr") : value[name]("tr");
+  }
+
   @internal ring(label: string): void {
     this.rung.push(label);
   }

@@ -17,6 +17,8 @@ const WAYS: Record<string, () => unknown> = {
   allThenSend: () => [Promise.all([note(1), note(2)]), sends(3)],
   mixed: () => Promise.all([note(1), awaits(2), note(3), sends(4), note(5).catch(() => {}), note(6)]),
   nested: () => Promise.allSettled([note(1), Promise.race([note(2), returns(3)]), note(4)]),
+  spread: () => Promise.all([...[1, 2].map(note), awaits(3), ...(Date.now() > 0 ? [note(4), sends(5)] : []), note(6)] as const),
+  untyped: () => Promise.all([note(1) as unknown, Date.now() > 0 && note(2), sends(3)]),
   mixedWithThen: () => Promise.all([note(1).then(), awaits(2), note(3).then(), sends(4), note(5).catch(() => {}), note(6)]),
   sendThenRace() {
     const second = note(2);

@@ -1,0 +1,86 @@
+// Keeps the order of a list that is given to `Promise.all`, `allSettled`, `race` or `any`.
+//
+// A call is sent when it is awaited, which is only once the whole list has been evaluated. A helper that stands later in
+// the list has sent its own messages by then. So each call in a list literal is compiled to be sent where it stands. A
+// list that was made elsewhere is refused if it mixes calls with promises.
+
+import ts from "typescript";
+import { isOurs } from "./actors.mjs";
+import { within } from "./syntax.mjs";
+
+const MIXED = "the promises in this list are already under way, and would overtake its calls: write each call as `call.then()`, which sends it where it stands";
+
+/**
+ * Gives the new text of each file that has such a list. Every line stays where it was.
+ *
+ * @param {ts.TypeChecker} checker
+ * @param {ts.SourceFile[]} files
+ * @param {import("./complaints.mjs").Complaints} complaints
+ * @returns {Map<string, string>}
+ */
+export function sendListsInOrder(checker, files, complaints) {
+  const texts = new Map();
+  for (const file of files) {
+    /** @type {[place: number, text: string][]} */
+    const insertions = [];
+    for (const join of within(file, isJoin, true)) {
+      for (const [node, isList] of partsOf(join.arguments[0])) {
+        const type = checker.getTypeAtLocation(node);
+        const types = isList ? alternatives(type).flatMap((it) => itemTypes(checker, it)) : alternatives(type);
+        if (!types.some((it) => isOurs(it.symbol, "Call") || isUnknown(it))) continue;
+        if (isList && types.some((it) => it.symbol?.name === "Promise")) complaints.add(node, MIXED);
+        if (node === join.arguments[0]) continue;
+        insertions.push([node.getStart(), isList ? "Array.from(" : "__sendIfCall("], [node.end, isList ? ", __sendIfCall)" : ")"]);
+      }
+    }
+    let { text } = file;
+    for (const [place, added] of insertions.toSorted(([one], [other]) => other - one)) text = text.slice(0, place) + added + text.slice(place);
+    if (insertions.length > 0) texts.set(file.fileName, text);
+  }
+  return texts;
+}
+
+/** @param {ts.Node} node */
+function isJoin(node) {
+  if (!ts.isCallExpression(node) || node.arguments.length !== 1 || !ts.isPropertyAccessExpression(node.expression)) return false;
+  const { expression, name } = node.expression;
+  return expression.getText() === "Promise" && ["all", "allSettled", "race", "any"].includes(name.text);
+}
+
+/**
+ * The items that are written in a list, and the lists from elsewhere that it consists of.
+ *
+ * @param {ts.Expression} list
+ * @returns {[node: ts.Expression, isList: boolean][]}
+ */
+function partsOf(list) {
+  if (ts.isParenthesizedExpression(list) || ts.isAsExpression(list) || ts.isSatisfiesExpression(list)) return partsOf(list.expression);
+  if (ts.isConditionalExpression(list)) return [list.whenTrue, list.whenFalse].flatMap(partsOf);
+  if (!ts.isArrayLiteralExpression(list)) return [[list, true]];
+  return list.elements.flatMap((item) => (ts.isSpreadElement(item) ? partsOf(item.expression) : ts.isOmittedExpression(item) ? [] : [[item, false]]));
+}
+
+/** @param {ts.Type} type */
+function alternatives(type) {
+  return type.isUnion() ? type.types : [type];
+}
+
+/**
+ * Whether a call may be hiding behind a type.
+ *
+ * @param {ts.Type} type
+ */
+function isUnknown(type) {
+  return (type.flags & (ts.TypeFlags.Any | ts.TypeFlags.Unknown | ts.TypeFlags.TypeParameter)) !== 0 || type.symbol?.name === "PromiseLike";
+}
+
+/**
+ * Arrays, tuples, sets and iterators all name their items among their type arguments.
+ *
+ * @param {ts.TypeChecker} checker
+ * @param {ts.Type} list
+ */
+function itemTypes(checker, list) {
+  const reference = /** @type {ts.TypeReference} */ (list);
+  return reference.objectFlags & ts.ObjectFlags.Reference ? checker.getTypeArguments(reference).flatMap(alternatives) : [];
+}
