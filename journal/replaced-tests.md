@@ -354,7 +354,7 @@ An independent check read this: *the two old cases were wrong, and the new ones 
 ## The order of a TypeScript list
 
 Three forms of `post::no_message_overtakes_a_call_that_was_awaited_before_it` moved to a test that is expected to fail. An independent check read that: *not as strict, and no replacement*.
-The fix that they tested [was undone](bugs/ts-await-is-overtaken.md#still-open), and its bug is listed as open.
+The fix that they tested [was undone](bugs/ts-await-is-overtaken.md#what-was-tried-and-undone), and its bug is listed as open.
 
 ## A third read at the home
 

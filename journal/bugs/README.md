@@ -250,6 +250,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
 - [stalled-log-freezes-node](stalled-log-freezes-node.md): A log that nobody read stopped the cluster.
+- [stale-write](stale-write.md): Two confirmed deposits of 100 left 100.
 - [stalled-retry-applies-twice](stalled-retry-applies-twice.md): A retry ran again what had stalled midway.
 - [state-of-unreleased-placement](state-of-unreleased-placement.md): `crank state` looked on the wrong kernel, after a refused deploy with other `vats`.
 - [stored-values-change](stored-values-change.md): Some stored values came back as other values.
@@ -275,6 +276,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [true-receipt-fails](true-receipt-fails.md): A true answer with `result_cbor` failed as a receipt.
+- [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a helper in a list overtook the bare calls before it.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-large-app-searches-every-crank](ts-large-app-searches-every-crank.md): A large TypeScript app searched for cycles in every crank.
 - [ts-change-behind-a-getter](ts-change-behind-a-getter.md): In TypeScript, a change behind a getter of an old object is lost.
@@ -286,7 +288,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
 - [ts-frozen-in-part](ts-frozen-in-part.md): In TypeScript, a write was lost inside an object that its author had frozen.
 - [ts-large-state-overruns](ts-large-state-overruns.md): A TypeScript call answered 200 and stored garbage in place of a large state.
+- [ts-locale-ignored](ts-locale-ignored.md): In TypeScript, a locale or a time zone was ignored.
 - [ts-own-value-written-again](ts-own-value-written-again.md): In TypeScript, a row of the handler's own making was written again over a change.
+- [ts-past-deadline-stalls](ts-past-deadline-stalls.md): In TypeScript, a sleep until a moment that had passed stalled its request.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
 - [ts-row-outlives-destroy](ts-row-outlives-destroy.md): A TypeScript handler wrote a row for an actor that was destroyed while it waited.
 - [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md): In TypeScript, a stale copy could be written back by another function.
@@ -352,7 +356,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
-- [ts-await-is-overtaken](ts-await-is-overtaken.md): In TypeScript, a helper in a list overtakes the bare calls before it.
 - [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [undos-before-join-refund](undos-before-join-refund.md): Undos that stood before several calls of one crank refunded a charge that was declined.

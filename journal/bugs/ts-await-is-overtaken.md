@@ -17,9 +17,9 @@ A `Call` was sent by its `then`, which `await` and `Promise.all` call only in a 
 The engine looks `then` up at once, so the look sends the call. That fixes the first form.
 A call's undo is now also attached where it is awaited, and `timeout` or `undoWith` on a call that has been sent throws, where it did nothing.
 
-## Still open
-
-In a list of `Promise.all`, `allSettled`, `race` or `any`, what a helper, a `.catch(..)` or an inner list sends still overtakes the bare calls before it. `call.then()` sends a call where it stands.
+The compiler fixes the second form (`compiler/lists.mjs`). In a list that is written inside `Promise.all`, `allSettled`, `race` or `any`, it wraps each item that may be a call, and each spread,
+so that the call is sent where it stands. A list that was made elsewhere cannot be treated so, since its calls might yet get a timeout or be sent one way. The build refuses it if its type mixes calls with promises.
+A list whose type hides that, such as `unknown[]`, or that goes to a package's own combinator, still has its calls sent when they are awaited.
 
 ## What was tried, and undone
 
@@ -30,12 +30,12 @@ a later message to the same actor leave, the list threw. An independent tester o
 - `ts-ordinary-list-throws`: `Promise.all([w.balance(), this.peek(id), ctx.fetch(url)])` threw, which stalled a request that had had an effect.
 
 At run time, `const c = a(); b().send(); all([c, p])` looks the same as `all([a(), helperThatSendsB()])`, so no outbox can be right in both. To sort a crank's messages by when they were written would break `b.send(); a.send()`.
-The compiler could tell them apart, and send the calls of a list literal where they stand. That has not been tried.
+Only the compiler can tell them apart.
 
 ## Test
 
 In `post`, `no_message_overtakes_one_that_was_sent_or_awaited_before_it` and `a_list_may_hold_calls_beside_a_request_or_an_undo`.
-`a_list_of_calls_and_helpers_is_sent_in_the_order_written` shows what is open, and is expected to fail. Its forms passed, or threw, with the outbox. Nobody else has checked the undoing.
+`a_list_of_calls_and_helpers_is_sent_in_the_order_written` was the expected failure, and now has spreads and untyped items too. `mistakes/lists.ts` has the lists that are refused.
 
 ## Cost
 

@@ -49,7 +49,7 @@ Proxy.revocable = (target, handler) => {
 globalThis.Proxy = new Proxy(Proxy, { construct: (Plain, [target, handler]) => noted(new Plain(target, handler)) });
 
 // The engine would ignore a locale and its options, and so give a wrong day or amount.
-for (const owner of [Date, Number, BigInt, String, Array, Object.getPrototypeOf(Uint8Array)].map((it) => it.prototype)) {
+for (const owner of [Object, Date, Number, String, Array, Object.getPrototypeOf(Uint8Array)].map((it) => it.prototype)) {
   for (const name of Object.getOwnPropertyNames(owner).filter((name) => /locale/i.test(name))) {
     const plain = owner[name], first = name === "localeCompare" ? 1 : 0;
     owner[name] = function (this: unknown, ...given: unknown[]) {

@@ -15,7 +15,8 @@ export function freeze(value: any, passed?: Set<object>): void {
     if ((passed ??= new Set()).has(value)) return;
     passed.add(value);
   }
-  for (const member of Object.values(Object.freeze(value))) freeze(member, passed);
+  if (Array.isArray(Object.freeze(value))) for (let index = 0; index < value.length; index++) freeze(value[index], passed);
+  else for (const name in value) freeze(value[name], passed);
 }
 
 /** Throws unless a member that is being stored is a plain value of its holder's own, or is absent for good. */
