@@ -142,6 +142,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [old-task-copies-then-removes](old-task-copies-then-removes.md): An old task could still lose a row's new fields, if it copied the row first or found no room for its result.
 - [old-task-held-for-other-work](old-task-held-for-other-work.md): An old task that takes a row out, does other work and puts it back pauses its vat.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
+- [old-task-moves-and-blanks](old-task-moves-and-blanks.md): A frozen card that an old task moved arrived thawed.
 - [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
 - [old-task-sweeps-a-row-away](old-task-sweeps-a-row-away.md): An old task that never ends could carry a changed row off without its new fields.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
@@ -216,6 +217,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [revert-crosses-a-destroy](revert-crosses-a-destroy.md): A change that was taken back after a destroy gave the successor its amounts.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
 - [rollback-destroys-split-actor](rollback-destroys-split-actor.md): Code without an escrow destroyed a split actor, whose branches then sold for its successor.
+- [rollback-drops-fields](rollback-drops-fields.md): After a rollback, any write dropped the newer version's fields.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
 - [rollback-row-fakes-an-effect](rollback-row-fakes-an-effect.md): After a rollback, a row that was written back unchanged counted as an effect.
 - [rollback-runs-on-branch](rollback-runs-on-branch.md): After a rollback of the version that added `split`, confirmed calls ran at a branch as if that were an actor, and vanished.

@@ -38,28 +38,22 @@ pub struct Conversion<'a> {
     pub direction: Direction<'a>,
 }
 
-/// Which way a value crosses a migration.
+/// What is asked of a migration.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Direction<'a> {
-    /// Into the new shape.
-    Up {
-        /// Where old code overwrites a value of the new shape, that value. What the old shape cannot
-        /// say must be carried over from it.
-        #[serde(borrow, with = "serde_bytes")]
-        replaced: Option<&'a [u8]>,
-    },
-    /// Into the old shape, for a task that began before the upgrade, or after a rollback.
+    /// The value in the new shape.
+    Up,
+    /// The value in the old shape, for a task that began before the upgrade, or after a rollback.
     Down,
-    /// Neither way. Such a task has added the value as a row: is that a row which it took out, under a new key?
-    /// The result is an `Option<bool>` in postcard, with nothing if the migration cannot tell.
-    Moved {
-        /// That row, in the old shape.
+    /// Old code has written the value over one of the new shape. The result is what to store, in the new shape, or no
+    /// bytes if the migration does not say.
+    Merge {
+        /// The value that was there.
         #[serde(with = "serde_bytes")]
-        taken: &'a [u8],
+        stored: &'a [u8],
     },
-    /// Neither way. Such a task has seen the value, which has the new shape, and removes it or puts it elsewhere: may what the
-    /// old shape cannot say of it be left behind? The result is a `bool` in postcard.
-    Dropped,
+    /// Whether old code may remove values together with their new fields. There is no value, and the result is a `bool` in postcard.
+    Removal,
 }
 
 /// What every crank is told, whatever it delivers.

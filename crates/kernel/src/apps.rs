@@ -11,14 +11,13 @@
 //! Time alone never ends that last reason: the release may have been made while this kernel was away.
 
 mod fit;
-pub mod overwritten;
+pub mod old_writes;
 mod pending;
 mod program;
 mod resolve;
 mod route;
 mod schema;
 pub mod shape;
-pub mod taken;
 pub mod upgrade;
 
 use std::cmp::Reverse;

@@ -10,7 +10,8 @@ use crate::{Data, Result, host};
 ///
 /// List a type's migrations, oldest first, in `#[actor(migrations(..))]`, and never remove one: a
 /// value keeps its shape until it is next written, however long that takes. The kernel converts each
-/// value as it is read, so both functions see nothing but their arguments.
+/// value as it is read, so both functions see nothing but their arguments. Every migration also
+/// implements [`OldWrites`].
 pub trait Migration {
     /// The map whose values change, or nothing for the root value.
     const MAP: Option<&'static str> = None;
@@ -21,28 +22,33 @@ pub trait Migration {
     type After: Data;
 
     /// Makes a new value of an old one.
-    ///
-    /// A task that began before the upgrade writes old values. If one takes the place of a new value,
-    /// that is `replaced`: carry over from it whatever the old shape cannot say.
-    fn up(before: Self::Before, replaced: Option<Self::After>) -> Result<Self::After>;
+    fn up(before: Self::Before) -> Result<Self::After>;
 
-    /// Shows a new value to old code: such a task, or the version before after a rollback.
+    /// Shows a new value to old code: a task that began before the upgrade, or the version before after a rollback.
     fn down(after: Self::After) -> Result<Self::Before>;
+}
 
-    /// Whether a row that such a task adds to the map is one that it has taken out, under a new key.
-    /// If so, `up` is shown the taken row as `replaced`.
+/// What becomes of a value's new fields when old code, which cannot see them, overwrites or removes it.
+///
+/// With an empty `impl`, old code may do either only if `up(down(value)) == value`. Otherwise its crank fails and
+/// nothing is lost. That is all that a migration needs if its `down` loses nothing.
+#[diagnostic::on_unimplemented(
+    message = "the migration `{Self}` does not say what old code may do to its new fields",
+    note = "write `impl crankworks::OldWrites for {Self} {{}}`; an old task, or the old version after a rollback, then cannot overwrite or remove a value whose new fields are in use",
+    note = "to let it overwrite one, add `fn merge(stored: Self::After, written: Self::Before) -> Option<Self::After>`, which replaces the second parameter of `up`",
+    note = "to let it remove one, add `const ALLOW_REMOVAL: bool = true;`, which replaces `may_drop`; delete `is_move`"
+)]
+pub trait OldWrites: Migration {
+    /// Whether old code may remove a value, or destroy its actor, so that the new fields are gone.
     ///
-    /// With no answer, a value that is unchanged has moved, and for any other [`may_drop`](Self::may_drop) is asked.
-    fn is_move(_taken: Self::Before, _added: Self::Before) -> Option<bool> {
+    /// They do not come back if that code writes the value under another key, or after an await.
+    const ALLOW_REMOVAL: bool = false;
+
+    /// What to store when old code has `written` over a `stored` value. With `None`, the rule above decides.
+    ///
+    /// The result stays under the same key, even if the code meant to move or swap values.
+    fn merge(_stored: Self::After, _written: Self::Before) -> Option<Self::After> {
         None
-    }
-
-    /// Whether such a task may drop what the old shape cannot say of a value, when it reads the value and then removes it
-    /// or destroys the actor. The task may have copied the rest of it anywhere.
-    ///
-    /// If not, the task is held back. A value that `up` can make again from `down` has nothing to lose, and is not asked about.
-    fn may_drop(_value: Self::After) -> bool {
-        false
     }
 }
 
@@ -54,7 +60,7 @@ pub struct Step {
 
 impl Step {
     /// The entry for one migration.
-    pub const fn of<M: Migration>() -> Self {
+    pub const fn of<M: OldWrites>() -> Self {
         Self { convert: convert::<M>, describe: describe::<M> }
     }
 
@@ -72,21 +78,18 @@ fn describe<M: Migration>() -> crank_abi::Migration {
     }
 }
 
-fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {
+fn convert<M: OldWrites>(value: &[u8], direction: Direction<'_>) {
     let what = M::MAP.unwrap_or("state");
     let converted = match direction {
-        Direction::Up { replaced } => {
-            let replaced = replaced.map(|replaced| decode_stored(replaced, what));
-            M::up(decode_stored(value, what), replaced).map(|after| storable(&after, what))
-        }
+        Direction::Up => M::up(decode_stored(value, what)).map(|after| storable(&after, what)),
         Direction::Down => {
             M::down(decode_stored(value, what)).map(|before| storable(&before, what))
         }
-        Direction::Moved { taken } => {
-            let is_move = M::is_move(decode_stored(taken, what), decode_stored(value, what));
-            Ok(is_move.map_or(vec![0], |is_move| vec![1, is_move.into()]))
+        Direction::Merge { stored } => {
+            let merged = M::merge(decode_stored(stored, what), decode_stored(value, what));
+            Ok(merged.map(|merged| storable(&merged, what)).unwrap_or_default())
         }
-        Direction::Dropped => Ok(vec![M::may_drop(decode_stored(value, what)).into()]),
+        Direction::Removal => Ok(vec![M::ALLOW_REMOVAL.into()]),
     };
     match converted {
         Ok(value) => host::tell(&Ask::Return(&value)),

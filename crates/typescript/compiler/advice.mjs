@@ -10,7 +10,13 @@ const MISSING = [
   [/^(process|require|Buffer|window|document|os|child_process)$/, "actors run in neither Node.js nor a browser: there is only the language, and `ctx`"],
 ];
 
+const OLD_WRITES = `A migration has \`up(before)\`, \`down(after)\` and \`oldWrites\`.
+  With \`oldWrites: {}\`, an old task, or the old version after a rollback, cannot overwrite or remove a value whose new fields are in use.
+  To let it overwrite one, add \`merge: (stored, written) => ..\` there, which replaces the second parameter of \`up\`.
+  To let it remove one, add \`allowRemoval: true\`, which replaces \`mayDrop\`. Delete \`isMove\`.`;
+
 export function advise(words) {
+  if (/'(oldWrites|isMove|mayDrop)'|to type '\(before: .*too few arguments/s.test(words)) return `${words}\n  ${OLD_WRITES}`;
   const missing = /^Cannot find (?:name|module) '(?:node:)?([^']+)'/.exec(words)?.[1];
   const instead = missing && MISSING.find(([pattern]) => pattern.test(missing));
   if (instead) return `actors have no \`${missing}\`; ${instead[1]}`;

@@ -3,26 +3,31 @@
 /**
  * One change to the shape of an actor's fields, or of the values of one of its tables.
  *
- * The kernel converts each value as it is read, so both functions see nothing but their arguments.
+ * The kernel converts each value as it is read, so these functions see nothing but their arguments.
  */
 export interface Migration<Before, After> {
-  /**
-   * Makes a new value of an old one. A task that began before the upgrade writes old values. If one takes
-   * the place of a new value, that is `replaced`: carry over from it whatever the old shape cannot say.
-   */
-  up(before: Before, replaced: After | undefined): After;
-  /** Shows a new value to old code: such a task, or the version before after a rollback. */
+  /** Makes a new value of an old one. */
+  up(before: Before): After;
+  /** Shows a new value to old code: a task that began before the upgrade, or the version before after a rollback. */
   down(after: After): Before;
   /**
-   * Whether a row that such a task adds to the table is one that it has taken out, under a new key. If so, `up` is shown
-   * the taken row as `replaced`. With no answer, a value that is unchanged has moved, and for any other `mayDrop` is asked.
+   * What becomes of a value's new fields when old code, which cannot see them, overwrites or removes it.
+   *
+   * With `{}`, old code may do either only if `up(down(value))` equals the value. Otherwise its crank fails and nothing is
+   * lost. That is all that a migration needs if its `down` loses nothing.
    */
-  isMove?(taken: Before, added: Before): boolean | undefined;
-  /**
-   * Whether such a task may drop what the old shape cannot say of a value, when it reads the value and then deletes it or
-   * destroys the actor. If not, the task is held back. A value that `up` can make again from `down` is not asked about.
-   */
-  mayDrop?(value: After): boolean;
+  oldWrites: {
+    /**
+     * What to store when old code has `written` over a `stored` value. With `undefined`, the rule above decides.
+     * The result stays under the same key, even if the code meant to move or swap values.
+     */
+    merge?(stored: After, written: Before): After | undefined;
+    /**
+     * Whether old code may remove a value, or destroy its actor, so that the new fields are gone.
+     * They do not come back if that code writes the value under another key, or after an await.
+     */
+    allowRemoval?: boolean;
+  };
 }
 
 type Steps = Migration<any, any>[];

@@ -4,7 +4,7 @@
 //! own state has another shape: the contract, the firm's root value and the rows of its notices. Code that met
 //! a value in the wrong shape would panic, or count a notice as out of order.
 
-use crankworks::{Migration, Result};
+use crankworks::{Migration, OldWrites, Result};
 
 include!(concat!(env!("OUT_DIR"), "/lib.rs"));
 
@@ -26,7 +26,7 @@ impl Migration for CountReceived {
     type Before = OldFirm;
     type After = NewFirm;
 
-    fn up(old: OldFirm, _: Option<NewFirm>) -> Result<NewFirm> {
+    fn up(old: OldFirm) -> Result<NewFirm> {
         Ok(NewFirm { received: old.notices, notices_out_of_order: old.notices_out_of_order })
     }
 
@@ -34,6 +34,8 @@ impl Migration for CountReceived {
         Ok(OldFirm { notices: new.received, notices_out_of_order: new.notices_out_of_order })
     }
 }
+
+impl OldWrites for CountReceived {}
 
 /// The number of a drill's next notice is stored with its bits inverted.
 struct NextNotice;
@@ -43,7 +45,7 @@ impl Migration for NextNotice {
     type Before = u64;
     type After = u64;
 
-    fn up(old: u64, _: Option<u64>) -> Result<u64> {
+    fn up(old: u64) -> Result<u64> {
         Ok(!old)
     }
 
@@ -51,6 +53,8 @@ impl Migration for NextNotice {
         Ok(!new)
     }
 }
+
+impl OldWrites for NextNotice {}
 
 #[crankworks::data]
 struct OldContract {
@@ -74,7 +78,7 @@ impl Migration for CountTrades {
     type Before = OldContract;
     type After = NewContract;
 
-    fn up(old: OldContract, _: Option<NewContract>) -> Result<NewContract> {
+    fn up(old: OldContract) -> Result<NewContract> {
         Ok(NewContract { terms: old.terms, trades: old.count, qty: old.qty, pending: old.pending })
     }
 
@@ -82,3 +86,5 @@ impl Migration for CountTrades {
         Ok(OldContract { terms: new.terms, count: new.trades, qty: new.qty, pending: new.pending })
     }
 }
+
+impl OldWrites for CountTrades {}

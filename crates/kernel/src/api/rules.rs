@@ -89,12 +89,6 @@ pub(crate) const RANGE_BYTES_MAX: usize = 64 << 10;
 pub(crate) const TASK_CALLS_MAX: usize = 4096;
 /// How large a task's undo calls may be together. A task is one record, which must fit a checkpoint's piece.
 pub(crate) const UNDO_BYTES_MAX: usize = 16 << 20;
-/// The same for the rows of a later shape that it has removed, and may put back.
-pub(crate) const TAKEN_BYTES_MAX: usize = 4 << 20;
-/// How many of the rows that it has added are remembered, since they may be copies of rows that it removes later.
-pub(crate) const ADDED_ROWS_MAX: usize = 256;
-/// How much it remembers of the rows that it has [written over](crate::apps::overwritten).
-pub(crate) const OVERWRITTEN_BYTES_MAX: usize = 2 << 20;
 /// How many of a join's replies wait in the kernel, and how large one may be. Beyond that the handler runs.
 pub(crate) const EARLY_REPLIES_MAX: usize = 64;
 pub(crate) const EARLY_REPLY_BYTES_MAX: usize = 4096;

@@ -6,10 +6,7 @@
 //! changes its shape only when it is next written. So no actor is ever waited for or stopped, an actor with a
 //! million rows pays for those that it touches, and a migration that fails has overwritten nothing.
 //!
-//! What an old task writes lacks whatever the new shape added. Where it replaces a value of the new shape,
-//! it is therefore migrated at once, and the migration is shown the value that it replaces. A row that the task has
-//! [taken out](crate::apps::taken), and puts back or moves, replaces what was taken. Nothing else that it has seen in part
-//! loses the rest, unless the migration says that it may.
+//! What old code writes lacks whatever the new shape added. [`old_writes`](crate::apps::old_writes) sees that this is not lost.
 //!
 //! Shape 0 is stored bare, so an app that has never migrated pays one comparison for each value.
 
@@ -19,10 +16,9 @@ use bytes::Bytes;
 use crank_abi::{Address, Conversion, Direction, Entry, Failure, FailureKind};
 
 use crate::actors::ActorName;
-use crate::api::rules::{ASK_FUEL, BYTE_FUEL, CONVERSION_FUEL};
+use crate::api::rules::CONVERSION_FUEL;
 use crate::apps::Program;
-use crate::collections::encoding::{decode, encode};
-use crate::collections::stored::Stored;
+use crate::collections::encoding::encode;
 use crate::crank::reader::{Halt, Reader};
 use crate::state::State;
 
@@ -47,22 +43,13 @@ pub(crate) fn bare(stored: &[u8]) -> Bytes {
     Bytes::copy_from_slice(unmark(stored).1)
 }
 
+/// A value as it is stored.
 #[inline]
-fn mark(shape: Shape, value: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
+pub(super) fn mark(shape: Shape, value: &[u8]) -> Cow<'_, [u8]> {
     if shape == Shape(0) && value.first() != Some(&MARK) {
-        return value;
+        return value.into();
     }
-    [&[MARK, shape.0], &*value].concat().into()
-}
-
-/// Why old code may be about to part a value from what it cannot see of it.
-#[derive(Clone, Copy)]
-pub(crate) enum Doubt {
-    Removal,
-    Move,
-    Swap,
-    /// The kernel cannot remember all that the task has written over.
-    TooMany,
+    [&[MARK, shape.0], value].concat().into()
 }
 
 /// One actor's state, as one module's code sees it. A `map` of nothing is the root value.
@@ -83,135 +70,17 @@ impl Lens<'_> {
         stored: &'v [u8],
         fuel: &mut u64,
     ) -> Result<Cow<'v, [u8]>, Halt> {
-        let ((shape, value), wanted) = (unmark(stored), self.shape_of(self.program, map));
+        let ((shape, value), wanted) = (unmark(stored), self.own_shape(map));
         if shape == wanted {
             return Ok(value.into());
         }
         self.convert(map, value, (shape, wanted), fuel).map(Cow::Owned)
     }
 
-    /// Whether the active module knows a later shape of a place than the code does.
+    /// A value that the code writes, as it is stored.
     #[inline]
-    pub fn is_behind(&self, map: Option<&str>) -> bool {
-        let apps = &self.state.apps;
-        let is_newer =
-            |active: &Program| self.shape_of(active, map) > self.shape_of(self.program, map);
-        apps.has_migrations() && apps.active_for(self.actor.actor_type).is_some_and(is_newer)
-    }
-
-    /// What to store, for a value that the code writes in place of a stored one.
-    #[inline]
-    pub fn keep<'v>(
-        &self,
-        map: Option<&str>,
-        value: &'v [u8],
-        replaced: Option<&[u8]>,
-        fuel: &mut u64,
-    ) -> Result<Cow<'v, [u8]>, Halt> {
-        let own = self.shape_of(self.program, map);
-        if let Some(replaced) = replaced.map(unmark).filter(|(shape, _)| *shape > own) {
-            return Ok(mark(replaced.0, self.merge(map, (own, value), replaced, fuel)?.into()));
-        }
-        Ok(mark(own, value.into()))
-    }
-
-    /// A row's value, if it is stored in the code's own shape.
-    pub fn own_row(&self, map: &str, key: &[u8], fuel: &mut u64) -> Result<Option<&[u8]>, Halt> {
-        *fuel += ASK_FUEL;
-        let row = self.state.actors.row(self.name, map, key)?.map(unmark);
-        Ok(row.filter(|row| row.0 == self.shape_of(self.program, Some(map))).map(|row| row.1))
-    }
-
-    /// What the code sees of a row of a later shape, unless the whole row can be made from that again.
-    pub fn show_if_partial(
-        &self,
-        map: &str,
-        stored: &[u8],
-        fuel: &mut u64,
-    ) -> Result<Option<Vec<u8>>, Halt> {
-        let ((shape, whole), map) = (unmark(stored), Some(map));
-        if shape <= self.shape_of(self.program, map) {
-            return Ok(None);
-        }
-        let seen = self.show(map, stored, fuel)?;
-        let again = self.convert(map, &seen, (self.shape_of(self.program, map), shape), fuel)?;
-        Ok((again != whole).then(|| seen.into_owned()))
-    }
-
-    /// Asks the migration from the code's shape whether a value is a row that the code has taken out.
-    pub fn is_move(
-        &self,
-        map: &str,
-        taken: &[u8],
-        value: &[u8],
-        fuel: &mut u64,
-    ) -> Result<Option<bool>, Halt> {
-        let own = self.shape_of(self.program, Some(map));
-        Ok(decode(&self.migrate(Some(map), own, value, Direction::Moved { taken }, fuel)?)
-            .flatten())
-    }
-
-    /// Holds back a run, unless each migration that hides something of a stored value from the code lets that be dropped.
-    /// After a rollback the code is no longer behind, and what it writes is all that there is.
-    #[cold]
-    pub fn check_drop(
-        &self,
-        map: Option<&str>,
-        stored: &[u8],
-        doubt: Doubt,
-        fuel: &mut u64,
-    ) -> Result<(), Halt> {
-        if !self.is_behind(map) {
-            return Ok(());
-        }
-        let (shape, value) = unmark(stored);
-        let mut value = Cow::Borrowed(value);
-        for below in (self.shape_of(self.program, map).0..shape.0).rev().map(Shape) {
-            let seen = self.migrate(map, below, &value, Direction::Down, fuel)?;
-            if self.migrate(map, below, &seen, Direction::Up { replaced: None }, fuel)? != *value
-                && self.migrate(map, below, &value, Direction::Dropped, fuel)? != [1]
-            {
-                return Err(self.refuse_drop(map, below, doubt));
-            }
-            value = seen.into();
-        }
-        Ok(())
-    }
-
-    fn refuse_drop(&self, map: Option<&str>, below: Shape, doubt: Doubt) -> Halt {
-        let (Address { actor_type, id }, number) = (self.actor, u32::from(below.0) + 1);
-        let or_same = "says with `is_move` (`isMove`) which row is which, or ";
-        let (deed, other_way) = match doubt {
-            Doubt::Removal => ("removes it, and may have copied it elsewhere", ""),
-            Doubt::Move => ("takes it out, and adds a row that may be the same one", or_same),
-            Doubt::Swap => ("writes over it, and seems to put it under another key", or_same),
-            Doubt::TooMany => ("writes over more rows than can be followed", or_same),
-        };
-        let message = format!(
-            "code from before an upgrade cannot see all of {} of {actor_type}/{id}, but {deed}; roll \
-             back, or deploy a version in which its migration {number} {other_way}lets the new \
-             fields go with `may_drop` (`mayDrop` in TypeScript)",
-            name_value(map)
-        );
-        Halt::Failure(Failure::new(FailureKind::Migration, message))
-    }
-
-    /// A copy of a row, if it says more than the code's own shape can.
-    #[inline]
-    pub fn later_row(&self, map: &str, key: &[u8], fuel: &mut u64) -> Result<Option<Stored>, Halt> {
-        if !self.state.apps.has_migrations() {
-            return Ok(None);
-        }
-        let row = self.state.actors.row(self.name, map, key)?;
-        let row = row.filter(|row| unmark(row).0 > self.shape_of(self.program, Some(map)));
-        row.map(|row| self.copy(row, fuel)).transpose()
-    }
-
-    /// Pays for a copy of a row.
-    pub fn copy(&self, row: &[u8], fuel: &mut u64) -> Result<Stored, Halt> {
-        self.check_budget(*fuel)?;
-        *fuel += BYTE_FUEL * row.len() as u64;
-        Ok(Stored::new(row))
+    pub fn mark<'v>(&self, map: Option<&str>, value: &'v [u8]) -> Cow<'v, [u8]> {
+        mark(self.own_shape(map), value)
     }
 
     /// A run that would convert more is held back, like one whose migration fails.
@@ -228,19 +97,19 @@ impl Lens<'_> {
     }
 
     #[inline]
-    fn shape_of(&self, program: &Program, map: Option<&str>) -> Shape {
-        program.shape_of(self.actor.actor_type, map)
+    pub(super) fn own_shape(&self, map: Option<&str>) -> Shape {
+        self.program.shape_of(self.actor.actor_type, map)
     }
 
     #[cold]
-    fn convert(
+    pub(super) fn convert(
         &self,
         map: Option<&str>,
         value: &[u8],
         (from, to): (Shape, Shape),
         fuel: &mut u64,
     ) -> Result<Vec<u8>, Halt> {
-        let up = (from.0..to.0).map(|below| (below, Direction::Up { replaced: None }));
+        let up = (from.0..to.0).map(|below| (below, Direction::Up));
         let down = (to.0..from.0).rev().map(|below| (below, Direction::Down));
         let mut value = Cow::Borrowed(value);
         for (below, direction) in up.chain(down) {
@@ -249,26 +118,8 @@ impl Lens<'_> {
         Ok(value.into_owned())
     }
 
-    /// Brings a value up to the shape of the one that it replaces. Each migration on the way is shown
-    /// that one, in the shape that the migration makes.
-    #[cold]
-    fn merge(
-        &self,
-        map: Option<&str>,
-        (own, value): (Shape, &[u8]),
-        (shape, replaced): (Shape, &[u8]),
-        fuel: &mut u64,
-    ) -> Result<Vec<u8>, Halt> {
-        let (below, mut value) = (Shape(shape.0 - 1), Cow::Borrowed(value));
-        if below > own {
-            let replaced = self.migrate(map, below, replaced, Direction::Down, fuel)?;
-            value = self.merge(map, (own, &value), (below, &replaced), fuel)?.into();
-        }
-        self.migrate(map, below, &value, Direction::Up { replaced: Some(replaced) }, fuel)
-    }
-
     /// Takes a value across the migration that leads from the shape `below` to the next.
-    fn migrate(
+    pub(super) fn migrate(
         &self,
         map: Option<&str>,
         below: Shape,
@@ -301,6 +152,6 @@ impl Lens<'_> {
     }
 }
 
-fn name_value(map: Option<&str>) -> String {
+pub(super) fn name_value(map: Option<&str>) -> String {
     map.map_or("the state".into(), |map| format!("a row of the map `{map}`"))
 }

@@ -10,8 +10,6 @@ use crate::admission::room::Prospect;
 use crate::api::rules::TASK_CALLS_MAX;
 use crate::apps::Program;
 use crate::apps::shape::Lens;
-use crate::apps::taken::Moves;
-use crate::apps::upgrade::unconverted;
 use crate::checkpoint::chain::Link;
 use crate::collections::encoding::{Word, decode_own};
 use crate::crank::Crank;
@@ -70,22 +68,6 @@ impl Crank<'_> {
         let prospect = shortage.as_ref().map_or(Prospect::None, |it| it.prospect);
         let end = shortage.map_or(end, |it| Err(it.failure));
         Ok(Run { actor, name, program, end, prospect })
-    }
-
-    /// A task that fails ends with nothing of its last crank. So that is held back instead, if it has a row [out](crate::apps::taken).
-    pub fn keep_taken_rows(&mut self, task: &Task, run: &mut Run<'_>) -> Result<(), Fault> {
-        if !task.taken.has_any_out() || unconverted(&run.end).is_some() {
-            return Ok(());
-        }
-        if run.end.is_err() || self.shortage_for_answer(task)?.is_some() {
-            let Run { program, actor, name, .. } = *run;
-            let (lens, mut fuel) = (Lens { state: self.state, program, actor, name }, 0);
-            if let Err(halt) = Moves::default().check_drops(&task.taken, false, lens, &mut fuel) {
-                run.end = Err(halt.into_failure()?);
-            }
-            self.fuel += fuel;
-        }
-        Ok(())
     }
 
     /// Whether the run that has just ended would leave work behind for a principal that has too much of it, or of a
@@ -241,7 +223,6 @@ impl Crank<'_> {
             task.calls.retain(|call| call.wait != Wait::Receipt);
         }
         let earlier_undos = task.undos.commit(effects, writes, &task.calls);
-        task.taken.keep(mem::take(&mut effects.moves));
         task.offspring.add(effects.offspring);
         task.next_call += effects.calls.len() as u32;
         task.calls.append(&mut effects.calls);
@@ -356,9 +337,9 @@ impl Writer<'_, '_> {
         let (fuel, end) = run_guest(&program.module, &entry, image, &mut self)?;
         self.crank.work.entry = entry;
         self.crank.fuel += fuel;
-        if let Ok(image) = &end
-            && self.crank.work.effects.moves.has_any(&self.task.taken)
-            && let Err(halt) = self.follow_moves(image.is_some())
+        if end.is_ok()
+            && self.crank.state.apps.has_migrations()
+            && let Err(halt) = self.check_old_writes()
         {
             return halt.into_failure().map(Err);
         }

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use crank_abi::{CallId, VatId};
 
-use crate::apps::taken::Moves;
 use crate::crank::isolation::Access;
 use crate::crank::task::{Due, OpenCall};
 use crate::crank::undo::{OwnUndos, Receiver, Undo};
@@ -40,7 +39,6 @@ pub(crate) struct Effects {
     pub sent_one_way: Vec<Receiver>,
     /// Of those that can fail, the receiver and the place in `messages`.
     pub fallible: Vec<(Receiver, usize)>,
-    pub moves: Moves,
     /// Whether the answer is `Undone`.
     pub is_undone: bool,
     pub bookkeeping: Bookkeeping,
@@ -81,7 +79,7 @@ impl Effects {
         self.sent_one_way.clear();
         self.fallible.clear();
         (self.forwarded_to, self.resumed_by, self.revert) = (None, None, None);
-        (self.bookkeeping, self.moves, self.has_named) = Default::default();
+        (self.bookkeeping, self.has_named) = Default::default();
         (self.clear_undo, self.is_interlude, self.is_undone) = (false, false, false);
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
     }

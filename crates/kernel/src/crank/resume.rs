@@ -58,7 +58,7 @@ impl Crank<'_> {
             let replies = early.iter().map(|reply| decode_own(reply.read()?));
             Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
         };
-        let mut run = self.run(task, &program, actor, &name, cause)?;
+        let run = self.run(task, &program, actor, &name, cause)?;
         if let Some(woken) = woken.filter(|_| unconverted(&run.end).is_none())
             && let Some(due) =
                 self.put_off(task, &run, (Waker::Call(task.id, call), Body::Wake(task.id, call)))?
@@ -67,7 +67,6 @@ impl Crank<'_> {
             task.reopen(OpenCall { alarm: Some(due), ..woken });
             return Ok(());
         }
-        self.keep_taken_rows(task, &mut run)?;
         if let Some(failure) = unconverted(&run.end) {
             self.hold_back(actor, failure);
             task.early = early;

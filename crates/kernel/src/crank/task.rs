@@ -8,7 +8,6 @@ use crate::actors::ActorName;
 use crate::admission::usage::Origin;
 use crate::api::id::TaskId;
 use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_CALLS_MAX, TASK_ENTRY_BYTES};
-use crate::apps::taken::Taken;
 use crate::collections::index::Tag;
 use crate::collections::prefetch::{prefetch, prefetch_shared};
 use crate::collections::stored::Stored;
@@ -43,7 +42,6 @@ pub(crate) struct Task {
     /// with its call's id.
     pub early: Vec<Stored>,
     pub undos: Undos,
-    pub taken: Taken,
     /// Whether it has changed anything, here or through its calls.
     pub effects: bool,
     /// Whether it has asked for a name, and so may have [holds](crate::escrow::holds).
@@ -144,7 +142,6 @@ impl Task {
             early: Vec::new(),
             actor: Tag::default(),
             undos,
-            taken: Taken::default(),
             effects: after_effects,
             has_named: false,
         }
@@ -168,7 +165,7 @@ impl Task {
     pub fn weight(&self) -> u64 {
         let undos = self.undos.list().iter().map(|undo| &undo.message);
         let kept = undos.chain(&self.early).map(|it| ALARM_ENTRY_BYTES + it.len() as u64);
-        let bytes = self.start.letter.len() + self.image_bytes() + self.taken.bytes();
+        let bytes = self.start.letter.len() + self.image_bytes();
         let calls = ALARM_ENTRY_BYTES * self.calls.len() as u64;
         TASK_ENTRY_BYTES + bytes as u64 + calls + kept.sum::<u64>()
     }
@@ -244,7 +241,6 @@ impl Task {
             return Err(Fault::Damaged("a task's image does not match its checksum".into()));
         }
         self.undos.check()?;
-        self.taken.check()?;
         self.early.iter().chain([&self.start.letter]).try_for_each(Stored::check)
     }
 }

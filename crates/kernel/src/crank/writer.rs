@@ -8,6 +8,7 @@ use crank_abi::{
 use crate::actors::{ActorName, Place, RowName};
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::apps::Program;
+use crate::apps::old_writes::check_old_writes;
 use crate::apps::shape::Lens;
 use crate::collections::encoding::{append, decode_own, encode};
 use crate::collections::stored::Stored;
@@ -39,7 +40,6 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        self.crank.work.effects.moves.has_outlet |= is_outlet(&ask);
         isolation::check(self, &ask)?;
         match ask {
             Ask::Get { .. }
@@ -51,27 +51,18 @@ impl Answers for Writer<'_, '_> {
                 let Self { program, actor, name, .. } = *self;
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                let map = match ask {
-                    Ask::Get { map, .. } | Ask::Range { map, .. } => Some(map),
-                    _ => None,
-                };
-                let before = *converted;
-                let fuel = Reader { lens, logs, branches: None }.read(ask, answer, converted)?;
-                if let Some(map) = map.filter(|_| *converted > before) {
-                    self.crank.work.effects.moves.read(map);
-                }
-                return Ok(fuel);
+                return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
-            Ask::SetRoot(value) => self.store(None, value, converted)?,
+            Ask::SetRoot(value) => self.store(None, value)?,
             Ask::Put { map, key, value } => {
                 check_row(map, key)?;
                 self.crank.work.effects.own_undos.has_hold |= map == HOLDS;
                 match value {
-                    Some(value) => self.store(Some((map, key)), value, converted)?,
-                    None => self.take(map, key, converted)?,
+                    Some(value) => self.store(Some((map, key)), value)?,
+                    None => self.remove(Place::Row(RowName::new(map, key))),
                 }
             }
-            Ask::Destroy => return self.destroy(converted),
+            Ask::Destroy => return self.destroy(),
             Ask::Send(envelope) => {
                 let effects = &mut self.crank.work.effects;
                 if !effects.bookkeeping.is_on() {
@@ -173,28 +164,12 @@ impl Answers for Writer<'_, '_> {
 impl<'a> Writer<'a, '_> {
     /// Writes a row or, with none, the root value.
     #[inline]
-    fn store(
-        &mut self,
-        row: Option<(&str, &[u8])>,
-        value: &[u8],
-        converted: &mut u64,
-    ) -> Result<(), Halt> {
+    fn store(&mut self, row: Option<(&str, &[u8])>, value: &[u8]) -> Result<(), Halt> {
         check_size("a stored value", value, VALUE_BYTES_MAX)?;
         let Self { program, actor, name, .. } = &*self;
         let lens = Lens { state: self.crank.state, program, actor: *actor, name };
-        let (map, actors) = (row.map(|(map, _)| map), &lens.state.actors);
-        let before;
-        let replaced = match row {
-            _ if !lens.is_behind(map) => None,
-            None => actors.root(name)?,
-            Some((map, key)) => {
-                let stored = actors.row(name, map, key)?.map(|row| lens.copy(row, converted));
-                let moves = &mut self.crank.work.effects.moves;
-                before = moves.put(&self.task.taken, (map, key), value, stored.transpose()?);
-                before.as_ref().map(Stored::read).transpose()?.map(|it| &it[..])
-            }
-        };
-        let value = lens.keep(map, value, replaced, converted)?;
+        let map = row.map(|(map, _)| map);
+        let value = lens.mark(map, value);
         let place = row.map_or(Place::Root, |(map, key)| Place::Row(RowName::new(map, key)));
         let has_replaced = self.crank.state.actors.write(self.name, place, Some(&value)).is_some();
         if let Some(map) = map.filter(|_| has_replaced) {
@@ -219,28 +194,19 @@ impl<'a> Writer<'a, '_> {
         Ok(())
     }
 
-    /// Removes a row. What the code cannot see of it is kept, in case it puts the row back.
-    fn take(&mut self, map: &str, key: &[u8], converted: &mut u64) -> Result<(), Halt> {
-        let Self { program, actor, name, .. } = *self;
-        let lens = Lens { state: self.crank.state, program, actor, name };
-        let later = lens.later_row(map, key, converted)?;
-        self.crank.work.effects.moves.take(&self.task.taken, (map, key), later);
-        self.remove(Place::Row(RowName::new(map, key)));
-        Ok(())
-    }
-
-    /// Gives each row that old code has moved in this crank what the code could not see of it. Fails if that could be lost.
+    /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
     #[cold]
-    pub fn follow_moves(&mut self, goes_on: bool) -> Result<(), Halt> {
+    pub fn check_old_writes(&mut self) -> Result<(), Halt> {
         let Self { program, actor, name, .. } = *self;
         let (lens, mut fuel) = (Lens { state: self.crank.state, program, actor, name }, 0);
-        let (moves, earlier) = (&mut self.crank.work.effects.moves, &self.task.taken);
-        let moved = moves
-            .follow(earlier, lens, &mut fuel)
-            .and_then(|moved| moves.check_drops(earlier, goes_on, lens, &mut fuel).map(|()| moved));
+        let merged = check_old_writes(lens, &mut fuel);
         self.crank.fuel += fuel;
-        for (row, value) in moved? {
-            self.crank.state.actors.write(name, Place::Row(row), Some(&value));
+        let (actors, bookkeeping) =
+            (&mut self.crank.state.actors, &mut self.crank.work.effects.bookkeeping);
+        // A merge only completes a write of the handler's, so it is no effect of its own.
+        bookkeeping.switch(true, actors.writes());
+        for (place, value) in merged? {
+            actors.write(name, place, Some(&value));
         }
         Ok(())
     }
@@ -249,7 +215,7 @@ impl<'a> Writer<'a, '_> {
         self.crank.state.actors.write(self.name, place, None);
     }
 
-    fn destroy(&mut self, converted: &mut u64) -> Result<u64, Halt> {
+    fn destroy(&mut self) -> Result<u64, Halt> {
         let has_escrow = self.crank.state.has_escrow(self.actor);
         if has_escrow {
             self.crank.state.check_destroy(self.program, self.actor)?;
@@ -264,11 +230,6 @@ impl<'a> Writer<'a, '_> {
                 "an actor with over {DESTROY_ROWS_MAX} rows and timers cannot be destroyed in one \
                  crank; remove some first"
             )));
-        }
-        if self.crank.state.apps.has_migrations() {
-            let Self { program, actor, name, .. } = *self;
-            let lens = Lens { state: self.crank.state, program, actor, name };
-            self.crank.work.effects.moves.destroy(&self.task.taken, &places, lens, converted)?;
         }
         self.remove(Place::Root);
         for place in places {
@@ -443,20 +404,6 @@ impl<'a> Writer<'a, '_> {
         self.crank.work.effects.sent_before_answer = self.crank.work.effects.messages.len();
         Ok(())
     }
-}
-
-/// Whether an ask could put something that the code has read anywhere but in its own memory.
-fn is_outlet(ask: &Ask<'_>) -> bool {
-    !matches!(
-        ask,
-        Ask::Get { .. }
-            | Ask::Range { .. }
-            | Ask::Put { value: None, .. }
-            | Ask::Sleep { .. }
-            | Ask::Together(_)
-            | Ask::Log { .. }
-            | Ask::Random
-    )
 }
 
 fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) -> Result<(), Halt> {

@@ -226,67 +226,6 @@ fn a_module_that_was_never_released_does_not_bind_the_next() {
     stage.pay_across(|_| {});
 }
 
-/// Has a task of the first version move a pocket into which the second has put five coins.
-fn move_pocket(way: &str, more: i64) -> (Cluster, String, Ticket) {
-    let Stage { mut cluster, payer, .. } = Stage::new(b"1");
-    let task = cluster.start(&payer, "repack", &(100_000, way, 1, more));
-    cluster.drain();
-    cluster.deploy(&build(b'2', 0)).unwrap();
-    cluster.call(&payer, "add", &5).bytes();
-    cluster.pass_time(100_000);
-    cluster.drain();
-    (cluster, payer, task)
-}
-
-#[test]
-fn an_old_task_that_moves_a_row_drops_nothing_that_new_code_has_written() {
-    // The third version's migration says that a pocket with two more coins is a new one.
-    for (more, deposits) in [(0, 1), (1, 1), (2, 0)] {
-        for way in ["take", "take and wait", "add", "add and wait"] {
-            let (mut cluster, payer, task) = move_pocket(way, more);
-            assert_eq!(cluster.fate(task).is_open(), more > 0, "{way}, with {more} more");
-            if more > 0 {
-                assert!(cluster.standing(0).paused[0].0.note.contains("`is_move`"));
-                cluster.deploy(&build(b'3', 0)).unwrap();
-            }
-            cluster.wait(task).bytes();
-            let summary: [i64; 4] = cluster.view(&payer, "summary", &());
-            assert_eq!(summary, [5, 5 + more, 1, deposits], "{way}, with {more} more");
-            cluster.assert_replays(1);
-        }
-    }
-}
-
-/// Has a task of the first version swap two pockets, after a later version has put five coins into one. Gives the summary.
-fn swap_pockets(version: u8, takes: bool, others: u64) -> [i64; 4] {
-    let Stage { mut cluster, payer, .. } = Stage::new(b"1");
-    cluster.call(&payer, "fill", &(others, 20)).bytes();
-    let task = cluster.start(&payer, "shift", &(100_000, takes));
-    cluster.drain();
-    cluster.deploy(&build(version, 0)).unwrap();
-    cluster.call(&payer, "add", &5).bytes();
-    cluster.pass_time(100_000);
-    cluster.drain();
-    // Only the third version says which row is which.
-    assert_eq!(cluster.fate(task).is_open(), version == b'2');
-    cluster.deploy(&build(b'3', 0)).unwrap();
-    cluster.wait(task).bytes();
-    cluster.assert_replays(1);
-    cluster.view(&payer, "summary", &())
-}
-
-#[test]
-fn rows_that_an_old_task_swaps_keep_their_own_new_fields() {
-    for (takes, others) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
-        assert_eq!(swap_pockets(b'3', takes, others), [5, 5, 1, 1], "{takes}, {others}");
-    }
-}
-
-#[test]
-fn nor_are_they_mixed_up_if_the_migration_says_nothing_of_moves() {
-    assert_eq!(swap_pockets(b'2', false, 1), [5, 5, 1, 1], "the count of deposits is lost");
-}
-
 /// The payee's kernel misses a release that is rolled back, and then gets its module by an install alone.
 #[test]
 fn state_stays_readable_after_a_message_has_run_on_a_module_whose_release_was_missed() {

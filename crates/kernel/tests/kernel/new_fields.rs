@@ -1,8 +1,7 @@
-//! A task from before an upgrade never parts a value from the fields that it cannot see, unless the migration allows it.
+//! Old code never overwrites or removes fields that it cannot see, unless the migration says what becomes of them.
 //! The versions are in `purses/src/cards.rs`.
 
-use crank_kernel::{Command, Hash, QuotaChanges};
-use probe_actors::Step;
+use crank_kernel::{Code, Command, Hash};
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
@@ -13,9 +12,11 @@ use crate::typescript::build_project;
 const OLD: u8 = b'C';
 const STRICT: u8 = b'D';
 const LENIENT: u8 = b'E';
+const MERGING: u8 = b'F';
 const PURSE: &str = "purse/p";
 
-const CARRIES: [&str; 9] = [
+/// Ways in which some crank ends without the first card.
+const REMOVALS: [&str; 15] = [
     "ask and put back",
     "archive",
     "hold",
@@ -23,16 +24,27 @@ const CARRIES: [&str; 9] = [
     "return",
     "undo",
     "wait and call",
+    "wait and fail",
+    "call for a fee",
+    "call for a fee and fail",
     "call and remove",
     "send and destroy",
+    "remove",
+    "destroy",
+    "destroy and issue",
 ];
-const SWAPS: [&str; 6] = [
+/// Ways in which some crank ends with another value in its place.
+const OVERWRITES: [&str; 10] = [
     "swap",
     "swap for a fee",
     "slow swap",
     "slow swap backwards",
     "slow swap for a fee",
     "move and blank",
+    "archive and blank",
+    "transfer",
+    "charge and refund",
+    "put back",
 ];
 
 /// An old task that sleeps, and so many cards, in a cluster that has just been upgraded.
@@ -55,55 +67,47 @@ fn frozen(cluster: &Cluster) -> Vec<String> {
     cluster.view(PURSE, "frozen", &())
 }
 
+fn activate(cluster: &mut Cluster, version: u8) {
+    let module = Hash::of(&build(version, 0));
+    assert_eq!(cluster.direct(0, Command::Activate { module }), Fate::Done);
+}
+
 #[track_caller]
 fn assert_held_back(cluster: &Cluster, task: Ticket, way: &str) {
     assert!(cluster.fate(task).is_open(), "{way}: the new field is lost");
     let [(pause, _)] = cluster.standing(0).paused.try_into().unwrap();
-    assert!(pause.note.contains("`may_drop`"), "{way}: {}", pause.note);
+    let remedy = if OVERWRITES.contains(&way) { "`merge`" } else { "`ALLOW_REMOVAL`" };
+    assert!(pause.note.contains(remedy), "{way}: {}", pause.note);
 }
 
 #[test]
-fn an_old_task_that_would_leave_a_new_field_behind_is_held_back_until_the_migration_allows_it() {
-    for way in CARRIES.into_iter().chain(SWAPS) {
+fn an_old_task_is_held_back_until_the_migration_says_what_becomes_of_the_new_fields() {
+    for way in REMOVALS.into_iter().chain(OVERWRITES) {
         let (mut cluster, task) = stage(way, 2);
         cluster.call(PURSE, "freeze", &(1, true)).bytes();
         wake(&mut cluster);
         assert_held_back(&cluster, task, way);
-        if !["wait and call", "slow swap", "slow swap for a fee"].contains(&way) {
-            assert_eq!(frozen(&cluster), ["holder 0"], "{way}");
-        }
-        cluster.deploy(&build(LENIENT, 0)).unwrap();
-        cluster.wait(task).bytes();
-        if way == "ask and put back" {
-            assert_eq!(frozen(&cluster), ["holder 0"], "{way}");
-        }
-        cluster.assert_no_incidents();
-        cluster.assert_replays(1);
-    }
-}
+        assert_eq!(frozen(&cluster), ["holder 0"], "{way}");
 
-#[test]
-fn a_rollback_frees_it_too_and_a_roll_forward_before_it_wakes_does_not() {
-    for way in ["wait and call", "swap", "send and destroy"] {
-        let (mut cluster, task) = stage(way, 2);
-        let release = |cluster: &mut Cluster, version| {
-            let module = Hash::of(&build(version, 0));
-            assert_eq!(cluster.direct(0, Command::Activate { module }), Fate::Done);
-        };
-        cluster.call(PURSE, "freeze", &(1, true)).bytes();
-        release(&mut cluster, OLD);
-        release(&mut cluster, STRICT);
-        wake(&mut cluster);
-        assert_held_back(&cluster, task, way);
-        release(&mut cluster, OLD);
-        cluster.wait(task).bytes();
+        cluster.deploy(&build(MERGING, 0)).unwrap();
+        cluster.drain();
+        if REMOVALS.contains(&way) {
+            assert_held_back(&cluster, task, way);
+            cluster.deploy(&build(LENIENT, 0)).unwrap();
+        }
+        let fate = cluster.wait(task);
+        if !way.ends_with("fail") {
+            fate.bytes();
+            cluster.assert_no_incidents();
+        }
+        assert_eq!(frozen(&cluster).len(), usize::from(OVERWRITES.contains(&way)), "{way}");
         cluster.assert_replays(1);
     }
 }
 
 #[test]
 fn it_is_not_held_back_if_the_new_fields_have_nothing_to_lose() {
-    for way in CARRIES.into_iter().chain(SWAPS) {
+    for way in REMOVALS.into_iter().chain(OVERWRITES).filter(|way| !way.ends_with("fail")) {
         let (mut cluster, task) = stage(way, 2);
         cluster.call(PURSE, "freeze", &(2, false)).bytes();
         wake(&mut cluster);
@@ -113,16 +117,46 @@ fn it_is_not_held_back_if_the_new_fields_have_nothing_to_lose() {
 }
 
 #[test]
-fn nor_if_it_changes_rows_where_they_are_or_removes_what_it_has_not_read() {
-    let ways =
-        [("transfer", 2), ("charge and refund", 2), ("take all", 2), ("remove", 1), ("destroy", 0)];
-    for (way, left) in ways {
+fn a_rollback_does_not_free_it() {
+    for way in ["wait and call", "swap", "send and destroy"] {
         let (mut cluster, task) = stage(way, 2);
-        cluster.call(PURSE, "freeze", &(2, true)).bytes();
+        cluster.call(PURSE, "freeze", &(1, true)).bytes();
+        activate(&mut cluster, OLD);
         wake(&mut cluster);
-        assert!(!cluster.fate(task).is_open(), "{way}");
-        cluster.wait(task).bytes();
-        assert_eq!(frozen(&cluster), ["holder 0", "holder 1"][2 - left..], "{way}");
+        assert_held_back(&cluster, task, way);
+        activate(&mut cluster, STRICT);
+        assert_eq!(frozen(&cluster), ["holder 0"], "{way}");
+        cluster.assert_replays(1);
+    }
+}
+
+/// Two cards, of which a version that is now rolled back has frozen the first.
+fn roll_back_from(version: u8) -> Cluster {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build(OLD, 0)).unwrap();
+    cluster.call(PURSE, "issue", &2).bytes();
+    cluster.deploy(&build(version, 0)).unwrap();
+    cluster.call(PURSE, "freeze", &(1, true)).bytes();
+    activate(&mut cluster, OLD);
+    cluster
+}
+
+#[test]
+fn code_that_was_rolled_back_to_does_not_drop_a_field_by_writing_a_row_back() {
+    for version in [STRICT, MERGING] {
+        let mut cluster = roll_back_from(version);
+        let touch = cluster.call(PURSE, "touch", &());
+        match version {
+            STRICT => assert_eq!(touch.refusal().code, Code::MigrationFailed),
+            _ => _ = touch.bytes(),
+        }
+        let poke = cluster.start("purse/boss", "handle", &"poke");
+        cluster.drain();
+        wake(&mut cluster);
+        assert_eq!(cluster.fate(poke).is_open(), version == STRICT);
+        activate(&mut cluster, version);
+        cluster.drain();
+        assert_eq!(frozen(&cluster), ["holder 0"]);
         cluster.assert_replays(1);
     }
 }
@@ -139,73 +173,25 @@ fn an_old_task_that_never_ends_is_held_back_before_a_changed_copy_takes_a_rows_p
 }
 
 #[test]
-fn an_old_task_with_a_row_out_waits_for_room_like_any_other() {
-    let mut cluster = Cluster::new(1, &[], Calm, 0);
-    // A long log has the kernel compared with a restored one less often.
-    (0..100_000).for_each(|_| cluster.step());
-    cluster.deploy(&build(OLD, 0)).unwrap();
-    cluster.call(PURSE, "issue", &2).bytes();
-    let task = cluster.start(PURSE, "handle", &"put back and grow");
-    (0..360).for_each(|_| _ = cluster.start(PURSE, "handle", &"grow"));
-    cluster.drain();
-    cluster.deploy(&build(STRICT, 0)).unwrap();
-    cluster.call(PURSE, "freeze", &(1, true)).bytes();
-    wake(&mut cluster);
-    cluster.pass_time(20_000);
-    assert!(frozen(&cluster).is_empty(), "there is room");
-    assert!(cluster.standing(0).paused.is_empty(), "its vat is paused");
-    (0..4).for_each(|_| wake(&mut cluster));
-    cluster.fate(task).bytes();
-    assert_eq!(frozen(&cluster), ["holder 0"]);
-}
-
-/// A reply cannot be put off, and the crank that would put the row back is not kept.
-#[test]
-fn an_old_task_does_not_drop_a_row_for_want_of_room_for_its_result() {
-    let (mut cluster, task) = stage("put back and say much", 2);
-    cluster.deploy(&crank_forge::app("probe")).unwrap();
-    cluster.call(PURSE, "freeze", &(1, true)).bytes();
-    wake(&mut cluster);
-    let quota = |bytes| QuotaChanges { result_bytes: Some(bytes), ..Default::default() };
-    cluster.direct(0, Command::SetQuotas(quota(100)));
-    cluster.tell("hog", &[Step::Fill(0, 1, 1000), Step::Get(0)]);
-    cluster.pass_time(10_000);
-    assert_held_back(&cluster, task, "no room");
-    cluster.direct(0, Command::SetQuotas(quota(1 << 20)));
-    cluster.deploy(&build(LENIENT, 0)).unwrap();
-    cluster.wait(task).bytes();
-    assert_eq!(frozen(&cluster), ["holder 0"]);
-}
-
-#[test]
-fn an_old_task_can_neither_end_nor_fail_while_a_row_is_out() {
-    for way in ["call for a fee", "call for a fee and fail", "wait and fail"] {
-        let (mut cluster, task) = stage(way, 2);
-        cluster.call(PURSE, "freeze", &(1, true)).bytes();
+fn the_rule_covers_the_root_value() {
+    for (way, remedy) in [("destroy", LENIENT), ("hold", MERGING)] {
+        let (mut cluster, task) = stage(way, 0);
+        cluster.call(PURSE, "freeze_purse", &()).bytes();
         wake(&mut cluster);
-        assert_held_back(&cluster, task, way);
-        cluster.deploy(&build(LENIENT, 0)).unwrap();
-        cluster.drain();
-        assert!(!cluster.fate(task).is_open(), "{way}");
-        cluster.assert_replays(1);
+        assert!(cluster.fate(task).is_open(), "{way}: the new field is lost");
+        cluster.deploy(&build(remedy, 0)).unwrap();
+        cluster.wait(task).bytes();
     }
 }
 
 #[test]
-fn an_old_task_does_not_destroy_a_root_value_that_it_sees_in_part() {
-    let (mut cluster, task) = stage("destroy", 0);
-    cluster.call(PURSE, "freeze_purse", &()).bytes();
-    wake(&mut cluster);
-    assert_held_back(&cluster, task, "destroy");
-}
-
-#[test]
-fn an_old_task_does_not_take_out_more_rows_than_the_kernel_can_keep() {
+fn it_covers_thousands_of_rows_in_one_crank() {
     let (mut cluster, task) = stage("take all", 4_000);
     cluster.call(PURSE, "freeze", &(4_000, true)).bytes();
+    cluster.call(PURSE, "freeze", &(3_999, false)).bytes();
     wake(&mut cluster);
     assert_held_back(&cluster, task, "take all");
-    assert_eq!(frozen(&cluster).len(), 4_000);
+    assert_eq!(frozen(&cluster), ["holder 3999"]);
     cluster.deploy(&build(LENIENT, 0)).unwrap();
     cluster.wait(task).bytes();
 }
@@ -215,22 +201,31 @@ fn the_same_holds_in_typescript() {
     let [old, new] = ["cards/old", "cards/new"].map(build_project);
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&old).unwrap();
-    let ways =
-        [("archive", true, 1), ("swap", true, 1), ("transfer", false, 1), ("remove", false, 0)];
-    let tasks = ways.map(|(way, ..)| {
+    let ways = [
+        ("archive", true),
+        ("swap", true),
+        ("remove", true),
+        ("transfer", false),
+        ("remove another", false),
+        ("purge", false),
+    ];
+    let tasks = ways.map(|(way, _)| {
         cluster.call(&format!("purse/{way}"), "issue", &2).bytes();
         cluster.start(&format!("purse/{way}"), "handle", &way)
     });
     cluster.drain();
     cluster.deploy(&new).unwrap();
-    ways.iter()
-        .for_each(|(way, ..)| _ = cluster.call(&format!("purse/{way}"), "freeze", &()).bytes());
-    wake(&mut cluster);
-    for ((way, is_held_back, left), task) in ways.into_iter().zip(tasks) {
-        assert_eq!(cluster.fate(task).is_open(), is_held_back, "{way}");
-        let frozen: Vec<String> = cluster.view(&format!("purse/{way}"), "frozen", &());
-        assert_eq!(frozen, ["holder 0"][..left], "{way}");
+    for (way, _) in ways {
+        cluster.call(&format!("purse/{way}"), "freeze", &()).bytes();
     }
-    cluster.deploy(&old).unwrap();
-    tasks.into_iter().for_each(|task| _ = cluster.wait(task).bytes());
+    wake(&mut cluster);
+    for ((way, is_held_back), task) in ways.into_iter().zip(tasks) {
+        assert_eq!(cluster.fate(task).is_open(), is_held_back, "{way}");
+        if !is_held_back {
+            cluster.fate(task).bytes();
+        }
+        let frozen: Vec<String> = cluster.view(&format!("purse/{way}"), "frozen", &());
+        assert_eq!(frozen, ["holder 0"], "{way}");
+    }
+    assert!(cluster.standing(0).paused.iter().all(|it| it.0.note.starts_with("old code")));
 }

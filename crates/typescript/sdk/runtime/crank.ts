@@ -20,8 +20,8 @@ const enum Entry {
 const enum Direction {
   Up,
   Down,
-  Moved,
-  Dropped,
+  Merge,
+  Removal,
 }
 
 const enum Status {
@@ -164,26 +164,18 @@ function migrate(end: number): Status {
   const valueAt = begin();
   seek(readVarint() + begin());
   const direction: Direction = readByte(), isDown = direction === Direction.Down;
-  const replaced = direction === Direction.Up && readByte() === 1 ? readStored(after, "value") : undefined;
-  const taken = direction === Direction.Moved ? readStored(before, "value") : undefined;
+  const stored = direction === Direction.Merge ? readStored(after, "value") : undefined;
   seek(valueAt);
-  const value = readStored(isDown || direction === Direction.Dropped ? after : before, "value");
+  const value = direction === Direction.Removal ? undefined : readStored(isDown ? after : before, "value");
   seek(end);
-  if (direction === Direction.Moved) {
-    const isMove = migration.isMove?.(taken, value), start = begin(Ask.Return);
-    writeBytes(isMove === undefined ? [0] : [1, isMove ? 1 : 0]);
-    tell(start);
-    return Status.Done;
-  }
-  if (direction === Direction.Dropped) {
-    const mayDrop = migration.mayDrop?.(value) === true, start = begin(Ask.Return);
-    writeBytes([mayDrop ? 1 : 0]);
-    tell(start);
-    return Status.Done;
-  }
-  const converted = isDown ? migration.down(value) : migration.up(value, replaced);
+  let result: unknown;
+  if (direction === Direction.Removal) result = migration.oldWrites.allowRemoval;
+  else if (direction === Direction.Merge) result = migration.oldWrites.merge?.(stored, value);
+  else result = isDown ? migration.down(value) : migration.up(value);
   const start = begin(Ask.Return);
-  writeValue(isDown ? before : after, converted, "migrated value");
+  if (direction === Direction.Removal) writeBytes([result === true ? 1 : 0]);
+  else if (direction === Direction.Merge && result === undefined) writeBytes([]);
+  else writeValue(isDown ? before : after, result, "migrated value");
   tell(start);
   return Status.Done;
 }

@@ -1,13 +1,15 @@
 import { actor, method, type Migration, migrations, Table, type u64, view } from "crankworks";
 
 const withLimit: Migration<{ cash: u64 }, { cash: u64; limit: u64 }> = {
-  up: ({ cash }, replaced) => ({ cash, limit: replaced?.limit ?? 100n }),
+  up: ({ cash }) => ({ cash, limit: 100n }),
   down: ({ cash }) => ({ cash }),
+  oldWrites: { merge: (stored, { cash }) => ({ ...stored, cash }) },
 };
 
 const toCents: Migration<number, u64> = {
   up: (price) => BigInt(price * 100),
   down: (cents) => Number(cents) / 100,
+  oldWrites: {},
 };
 
 @actor({ retired: ["bonus"] })

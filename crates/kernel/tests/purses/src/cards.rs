@@ -1,4 +1,4 @@
-//! A version whose tasks do all sorts of things with cards, and two that can freeze a card or the whole purse.
+//! A version whose tasks do all sorts of things with cards, and three that can freeze a card or the whole purse.
 
 pub mod old {
     use std::time::Duration;
@@ -41,10 +41,10 @@ pub mod old {
             self.cards.insert(&0, &card);
         }
 
-        #[internal]
-        #[overlapping]
-        async fn nap(ctx: Context<Self>) {
-            ctx.sleep(Duration::from_secs(10)).await;
+        /// Writes the first card back as it is.
+        #[public]
+        fn touch(&mut self) {
+            self.cards.insert(&0, &self.cards.get(&0).unwrap_or_default());
         }
 
         /// Waits, and then does something with the first card.
@@ -101,24 +101,19 @@ pub mod old {
                     }
                     ctx.sleep(Duration::from_secs(100)).await;
                 },
-                "grow" | "put back and grow" => {
-                    if way != "grow" {
-                        let card = take()?;
-                        ctx.sleep(Duration::from_secs(10)).await;
-                        put(0, card)?;
-                    }
-                    let hoard = std::hint::black_box(vec![1_u8; 2_000_000]);
-                    ctx.sleep(Duration::from_secs(100)).await;
-                    std::hint::black_box(hoard);
+                "put back" => put(0, take()?.plus(-1))?,
+                "poke" => {
+                    ctx.actor::<Self>("p").touch().await?;
+                    return Err(crankworks::Error::new("no"));
                 }
-                "put back and say much" => {
-                    let later = async {
-                        ctx.yield_now().await;
-                        take()
-                    };
-                    let (_, card) = crankworks::join(other.nap(), later).await;
-                    put(0, card?)?;
-                    return Ok(Some(Card { holder: "x".repeat(1000), coins: 0 }));
+                "destroy and issue" => {
+                    ctx.destroy();
+                    ctx.with(|it| it.issue(1))?;
+                }
+                "archive and blank" => {
+                    let card = get(0)?;
+                    put(0, Card { coins: 0, ..card.clone() })?;
+                    ctx.with(|it| it.archive.insert(&0, &card))?;
                 }
                 "call and remove" => {
                     other.receive(get(0)?).await?;
@@ -167,9 +162,9 @@ pub mod old {
 }
 
 macro_rules! version {
-    ($module:ident, $may_drop:literal) => {
+    ($module:ident, merges: $merges:literal, allows_removal: $allows_removal:literal) => {
         pub mod $module {
-            use crankworks::{Map, Migration, Result};
+            use crankworks::{Map, Migration, OldWrites, Result};
 
             use super::old;
 
@@ -189,23 +184,34 @@ macro_rules! version {
                 archive: Map<u64, old::Card>,
             }
 
+            /// A card with its fields in another order, as the copy that a migration keeps may have them.
+            #[crankworks::data]
+            struct SecondCard {
+                is_frozen: bool,
+                card: old::Card,
+            }
+
             struct FrozenCards;
 
             impl Migration for FrozenCards {
                 const MAP: Option<&'static str> = Some("cards");
                 type Before = old::Card;
-                type After = Card;
+                type After = SecondCard;
 
-                fn up(card: old::Card, replaced: Option<Card>) -> Result<Card> {
-                    Ok(Card { card, is_frozen: replaced.is_some_and(|it| it.is_frozen) })
+                fn up(card: old::Card) -> Result<SecondCard> {
+                    Ok(SecondCard { card, is_frozen: false })
                 }
 
-                fn down(new: Card) -> Result<old::Card> {
+                fn down(new: SecondCard) -> Result<old::Card> {
                     Ok(new.card)
                 }
+            }
 
-                fn may_drop(_: Card) -> bool {
-                    $may_drop
+            impl OldWrites for FrozenCards {
+                const ALLOW_REMOVAL: bool = $allows_removal;
+
+                fn merge(stored: SecondCard, card: old::Card) -> Option<SecondCard> {
+                    $merges.then_some(SecondCard { card, ..stored })
                 }
             }
 
@@ -215,8 +221,8 @@ macro_rules! version {
                 type Before = old::Purse;
                 type After = Purse;
 
-                fn up(old: old::Purse, replaced: Option<Purse>) -> Result<Purse> {
-                    Ok(Purse { in_hand: old.in_hand, ..replaced.unwrap_or_default() })
+                fn up(old: old::Purse) -> Result<Purse> {
+                    Ok(Purse { in_hand: old.in_hand, ..Purse::default() })
                 }
 
                 fn down(new: Purse) -> Result<old::Purse> {
@@ -224,15 +230,19 @@ macro_rules! version {
                     old.in_hand = new.in_hand;
                     Ok(old)
                 }
+            }
 
-                fn may_drop(_: Purse) -> bool {
-                    $may_drop
+            impl OldWrites for FrozenPurse {
+                const ALLOW_REMOVAL: bool = $allows_removal;
+
+                fn merge(stored: Purse, written: old::Purse) -> Option<Purse> {
+                    $merges.then_some(Purse { in_hand: written.in_hand, ..stored })
                 }
             }
 
             #[crankworks::actor(
                 migrations(FrozenCards, FrozenPurse),
-                retired(issue, receive, nap, handle)
+                retired(issue, receive, touch, handle)
             )]
             impl Purse {
                 /// Freezes or thaws so many cards.
@@ -259,5 +269,6 @@ macro_rules! version {
     };
 }
 
-version!(strict, false);
-version!(lenient, true);
+version!(strict, merges: false, allows_removal: false);
+version!(merging, merges: true, allows_removal: false);
+version!(lenient, merges: true, allows_removal: true);

@@ -47,6 +47,7 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'C' => ("cards", Registered::of::<cards::old::Purse>()),
         b'D' => ("strict", Registered::of::<cards::strict::Purse>()),
         b'E' => ("lenient", Registered::of::<cards::lenient::Purse>()),
+        b'F' => ("merging", Registered::of::<cards::merging::Purse>()),
         b'S' => ("whole", Registered::of::<escrowed::whole::Purse>()),
         b'T' => ("splitting", Registered::of::<escrowed::splitting::Purse>()),
         b'a' => ("plain", Registered::of::<fees::plain::Purse>()),

@@ -4,7 +4,7 @@
 pub mod skewed {
     use std::time::Duration;
 
-    use crankworks::{Context, Map, Migration, Result};
+    use crankworks::{Context, Map, Migration, OldWrites, Result};
 
     #[crankworks::state]
     #[derive(Default)]
@@ -20,11 +20,13 @@ pub mod skewed {
 
     struct Pence;
 
+    impl OldWrites for Pence {}
+
     impl Migration for Pence {
         type Before = crate::first::Purse;
         type After = Draft;
 
-        fn up(old: Self::Before, _: Option<Draft>) -> Result<Draft> {
+        fn up(old: Self::Before) -> Result<Draft> {
             Ok(Draft { pence: 100 * old.coins })
         }
 
@@ -45,7 +47,7 @@ pub mod skewed {
         }
     }
 
-    crate::purse! { "4", (migrations(Pence), retired(fill, fill_later, repack, shift)), }
+    crate::purse! { "4", (migrations(Pence), retired(fill, fill_later)), }
 }
 
 /// Has a constructor.
@@ -72,7 +74,7 @@ pub mod opened {
 
     crate::purse! {
         "5",
-        (retired(fill, fill_later, repack, shift)),
+        (retired(fill, fill_later)),
         #[public]
         fn open(coins: i64) -> Self {
             Self { coins, pockets: Map::new() }

@@ -1,6 +1,6 @@
 //! Two versions whose rows are costly to convert.
 
-use crankworks::{Context, Map, Migration, Result};
+use crankworks::{Context, Map, Migration, OldWrites, Result};
 
 macro_rules! version {
     ($module:ident, $row:ty, ($($options:tt)*), $($more:tt)*) => {
@@ -57,7 +57,7 @@ impl Migration for SpellOut {
     type Before = (usize, u64);
     type After = String;
 
-    fn up((length, rounds): Self::Before, _: Option<String>) -> Result<String> {
+    fn up((length, rounds): Self::Before) -> Result<String> {
         (0..rounds).for_each(|round| _ = std::hint::black_box(round));
         Ok("x".repeat(length))
     }
@@ -66,3 +66,5 @@ impl Migration for SpellOut {
         Ok((text.len(), 0))
     }
 }
+
+impl OldWrites for SpellOut {}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crankworks::{Context, Map, Migration, Result, ensure};
+use crankworks::{Context, Map, Migration, OldWrites, Result, ensure};
 
 #[crankworks::state]
 #[derive(Default)]
@@ -45,22 +45,19 @@ impl<const UNLUCKY: i64> Migration for PocketCents<UNLUCKY> {
     type Before = i64;
     type After = Sum;
 
-    fn up(coins: i64, replaced: Option<Sum>) -> Result<Sum> {
+    fn up(coins: i64) -> Result<Sum> {
         ensure!(coins != UNLUCKY, "{coins} is unlucky");
-        Ok(Sum { cents: 100 * coins, ..replaced.unwrap_or_default() })
+        Ok(Sum { cents: 100 * coins, deposits: 0 })
     }
 
     fn down(sum: Sum) -> Result<i64> {
         Ok(sum.cents / 100)
     }
+}
 
-    /// Only the mended migration knows.
-    fn is_move(taken: i64, added: i64) -> Option<bool> {
-        (UNLUCKY == i64::MIN).then_some(added == taken || added == taken + 1)
-    }
-
-    fn may_drop(_: Sum) -> bool {
-        UNLUCKY == i64::MIN
+impl<const UNLUCKY: i64> OldWrites for PocketCents<UNLUCKY> {
+    fn merge(stored: Sum, coins: i64) -> Option<Sum> {
+        Some(Sum { cents: 100 * coins, ..stored })
     }
 }
 
@@ -70,13 +67,19 @@ impl<const UNLUCKY: i64> Migration for Cents<UNLUCKY> {
     type Before = FirstPurse;
     type After = Purse;
 
-    fn up(old: FirstPurse, replaced: Option<Purse>) -> Result<Purse> {
-        let sum = PocketCents::<UNLUCKY>::up(old.coins, replaced.map(|purse| purse.sum))?;
+    fn up(old: FirstPurse) -> Result<Purse> {
+        let sum = PocketCents::<UNLUCKY>::up(old.coins)?;
         Ok(Purse { sum, pockets: Map::new() })
     }
 
     fn down(purse: Purse) -> Result<FirstPurse> {
         Ok(FirstPurse { coins: purse.sum.cents / 100 })
+    }
+}
+
+impl<const UNLUCKY: i64> OldWrites for Cents<UNLUCKY> {
+    fn merge(stored: Purse, written: FirstPurse) -> Option<Purse> {
+        Some(Purse { sum: PocketCents::<UNLUCKY>::merge(stored.sum, written.coins)?, ..stored })
     }
 }
 
@@ -92,5 +95,5 @@ impl Purse {
 }
 
 crate::purse! {
-    "2", (migrations(Cents<13>, PocketCents<13>), retired(fill, fill_later, repack, shift)),
+    "2", (migrations(Cents<13>, PocketCents<13>), retired(fill, fill_later)),
 }

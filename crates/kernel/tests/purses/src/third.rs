@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crankworks::{Context, Map, Migration, Result};
+use crankworks::{Context, Map, Migration, OldWrites, Result};
 
 use crate::second::{self, Cents, PocketCents, Sum};
 
@@ -20,14 +20,20 @@ impl Migration for OwnDeposits {
     type Before = second::Purse;
     type After = Purse;
 
-    fn up(old: second::Purse, replaced: Option<Purse>) -> Result<Purse> {
-        Ok(Purse { total: old.sum, ..replaced.unwrap_or_default() })
+    fn up(old: second::Purse) -> Result<Purse> {
+        Ok(Purse { total: old.sum, ..Purse::default() })
     }
 
     fn down(purse: Purse) -> Result<second::Purse> {
         let mut old = second::Purse::default();
         old.sum = purse.total;
         Ok(old)
+    }
+}
+
+impl OldWrites for OwnDeposits {
+    fn merge(stored: Purse, written: second::Purse) -> Option<Purse> {
+        Some(Purse { total: written.sum, ..stored })
     }
 }
 
@@ -46,7 +52,7 @@ crate::purse! {
     "3",
     (
         migrations(Cents<{ i64::MIN }>, PocketCents<{ i64::MIN }>, OwnDeposits),
-        retired(fill, fill_later, repack, shift)
+        retired(fill, fill_later)
     ),
     #[view]
     fn own_deposits(&self) -> i64 {

@@ -6,17 +6,22 @@ type Card = { holder: string; coins: u32 };
 type NewCard = { card: Card; isFrozen: boolean };
 
 const frozenCards: Migration<Card, NewCard> = {
-  up: (card, replaced) => ({ card, isFrozen: replaced?.isFrozen ?? false }),
+  up: (card) => ({ card, isFrozen: false }),
   down: ({ card }) => card,
+  oldWrites: { merge: (stored, card) => (card.holder === stored.card.holder ? { ...stored, card } : undefined) },
 };
+
+const frozenArchive: Migration<Card, NewCard> = { ...frozenCards, oldWrites: { allowRemoval: true } };
 
 @actor({ retired: ["issue", "handle"] })
 export class Purse {
   @migrations(frozenCards) cards = new Table<u32, NewCard>();
-  archive = new Table<u32, Card>();
+  @migrations(frozenArchive) archive = new Table<u32, NewCard>();
 
   @method freeze(): void {
     this.cards.set(0, { ...this.cards.get(0)!, isFrozen: true });
+    this.cards.set(1, this.cards.get(1)!);
+    this.archive.set(9, this.cards.get(0)!);
   }
 
   /** Whose cards are frozen. */

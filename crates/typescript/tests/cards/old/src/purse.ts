@@ -17,6 +17,8 @@ export class Purse {
   @method @overlapping async handle(way: string): Promise<void> {
     await ctx.sleep(100_000);
     if (way === "remove") return this.cards.delete(0);
+    if (way === "remove another") return this.cards.delete(1);
+    if (way === "purge") return this.archive.delete(9);
     if (way === "archive") return this.archive.set(0, this.cards.take(0)!);
     const first = this.cards.get(0)!, second = this.cards.get(1)!;
     this.cards.set(0, { ...(way === "transfer" ? first : second), coins: first.coins - 30 });

@@ -6,8 +6,9 @@ type Bill = { due: u32; paid: u32 };
 type Noted = { due: u32; paid: u32; note: string };
 
 const withNote: Migration<Bill, Noted> = {
-  up: (bill, replaced) => ({ ...bill, note: replaced?.note ?? "" }),
+  up: (bill) => ({ ...bill, note: "" }),
   down: ({ due, paid }) => ({ due, paid }),
+  oldWrites: { merge: (stored, written) => ({ ...stored, ...written }) },
 };
 
 function paid<T extends Bill>(bill: T, change: number): T {
