@@ -40,7 +40,7 @@ static ALLOCATOR: crank_allocator::Allocator = crank_allocator::Allocator;
 /// Runs, uses and audits Crankworks clusters.
 #[derive(Parser)]
 #[command(
-    version,
+    version = version(),
     after_help = "Exit status: 0 good, 1 the operation or check failed, 2 bad usage."
 )]
 struct Crank {
@@ -179,6 +179,11 @@ impl Command {
             Self::Fault(Fault::Panic(replica)) => block_on(replica.panic(report)),
         }
     }
+}
+
+fn version() -> String {
+    let (release, commit) = (env!("CARGO_PKG_VERSION"), env!("SOURCE_COMMIT"));
+    format!("{release} (commit {commit}, format {})", crank_kernel::FORMAT)
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

@@ -38,6 +38,16 @@ fn every_setting_that_is_shipped_exists() {
 }
 
 #[test]
+fn the_version_names_the_commit_and_the_format() {
+    let commit = run(Command::new("git").args(["rev-parse", "HEAD"])).unwrap();
+    let (release, format) = (env!("CARGO_PKG_VERSION"), crank_kernel::FORMAT);
+    assert_eq!(
+        run(Command::new(CRANK).arg("--version")).unwrap(),
+        format!("crank {release} (commit {commit:.12}, format {format})")
+    );
+}
+
+#[test]
 fn bash_completes_commands_and_flags() {
     let script = r#"eval "$("$0" completions bash)"
         COMP_WORDS=(crank stat) COMP_CWORD=1; _crank crank stat crank; echo "${COMPREPLY[@]}"
