@@ -65,6 +65,11 @@ pub fn release() -> Result<Built> {
     Options { quick: true }.build()
 }
 
+/// Like [`release`], but it is the full build.
+pub fn optimised() -> Result<Built> {
+    Options { quick: false }.build()
+}
+
 /// Builds programs into `target/release`, as `cargo build --release` does.
 pub fn quick(packages: &[&str]) -> Result<()> {
     let mut cargo = cargo(&["build", "--release", "--locked", "--target-dir", "target"]);

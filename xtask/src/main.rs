@@ -6,6 +6,7 @@ mod demo;
 mod dependencies;
 mod fuzz;
 mod npm;
+mod package;
 mod planted;
 mod profile;
 mod scripts;
@@ -33,6 +34,8 @@ enum Task {
     Fuzz(fuzz::Options),
     /// Lint and type-check the Python, JavaScript and TypeScript
     LintScripts(scripts::Options),
+    /// Write a release's archive, Python wheel and npm package to target/package
+    Package(package::Options),
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
     Planted(planted::Options),
     /// Count where crank spends its work under a mix of loads, for `build` to optimise by
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Task::Dependencies(options) => options.run(),
         Task::Fuzz(options) => options.run(),
         Task::LintScripts(options) => options.run(),
+        Task::Package(options) => options.run(),
         Task::Planted(options) => options.run(),
         Task::Profile(options) => options.run(),
         Task::Sim(options) => options.simulate(),

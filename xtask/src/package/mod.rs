@@ -1,0 +1,73 @@
+//! `cargo xtask package`: the archive, the wheel and the npm package of a release. It publishes nothing.
+//!
+//! All three are made from one staged folder, so they hold the same files.
+
+mod formats;
+mod licences;
+
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::shell::{command, read, root};
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Package this program, instead of making the optimised build
+    #[arg(long, value_name = "FILE")]
+    crank: Option<PathBuf>,
+    /// Where to write the packages [default: target/package]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+impl Options {
+    pub fn run(self) -> Result<()> {
+        let is_supported = cfg!(all(target_os = "linux", target_env = "gnu"));
+        ensure!(is_supported, "packages can only be made on Linux with glibc");
+        let crank = match self.crank {
+            Some(given) => given.canonicalize().with_context(|| given.display().to_string())?,
+            None => {
+                // A plain build goes on without the console, but a release must not.
+                crate::console::build()?;
+                crate::build::optimised()?.crank
+            }
+        };
+        let out = std::path::absolute(self.out.unwrap_or_else(|| root().join("target/package")))?;
+        fs::create_dir_all(&out).with_context(|| out.display().to_string())?;
+
+        // Outside the repository, whose ignore files the packaging tools would obey.
+        let staged = tempfile::tempdir()?;
+        stage(&crank, staged.path())?;
+
+        // Each spends its time compressing the program on one core.
+        let (staged, out) = (staged.path(), &out);
+        let packages = thread::scope(|scope| {
+            [formats::archive, formats::wheel, formats::npm_package]
+                .map(|make| scope.spawn(move || make(staged, out)))
+                .map(|making| making.join().expect("making a package does not panic"))
+        });
+        for package in packages {
+            println!("{}", package?.display());
+        }
+        Ok(())
+    }
+}
+
+/// Lays out the files that every package holds.
+fn stage(crank: &Path, folder: &Path) -> Result<()> {
+    let (bin, share) = (folder.join("bin"), folder.join("share/crankworks"));
+    fs::create_dir_all(&bin)?;
+    fs::create_dir_all(&share)?;
+    // The names of functions stay, for backtraces.
+    read(command("strip", &["--strip-debug", "-o"]).arg(bin.join("crank")).arg(crank))?;
+    fs::copy(crank_forge::build_app("tidewater", false)?, share.join("tidewater.wasm"))?;
+    read(command("cp", &["-R", "docs", "deploy"]).arg(share))?;
+    read(command("cp", &["xtask/package/README.md", "LICENSE-APACHE", "LICENSE-MIT"]).arg(folder))?;
+    fs::write(folder.join("LICENSE-THIRD-PARTY"), licences::third_party()?)?;
+    read(command("chmod", &["-R", "u=rwX,go=rX"]).arg(folder))?;
+    Ok(())
+}

@@ -1,0 +1,126 @@
+//! Packages the debug `crank`, and then installs and uses each package outside the checkout.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs, thread};
+
+use crank_forge::run;
+use crank_harness::Setup;
+use serde_json::{Value, json};
+
+const XTASK: &str = env!("CARGO_BIN_EXE_xtask");
+
+/// One test covers all three, so that they are packaged once.
+#[test]
+fn every_package_installs_and_settles_a_trade() {
+    let folder = tempfile::tempdir().unwrap();
+    let built = Path::new(XTASK).with_file_name("crank");
+    assert!(built.exists(), "build crank first: `cargo build --workspace --bins --tests`");
+    let mut package = Command::new(XTASK);
+    package.args(["package", "--crank"]).arg(built).arg("--out").arg(folder.path());
+    let files = run(&mut package).unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 3, "{files}");
+
+    let file = |ending| files.lines().find(|file| file.ends_with(ending)).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| use_the_archive(file(".tar.gz")));
+        scope.spawn(|| use_the_wheel(file(".whl")));
+        scope.spawn(|| use_the_npm_package(file(".tgz")));
+    });
+}
+
+fn use_the_archive(file: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    run(Command::new("tar").args(["-xf", file]).current_dir(&folder)).unwrap();
+    let root = folder.path().join(concat!("crankworks-", env!("CARGO_PKG_VERSION")));
+    expect_licences(&root);
+    let crank = Installed { program: root.join("bin/crank"), path: env::var("PATH").unwrap() };
+    crank.settles_a_trade(&root);
+    crank.builds_a_new_app("rust");
+}
+
+fn use_the_wheel(file: &str) {
+    assert!(file.contains("-py3-none-manylinux_2_"), "{file}");
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path();
+    run(Command::new("python3").args(["-m", "venv"]).arg(root)).unwrap();
+    run(Command::new(root.join("bin/pip")).args(["install", "--no-index", file])).unwrap();
+    let licences = ["-path", "*/crankworks_cli-*.dist-info/licenses"];
+    expect_licences(run(Command::new("find").arg(root).args(licences)).unwrap().as_ref());
+    let path = root.join("bin").display().to_string();
+    Installed { program: root.join("bin/crank"), path }.settles_a_trade(root);
+}
+
+fn use_the_npm_package(file: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    // The path has nothing but Node.js and npm, so it has no Rust.
+    let bin = folder.path().join("bin");
+    let link = r#"mkdir "$0" && ln -s "$(node -p process.execPath)" "$(command -v npm)" "$0""#;
+    run(Command::new("sh").args(["-c", link]).arg(&bin)).unwrap();
+    let mut npm = Command::new(bin.join("npm"));
+    npm.args(["install", "--global", "--offline", "--no-audit", file, "--prefix"])
+        .arg(folder.path());
+    run(npm.env("PATH", &bin)).unwrap();
+
+    let root = folder.path().join("lib/node_modules/crankworks-cli");
+    expect_licences(&root);
+    let crank = Installed { program: bin.join("crank"), path: bin.display().to_string() };
+    crank.settles_a_trade(&root);
+    crank.builds_a_new_app("typescript");
+}
+
+fn expect_licences(folder: &Path) {
+    for (file, words) in [
+        ("LICENSE-MIT", "Permission is hereby granted"),
+        ("LICENSE-APACHE", "Apache License"),
+        ("LICENSE-THIRD-PARTY", "\nwasmtime "),
+        ("LICENSE-THIRD-PARTY", "For Zstandard software"),
+        ("LICENSE-THIRD-PARTY", "=\npreact "),
+    ] {
+        assert!(fs::read_to_string(folder.join(file)).unwrap().contains(words), "{file}: {words}");
+    }
+}
+
+/// An installed `crank`, and the `PATH` that it runs with.
+struct Installed {
+    program: PathBuf,
+    path: String,
+}
+
+impl Installed {
+    fn cluster(&self, app: &Path) -> crank_harness::Cluster {
+        let setup = Setup::new(&self.program).environment([("PATH", self.path.as_str())]);
+        setup.shape(1, 2, 1).app(app).start().unwrap()
+    }
+
+    /// Runs the commands of the install page.
+    fn settles_a_trade(&self, root: &Path) {
+        let share = root.join("share/crankworks");
+        let cluster = self.cluster(&share.join("tidewater.wasm"));
+        let page = fs::read_to_string(share.join("docs/install.md")).unwrap();
+        for call in page.lines().filter_map(|line| line.strip_prefix("    crank call ")) {
+            let words = call.splitn(3, ' ').map(|word| word.trim_matches('\''));
+            run(cluster.crank().arg("call").args(words)).unwrap();
+        }
+        let balance: Value = cluster.result(&tidewater::actors::balance("ada")).unwrap();
+        assert_eq!((&balance["cash"], &balance["holdings"]), (&json!(980), &json!({"ACME": 2})));
+
+        for file in ["/console.js", "/console.css"] {
+            assert_eq!(cluster.get(1, file).unwrap().status, 200, "{file}");
+        }
+    }
+
+    fn builds_a_new_app(&self, language: &str) {
+        let folder = tempfile::tempdir().unwrap();
+        let app = folder.path().join("tally");
+        let crank = |folder: &Path, words: &[&str]| {
+            let mut crank = Command::new(&self.program);
+            run(crank.args(words).current_dir(folder).env("PATH", &self.path)).unwrap()
+        };
+        crank(folder.path(), &["new", "tally", "--lang", language]);
+        crank(&app, &["build"]);
+        let cluster = self.cluster(&app.join("target/apps/tally.wasm"));
+        let answer = run(cluster.crank().args(["call", "counter/visits", "add", "5", "--json"]));
+        assert_eq!(answer.unwrap().parse::<Value>().unwrap()["result"], 5);
+    }
+}
