@@ -9,6 +9,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="crank", instance="a"}', values: 1 0 1 0x9}
+      - {series: 'up{job="crank", instance="b"}', values: 1x12}
       - {series: 'up{job="other", instance="a"}', values: 0x9}
       - {series: 'crank_control_nodes_down{job="crank", instance="b"}', values: 0 1 0 1x9}
     promql_expr_test:
@@ -20,6 +21,26 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="CrankNodeDown", instance="a"}'}
           - {value: 1, labels: '{alertname="CrankNodeCutOff", instance="b"}'}
+
+  - name: every node dies, or leaves the list of targets
+    interval: 1m
+    input_series:
+      - {series: 'up{job="crank", instance="a"}', values: 1x4 0x60}
+      - {series: 'up{job="crank", instance="b"}', values: 1x4 0x60}
+      - {series: 'up{job="crank-pods", instance="a"}', values: 1x4 stale}
+      - {series: 'up{job="crank-well", instance="a"}', values: 1x65}
+    promql_expr_test:
+      - expr: &paging count by (alertname, job) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: *paging
+        eval_time: 7m
+        exp_samples: &both
+          - {value: 1, labels: '{alertname="CrankClusterDown", job="crank"}'}
+          - {value: 1, labels: '{alertname="CrankClusterDown", job="crank-pods"}'}
+      - expr: *paging
+        eval_time: 60m
+        exp_samples: *both
 
   - name: a node of ours keeps restarting
     interval: 1m

@@ -3,6 +3,16 @@
 groups:
   - name: crank-nodes
     rules:
+      # The other critical alerts read what a live node reports. Looking back a day also catches
+      # nodes that have left the list of targets, as pods do.
+      - alert: CrankClusterDown
+        expr: group by (job) (last_over_time(up{job=~"crank.*"}[1d])) unless on (job) up == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of {{ $labels.job }} answers"
+          action: "Start its nodes, with their disks. If they run, check the token, the targets and the network of Prometheus."
+
       - alert: CrankNodeDown
         expr: up{job=~"crank.*"} == 0
         for: 2m
