@@ -52,6 +52,8 @@ spec:
   replicas: 3
   # No node is ready until the cluster is founded, so none may wait for another to be.
   podManagementPolicy: Parallel
+  # Time for a replaced pod to get its votes back before an update stops the next.
+  minReadySeconds: 30
   selector:
     matchLabels: {app: crank, set: crank-seed}
   template:
@@ -60,7 +62,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 15
+      terminationGracePeriodSeconds: 20
       securityContext:
         runAsNonRoot: true
         fsGroup: 7401
@@ -85,15 +87,16 @@ spec:
           ports:
             - {name: https, containerPort: 7401}
             - {name: peers, containerPort: 7501}
-          # The HTTP port is closed until the node has joined, which may wait for all the others.
+          # The HTTP port may be closed until the node has joined, which may wait for `crank init`.
           startupProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             failureThreshold: 360
           livenessProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             timeoutSeconds: 5
+          # Plain /readyz would take out every pod that holds a kernel which is down.
           readinessProbe:
-            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            httpGet: {path: /readyz/traffic, port: https, scheme: HTTPS}
             periodSeconds: 2
           # No limit on CPU: a throttled leader stalls its kernel for the rest of each period.
           resources:
@@ -135,6 +138,8 @@ spec:
   replicas: 2
   # No node is ready until the cluster is founded, so none may wait for another to be.
   podManagementPolicy: Parallel
+  # Time for a replaced pod to get its votes back before an update stops the next.
+  minReadySeconds: 30
   selector:
     matchLabels: {app: crank, set: crank-node}
   template:
@@ -143,7 +148,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 15
+      terminationGracePeriodSeconds: 20
       securityContext:
         runAsNonRoot: true
         fsGroup: 7401
@@ -168,15 +173,16 @@ spec:
           ports:
             - {name: https, containerPort: 7401}
             - {name: peers, containerPort: 7501}
-          # The HTTP port is closed until the node has joined, which may wait for all the others.
+          # The HTTP port may be closed until the node has joined, which may wait for `crank init`.
           startupProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             failureThreshold: 360
           livenessProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             timeoutSeconds: 5
+          # Plain /readyz would take out every pod that holds a kernel which is down.
           readinessProbe:
-            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            httpGet: {path: /readyz/traffic, port: https, scheme: HTTPS}
             periodSeconds: 2
           # No limit on CPU: a throttled leader stalls its kernel for the rest of each period.
           resources:

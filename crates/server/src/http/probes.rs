@@ -26,6 +26,9 @@ pub fn routes() -> Vec<Route> {
         Route::get("/readyz", Need::Nothing, readiness)
             .named("readiness", "Whether every replica here serves")
             .answers_as(200, "text/plain", "All do.", text()),
+        Route::get("/readyz/traffic", Need::Nothing, traffic_readiness)
+            .named("trafficReadiness", "Whether a load balancer should send requests here")
+            .answers_as(200, "text/plain", "It should.", text()),
         Route::get("/metrics", Need::Watch, metrics)
             .named("metrics", "Counters, gauges and histograms")
             .answers_as(200, "text/plain", "In Prometheus's text format.", text()),
@@ -40,31 +43,45 @@ async fn health() -> &'static str {
 /// Every replica here serves, and knows its leader. Clients do not need the control kernel's, nor one
 /// that is only on its way in or out.
 async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
+    probe(&door, obstacle).await
+}
+
+/// The trouble of one kernel does not count here. It shows on all of that kernel's nodes at once, and
+/// they still serve the other kernels.
+async fn traffic_readiness(State(door): Shared) -> Result<&'static str, ApiError> {
+    probe(&door, traffic_obstacle).await
+}
+
+async fn probe(
+    door: &Door,
+    obstacle: fn(&Door, &[ReplicaStatus]) -> Option<String>,
+) -> Result<&'static str, ApiError> {
     if *door.phase.borrow() != Phase::Open {
         return Err(ApiError::unavailable("this node is stopping; use another"));
     }
     // Anyone may ask, so all who wait share one look: the node's thread is not a stranger's to keep busy.
-    static LAST: Mutex<Option<(Instant, Option<String>)>> = Mutex::const_new(None);
+    static LAST: Mutex<Option<(Instant, Vec<ReplicaStatus>)>> = Mutex::const_new(None);
     let (came, mut last) = (Instant::now(), LAST.lock().await);
     if last.as_ref().is_none_or(|(began, _)| *began < came) {
         sleep(LOOK_SPACING).await;
-        *last = Some((Instant::now(), obstacle(&door).await));
+        *last = Some((Instant::now(), door.inbox.status().await));
     }
-    match last.as_ref().and_then(|(_, obstacle)| obstacle.as_ref()) {
+    match last.as_ref().and_then(|(_, replicas)| obstacle(door, replicas)) {
         None => Ok("ready\n"),
         Some(_) if door.trust.is_some() => Err(ApiError::unavailable("`crank status` says why")),
         Some(obstacle) => Err(ApiError::unavailable(obstacle)),
     }
 }
 
-async fn obstacle(door: &Door) -> Option<String> {
+fn is_needed(door: &Door, replica: &ReplicaStatus) -> bool {
     let map = door.control.map();
-    let is_needed = |replica: &ReplicaStatus| {
-        let stays =
-            |group: &Group| group.wanted.contains(&door.me) && !group.joining.contains(&door.me);
-        replica.kernel != map.control() && map.group(replica.kernel).is_some_and(stays)
-    };
-    for replica in door.inbox.status().await.into_iter().filter(is_needed) {
+    let stays =
+        |group: &Group| group.wanted.contains(&door.me) && !group.joining.contains(&door.me);
+    replica.kernel != map.control() && map.group(replica.kernel).is_some_and(stays)
+}
+
+fn obstacle(door: &Door, replicas: &[ReplicaStatus]) -> Option<String> {
+    for replica in replicas.iter().filter(|replica| is_needed(door, replica)) {
         let why = match (replica.state, replica.leader) {
             (ReplicaState::Serving, Some(_)) => continue,
             (ReplicaState::Serving, None) => "it has no leader",
@@ -73,6 +90,17 @@ async fn obstacle(door: &Door) -> Option<String> {
         return Some(format!("kernel {} is not ready: {why}", replica.kernel));
     }
     None
+}
+
+/// Trouble of this node's own: it is behind a leader, or it seems to be cut off from every one.
+fn traffic_obstacle(door: &Door, replicas: &[ReplicaStatus]) -> Option<String> {
+    let led =
+        || replicas.iter().filter(|it| it.leader.is_some() && it.state != ReplicaState::Halted);
+    if let Some(behind) = led().find(|replica| !replica.answers && is_needed(door, replica)) {
+        return Some(format!("kernel {} is catching up on this node", behind.kernel));
+    }
+    let is_cut_off = led().next().is_none() && replicas.iter().any(|it| is_needed(door, it));
+    is_cut_off.then(|| "no replica on this node has a leader".to_owned())
 }
 
 async fn metrics(State(door): Shared) -> impl IntoResponse {

@@ -7,7 +7,8 @@ use super::{Token, document, open_market, refusal, start};
 use crate::stage::crank;
 
 /// All that answers without a token. Anything that is added here must tell nothing of the cluster.
-const PUBLIC: [&str; 5] = ["/", "/console.css", "/console.js", "/healthz", "/readyz"];
+const PUBLIC: [&str; 6] =
+    ["/", "/console.css", "/console.js", "/healthz", "/readyz", "/readyz/traffic"];
 /// All that a client may use, besides actors.
 const FOR_CLIENTS: [&str; 8] = [
     "/openapi.json",
