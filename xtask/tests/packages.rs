@@ -36,7 +36,13 @@ fn use_the_archive(file: &str) {
     expect_licences(&root);
     let crank = Installed { program: root.join("bin/crank"), path: env::var("PATH").unwrap() };
     crank.settles_a_trade(&root);
-    crank.builds_a_new_app("rust");
+
+    // Compiling a Rust app takes a minute, and the tutorial's test does it. This checks where its SDK comes from.
+    let app = crank.new_app(folder.path(), "rust");
+    let mut tree = Command::new("cargo");
+    let tree = run(tree.args(["tree", "--offline"]).current_dir(&app)).unwrap();
+    let local: Vec<_> = tree.split(['(', ')']).map(Path::new).filter(|it| it.has_root()).collect();
+    assert!(!local.is_empty() && local.iter().all(|path| path.starts_with(&app)), "{tree}");
 }
 
 fn use_the_wheel(file: &str) {
@@ -66,7 +72,12 @@ fn use_the_npm_package(file: &str) {
     expect_licences(&root);
     let crank = Installed { program: bin.join("crank"), path: bin.display().to_string() };
     crank.settles_a_trade(&root);
-    crank.builds_a_new_app("typescript");
+
+    let app = crank.new_app(folder.path(), "typescript");
+    crank.run(&app, &["build"]);
+    let cluster = crank.cluster(&app.join("target/apps/tally.wasm"));
+    let answer = run(cluster.crank().args(["call", "counter/visits", "add", "5", "--json"]));
+    assert_eq!(answer.unwrap().parse::<Value>().unwrap()["result"], 5);
 }
 
 fn expect_licences(folder: &Path) {
@@ -110,17 +121,13 @@ impl Installed {
         }
     }
 
-    fn builds_a_new_app(&self, language: &str) {
-        let folder = tempfile::tempdir().unwrap();
-        let app = folder.path().join("tally");
-        let crank = |folder: &Path, words: &[&str]| {
-            let mut crank = Command::new(&self.program);
-            run(crank.args(words).current_dir(folder).env("PATH", &self.path)).unwrap()
-        };
-        crank(folder.path(), &["new", "tally", "--lang", language]);
-        crank(&app, &["build"]);
-        let cluster = self.cluster(&app.join("target/apps/tally.wasm"));
-        let answer = run(cluster.crank().args(["call", "counter/visits", "add", "5", "--json"]));
-        assert_eq!(answer.unwrap().parse::<Value>().unwrap()["result"], 5);
+    fn new_app(&self, parent: &Path, language: &str) -> PathBuf {
+        self.run(parent, &["new", "tally", "--lang", language]);
+        parent.join("tally").canonicalize().unwrap()
+    }
+
+    fn run(&self, folder: &Path, words: &[&str]) {
+        let mut crank = Command::new(&self.program);
+        run(crank.args(words).current_dir(folder).env("PATH", &self.path)).unwrap();
     }
 }
