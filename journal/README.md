@@ -76,6 +76,8 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [The console](the-console.md): a p99 that adds up across nodes, and 320 of them on one screen.
 - [Clients](clients.md): when a library may say "refused", and what HTTP libraries do to a request.
 - [Who is let in](who-is-let-in.md): where the keys live, signed tokens, and limits that cannot be turned against others.
+- [Packages](packages.md): one folder packed three ways, and the console under `cargo install`.
+- [Two readiness probes](readiness.md): why a load balancer and an operator ask different questions.
 - [Size limits](size-limits.md): each fits the next, and a leader that gets nowhere steps down.
 
 ## Evidence

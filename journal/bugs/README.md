@@ -29,6 +29,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [cut-off-follower-says-serving](cut-off-follower-says-serving.md): A follower that was cut off said `serving`, however far behind it was.
 - [damaged-tail-ignored](damaged-tail-ignored.md): An export took a damaged tail for none.
 - [data-folder-stays-open](data-folder-stays-open.md): A node that was made secure later kept an open data folder.
+- [dead-cluster-pages-nobody](dead-cluster-pages-nobody.md): A dead cluster raised no critical alert.
 - [dead-letter-pushed-out](dead-letter-pushed-out.md): Others' failures pushed a dead letter out.
 - [dead-plus-restart](dead-plus-restart.md): With one machine dead, a restart of another kept a kernel shut.
 - [deep-frames-stop-kernel](deep-frames-stop-kernel.md): A recursion overflowed the native stack, and every replica halted.
@@ -42,6 +43,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
+- [edited-profile-crashes-compiler](edited-profile-crashes-compiler.md): `cargo xtask build` crashed the compiler.
 - [empty-key-joins-calls](empty-key-joins-calls.md): An empty key made two calls one.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
