@@ -74,6 +74,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.
 - [The world outside](the-world-outside.md): cursors that outlive leaders, and calls with one answer.
 - [The console](the-console.md): a p99 that adds up across nodes, and 320 of them on one screen.
+- [Addresses](addresses.md): keeping to one cluster, through tunnels, proxies and silent nodes.
 - [Clients](clients.md): when a library may say "refused", and what HTTP libraries do to a request.
 - [Who is let in](who-is-let-in.md): where the keys live, signed tokens, and limits that cannot be turned against others.
 - [Packages](packages.md): one folder packed three ways, and the console under `cargo install`.

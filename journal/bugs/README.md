@@ -15,6 +15,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [branch-timer-fires-after-destroy](branch-timer-fires-after-destroy.md): A timer at a former branch fired after its actor was destroyed.
 - [branch-timer-outlives-destroy](branch-timer-outlives-destroy.md): A timer that was set at a branch changed the actor's successor.
 - [build-ships-stale-module](build-ships-stale-module.md): `crank build` handed over an old module as new.
+- [byte-order-mark-refused](byte-order-mark-refused.md): Files with a byte order mark were refused, and such a signing key was replaced.
 - [calls-to-hot-actor-fill-the-queue](calls-to-hot-actor-fill-the-queue.md): Clients' calls to one slow actor had its neighbours' calls refused.
 - [chaos-repeats-expired-keys](chaos-repeats-expired-keys.md): A slow chaos run could repeat a call whose key had expired.
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
@@ -22,6 +23,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
 - [console-forgets-key](console-forgets-key.md): The console applied a call twice, or called it refused, after it had ended unknown.
 - [console-orders-have-no-key](console-orders-have-no-key.md): The console sent a resume or a rollback without a key.
+- [copied-key-called-refused](copied-key-called-refused.md): A call whose key was handed on as text was called `refused` after it took effect.
 - [courier-stops-silently](courier-stops-silently.md): Nodes stopped archiving in silence when the store had lost a segment.
 - [crank-call-says-refused-but-settled](crank-call-says-refused-but-settled.md): `crank call --key` called a settled trade refused.
 - [cursor-after-restore](cursor-after-restore.md): A cursor from before a restore skipped new events.
@@ -49,6 +51,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
 - [events-gap-from-empty-feed](events-gap-from-empty-feed.md): A consumer that had connected to an empty feed skipped events in silence.
+- [events-held-by-proxy](events-held-by-proxy.md): Behind nginx, events and the Rust client's calls never arrived.
 - [evidence-lost-at-a-kill](evidence-lost-at-a-kill.md): A replica that was killed just after it halted lost its evidence.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
 - [failed-deposit-sends-an-undo](failed-deposit-sends-an-undo.md): In Rust, a deposit that failed could have an undo sent for a change that was never made.
@@ -61,6 +64,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [first-cranks-starve-neighbours](first-cranks-starve-neighbours.md): One costly message to each of many vats makes a newcomer wait for them all.
 - [first-lost-batch-believed](first-lost-batch-believed.md): After a vouch, a reply from the first lost batch was believed, with no incident.
 - [first-refusal-comes-late](first-refusal-comes-late.md): The first refusal without a majority came after over two seconds.
+- [first-url-blocks-commands](first-url-blocks-commands.md): Operators' commands stopped at a frozen first URL.
 - [first-value-forgotten](first-value-forgotten.md): A field that was set to its first value took the next version's.
 - [flapping-links](flapping-links.md): Trades waited for over five seconds while a leader's links came and went.
 - [flipped-bit-poisons-history](flipped-bit-poisons-history.md): A bit that flipped in one replica's memory became history.
@@ -172,6 +176,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [python-client-crosses-answers-after-fork](python-client-crosses-answers-after-fork.md): After a fork, the Python client gave a call another call's answer.
 - [python-call-sent-by-a-worker-refused](python-call-sent-by-a-worker-refused.md): A Python `Call` that a worker had sent was called `refused` by its maker.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
+- [quoted-key-settles-twice](quoted-key-settles-twice.md): A UUIDv7 in a quoted header settled twice.
 - [read-error-cuts-log](read-error-cuts-log.md): One read error at a start cut synced writes off the log.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
 - [recalls-outlast-their-split](recalls-outlast-their-split.md): Refused changes left an actor unreadable for good.
@@ -215,6 +220,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
 - [retired-keys-in-hex](retired-keys-in-hex.md): The keys of a retired map were shown in hex.
 - [retried-letter-escapes-the-stop](retried-letter-escapes-the-stop.md): All that came of a retried letter could leave letters without bound.
+- [retry-after-hides-a-charge](retry-after-hides-a-charge.md): A 429 to a repeat hid a charge whose answer was lost.
 - [retry-after-restore-new-key](retry-after-restore-new-key.md): After a restore, the retry of a dead letter paid the outside again under a new key.
 - [revert-crosses-a-destroy](revert-crosses-a-destroy.md): A change that was taken back after a destroy gave the successor its amounts.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
@@ -303,6 +309,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
 - [ts-walk-refuses-ordinary-code](ts-walk-refuses-ordinary-code.md): In TypeScript, the search for stale copies refused ordinary code.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
+- [tunnel-calls-another-cluster](tunnel-calls-another-cluster.md): A call to a forwarded port moved money in another cluster.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
 - [typescript-cannot-read-rusts-split](typescript-cannot-read-rusts-split.md): After an upgrade from Rust to TypeScript, a split actor could not be read.
@@ -315,6 +322,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-sent-for-refused-change](undo-sent-for-refused-change.md): A write to a field got the undo of a refused change sent.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
 - [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
+- [unknown-parameter-ignored](unknown-parameter-ignored.md): A read with `?before=2020` gave today's balance.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that could not be listed stopped its node at every start.
 - [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
 - [unread-segment-erased](unread-segment-erased.md): A segment that once failed to be read was erased with its replica.

@@ -16,8 +16,7 @@ The record of a key's sends was given up at a fork, but not when its `Call` was 
 
 Pickling or copying a `Call` gives the record up.
 
-A `Call` cannot see that its key has been handed on as plain text. To give the record up whenever `key` is read would end `refused` for all who store or log their keys.
-The README says to give such a key as `key=`.
+A key that was handed on as plain text was left open here, and is [copied-key-called-refused](copied-key-called-refused.md).
 
 ## Test
 

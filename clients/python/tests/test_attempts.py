@@ -1,11 +1,14 @@
 """Against a stand-in for a node, which fails at exactly the worst moments."""
 
+import dataclasses
 import json
 import os
 import pickle
+import socket
 import threading
 import unittest
 import uuid
+from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from typing import Any
 from unittest import mock
@@ -29,13 +32,27 @@ def frame(cursor: str) -> str:
     return f"id: {cursor}\ndata: {json.dumps(event)}\n\n"
 
 
+class StandIn(BaseHTTPRequestHandler):
+    cluster = "a"
+
+    def parse_request(self) -> bool:
+        """Answers probes by itself."""
+        if (is_parsed := super().parse_request()) and self.path == "/healthz":
+            self.wfile.write(f"HTTP/1.0 200 X\r\ncrank-cluster: {self.cluster}\r\n\r\n".encode())
+            self.close_connection = True
+            return False
+        return is_parsed
+
+
 class Attempts(unittest.TestCase):
-    def serve(self, *replies: tuple[int, str]) -> Client:
+    def serve(self, *replies: tuple[int, str], of_cluster: str = "a") -> Client:
         """Gives these replies in turn, and notes what it got in `self.got`."""
         got: list[tuple[Any, bytes]] = []
         self.got = got
 
-        class Handler(BaseHTTPRequestHandler):
+        class Handler(StandIn):
+            cluster = of_cluster
+
             def do_POST(self) -> None:
                 got.append(
                     (self.headers, self.rfile.read(int(self.headers["content-length"] or 0)))
@@ -60,7 +77,8 @@ class Attempts(unittest.TestCase):
         return caught.exception.outcome
 
     def test_a_call_is_refused_only_if_every_attempt_was(self) -> None:
-        self.assertEqual(self.outcome(CALL, problem(503), problem(429), problem(401)), "refused")
+        fresh = Call("t", "i", "m")
+        self.assertEqual(self.outcome(fresh, problem(503), problem(429), problem(401)), "refused")
         for doubt in HANG_UP, problem(504, "unknown"), (502, "{}"), (200, '{"resu'):
             self.assertEqual(self.outcome(CALL, doubt, problem(503), problem(401)), "unknown")
         self.assertEqual([headers["idempotency-key"] for headers, _ in self.got], [CALL.key] * 3)
@@ -94,10 +112,40 @@ class Attempts(unittest.TestCase):
         self.assertEqual(pickle.loads(pickle.dumps(call)), call)
         self.assertEqual(self.outcome(call, problem(401)), "unknown")
 
+    def test_a_call_whose_key_was_seen_may_have_been_sent_by_another_process(self) -> None:
+        def of_its_error(call: Call) -> object:
+            [end] = self.serve(problem(401)).batch([call])
+            assert isinstance(end, Error) and end.outcome == "refused"
+            return pickle.loads(pickle.dumps(end)).key
+
+        looks: list[Callable[[Call], object]] = [lambda call: call.key, repr, vars]
+        looks += [dataclasses.asdict, of_its_error]
+        for look in looks:
+            call = Call("t", "i", "m")
+            seen = str(look(call))
+            self.assertEqual(self.outcome(call, problem(401)), "unknown")
+            self.assertIn(call.key, seen)
+
+    def test_every_request_names_the_cluster_and_one_that_another_refused_goes_on(self) -> None:
+        self.serve(problem(409, code="wrong_cluster"), (200, line(0))).send(CALL)
+        self.assertEqual([headers["crank-cluster"] for headers, _ in self.got], ["a", "a"])
+
+    def test_addresses_of_two_clusters_are_refused(self) -> None:
+        urls = [self.serve((200, line(0)), of_cluster=name).node for name in "ab"]
+        with mock.patch("crankworks._probe.STRAGGLER_LIMIT_S", 180), Client(urls) as client:
+            self.assertRaisesRegex(Error, r"refused \(mixed_clusters", client.call, "t", "i", "m")
+
+    def test_a_silent_address_is_sent_no_call(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            silent = f"http://127.0.0.1:{listener.getsockname()[1]}"
+            urls = [silent, self.serve(problem(401)).node]
+            with mock.patch("random.choice", lambda urls: urls[0]), Client(urls) as client:
+                self.assertRaisesRegex(Error, r"refused \(c\)", client.call, "t", "i", "m")
+
     def test_streams_of_events_leave_connections_for_calls(self) -> None:
         over = threading.Event()
 
-        class Handler(BaseHTTPRequestHandler):
+        class Handler(StandIn):
             def do_GET(self) -> None:
                 self.wfile.write(f"HTTP/1.0 200 X\r\n\r\n{frame('1')}".encode())
                 over.wait()
@@ -143,7 +191,7 @@ class Attempts(unittest.TestCase):
     def test_a_forked_child_does_not_use_its_parents_connection(self) -> None:
         ports: list[int] = []
 
-        class Handler(BaseHTTPRequestHandler):
+        class Handler(StandIn):
             protocol_version = "HTTP/1.1"
 
             def do_POST(self) -> None:

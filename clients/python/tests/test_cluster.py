@@ -2,11 +2,14 @@
 
 import os
 import sys
+import tempfile
 import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from crankworks import Answer, Call, Client, Error, Read
 
@@ -47,6 +50,18 @@ class OnACluster(unittest.TestCase):
             events = self.client.events(answer.kernel, id=id, follow=False)
             self.assertEqual([event.topic for event in events], [id])
             self.assertEqual(list(events), [])
+
+    def test_a_key_with_quotes_is_the_same_alone_and_in_a_batch(self) -> None:
+        call = Call("puppet", "q", "perform", [{"Add": 1}, "Count"], key='"é\\\\"')
+        self.assertEqual([self.client.send(call)], self.client.batch([call]))
+
+    def test_a_certificate_is_read_however_it_was_saved(self) -> None:
+        pem = Path(os.environ["CRANK_CA_CERT"]).read_text() + "Zürich\n"
+        with tempfile.TemporaryDirectory() as home, mock.patch.dict(os.environ, HOME=home):
+            for encoding in "utf-8-sig", "utf-16", "latin-1":
+                Path(home, "ca.pem").write_text(pem, encoding, newline="\r\n")
+                with Client(ca_cert="~/ca.pem", timeout_s=PATIENCE_S) as client:
+                    self.assertEqual(len(client.kernels()), 2)
 
     def test_errors_say_what_became_of_the_request(self) -> None:
         self.expect(self.client, perform("e", "Refuse"), "failed", "actor_error")

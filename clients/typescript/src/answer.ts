@@ -72,7 +72,8 @@ export function unanswered(detail: string): Problem {
 
 /** Whether another attempt may fare better. */
 export function willPass(problem: Problem): boolean {
-  return problem.outcome === "unknown" || [0, 429, 503].includes(problem.status);
+  const isMisdirected = problem.code === "wrong_cluster";
+  return problem.outcome === "unknown" || [0, 429, 503].includes(problem.status) || isMisdirected;
 }
 
 /** A node's JSON object, which is known from a proxy's by having the given member. */

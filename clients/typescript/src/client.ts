@@ -1,10 +1,10 @@
 // Sends a request until it has an answer that is final, or time is up.
 
-import { readFileSync } from "node:fs";
 import { type Answer, type CrankError, objectIn, problemOf, type Receipt } from "./answer.js";
 import { sendAll } from "./batch.js";
 import { Effort } from "./effort.js";
 import { type EventOptions, Events } from "./events.js";
+import { readText } from "./files.js";
 import { type Message, Nodes } from "./nodes.js";
 import { asMessage, type Call, keyed, path, type Read, type Sent } from "./request.js";
 
@@ -17,7 +17,7 @@ const STILL_RUNNING = {
 
 /** How to reach a cluster. */
 export interface ClientOptions {
-  /** Nodes, as a list or with commas between them. By default, `CRANK_URL`. */
+  /** Nodes of one cluster, as a list or with commas between them. By default, `CRANK_URL`. */
   urls?: string | readonly string[];
   /** It is sent only over TLS. By default, `CRANK_TOKEN`. */
   token?: string;
@@ -38,8 +38,10 @@ export class Client {
     caCert = process.env.CRANK_CA_CERT,
     timeoutMs = 30_000,
   }: ClientOptions = {}) {
-    const ca = caCert ? readFileSync(caCert, "utf8") : undefined;
-    this.#nodes = new Nodes(typeof urls === "string" ? urls.split(",") : urls, token, ca);
+    const ca = caCert ? readText(caCert) : undefined;
+    // Given nothing, Node would trust the system's authorities instead.
+    if (ca?.includes("CERTIFICATE-----") === false) throw new TypeError(`${caCert} has no certificate`);
+    this.#nodes = new Nodes(typeof urls === "string" ? urls.split(",") : urls, token, ca, timeoutMs);
     this.#timeoutMs = timeoutMs;
   }
 

@@ -5,7 +5,9 @@
 
 import * as http from "node:http";
 import * as https from "node:https";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Problem, problemIn, Setback, unanswered, unsent, willPass } from "./answer.js";
+import { CLUSTER, clusterOf, probeAll } from "./probe.js";
 
 /** A machine that is gone does not even refuse a connection. */
 const CONNECT_LIMIT_MS = 3000;
@@ -27,15 +29,21 @@ export class Nodes {
   readonly #urls: string[];
   readonly #bearer: Record<string, string>;
   readonly #agents: Record<"pooled" | "endless", { plain: http.Agent; secure: https.Agent }>;
+  readonly #attemptLimitMs: number;
+  #cluster: string | undefined;
+  #probing: Promise<void> | undefined;
+  #hasProbed = false;
   #isClosed = false;
 
-  constructor(urls: readonly string[], token?: string, ca?: string) {
+  constructor(urls: readonly string[], token: string | undefined, ca: string | undefined, timeoutMs: number) {
     this.#urls = urls.map((url) => url.trim().replace(/\/$/, ""));
     if (urls.length === 0 || !this.#urls.every((url) => /^https?:\/\/[^/]+$/.test(url))) {
       throw new TypeError("give the nodes' URLs, as in https://alpha:7401, or set CRANK_URL");
     }
     this.current = this.#urls[Math.floor(Math.random() * urls.length)]!;
     this.#bearer = token ? { authorization: `Bearer ${token.trim()}` } : {};
+    // A node that falls silent must leave time to try another.
+    this.#attemptLimitMs = urls.length > 1 ? timeoutMs / 2 : Infinity;
     const agents = (pool: http.AgentOptions) => ({
       plain: new http.Agent(pool),
       secure: new https.Agent({ ...pool, ca }),
@@ -56,22 +64,46 @@ export class Nodes {
     }
   }
 
+  /** Learns which cluster the URLs lead to. */
+  async #probe(limitMs: number): Promise<void> {
+    const health = { method: "GET", target: "/healthz", isEndless: true } as const;
+    const ask = (url: string) => this.#request(url, health);
+    const { answering, cluster } = await probeAll(this.#urls, ask, limitMs);
+    if (!answering.includes(this.current)) this.current = answering[0]!;
+    [this.#cluster, this.#hasProbed] = [cluster, true];
+  }
+
+  #request(url: string, message: Message): http.ClientRequest {
+    if (this.#isClosed) throw new Setback({ ...unsent("the client is closed"), status: 499 });
+    const isSecure = url.startsWith("https:");
+    const agents = message.isEndless ? this.#agents.endless : this.#agents.pooled;
+    const cluster = this.#cluster !== undefined && { [CLUSTER]: this.#cluster };
+    return (isSecure ? https : http).request(url, {
+      method: message.method,
+      path: message.target,
+      headers: { ...message.headers, ...cluster, ...(isSecure && this.#bearer) },
+      agent: isSecure ? agents.secure : agents.plain,
+      signal: message.signal,
+    });
+  }
+
   /**
    * One exchange whose status is good: its body as it comes, cut at each `end`, or else whole. A
    * piece that was cut off is dropped. All that goes wrong on the way is a `Setback`.
    */
   async *attempt(message: Message, silenceMs: number, end?: string): AsyncGenerator<string> {
-    if (this.#isClosed) throw new Setback({ ...unsent("the client is closed"), status: 499 });
+    // The probe and the wait for a connection count too.
+    const beganMs = performance.now();
+    if (!message.isEndless) silenceMs = Math.min(silenceMs, this.#attemptLimitMs);
+    if (!this.#hasProbed) {
+      this.#probing ??= this.#probe(silenceMs).finally(() => (this.#probing = undefined));
+      // Another request may have begun it, with more time than this one has.
+      await Promise.race([this.#probing, sleep(silenceMs, null, { signal: message.signal, ref: false })]);
+      if (!this.#hasProbed) throw new Setback(unsent("no address answers"));
+    }
     const url = this.current;
     const isSecure = url.startsWith("https:");
-    const agents = message.isEndless ? this.#agents.endless : this.#agents.pooled;
-    const request = (isSecure ? https : http).request(url, {
-      method: message.method,
-      path: message.target,
-      headers: { ...message.headers, ...(isSecure && this.#bearer) },
-      agent: isSecure ? agents.secure : agents.plain,
-      signal: message.signal,
-    });
+    const request = this.#request(url, message);
 
     let timer: NodeJS.Timeout | undefined;
     const allow = (ms: number) => {
@@ -82,9 +114,8 @@ export class Nodes {
         request.destroy(late).emit("error", late);
       }, ms);
     };
-    // The wait for a connection counts too.
-    const dueMs = performance.now() + silenceMs;
-    allow(silenceMs);
+    const dueMs = beganMs + silenceMs;
+    allow(Math.max(1, dueMs - performance.now()));
     let mayHaveLeft = false;
     const connected = () => {
       mayHaveLeft = true;
@@ -102,6 +133,7 @@ export class Nodes {
         // Given a string, Node would write the headers in its encoding too.
         request.end(Buffer.from(message.body ?? ""));
       });
+      this.#cluster ??= clusterOf(response);
       const isGood = response.statusCode === 200 || response.statusCode === 202;
       let unread = "";
       for await (const chunk of response.setEncoding("utf8")) {

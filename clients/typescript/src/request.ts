@@ -61,8 +61,10 @@ export function asMessage(request: Keyed, headers: Record<string, string> = {}):
     const wanted = { args: args === undefined ? args : stringify(args), min_batch: request.minBatch };
     return { method: "GET", target: path("actors", type, id, request.view) + query(wanted) };
   }
+  // A node takes the quotes off a header, so a key that has its own needs another pair.
+  const text = request.key.startsWith('"') ? JSON.stringify(request.key) : request.key;
   // Node writes each character of a header as one byte.
-  const key = Buffer.from(request.key).toString("latin1");
+  const key = Buffer.from(text).toString("latin1");
   return {
     method: "POST",
     target: path("actors", type, id, request.method),

@@ -23,9 +23,10 @@ const line = (index: number) => `{"index":${index},"status":200,"result":1,"kern
 const frame = (cursor: string) => `id: ${cursor}\ndata: {"cursor":"${cursor}"}\n\n`;
 
 /** Gives these replies in turn, and notes what it got. */
-async function serve(replies: Reply[], timeoutMs = 180_000) {
+async function serve(replies: Reply[], timeoutMs = 180_000, cluster = "a") {
   const got: { request: IncomingMessage; body: string }[] = [];
   const server = createServer(async (request, response) => {
+    if (request.url === "/healthz") return void response.writeHead(200, { "crank-cluster": cluster }).end();
     const [status, body] = replies[got.push({ request, body: await text(request) }) - 1]!;
     if (status >= 200) response.writeHead(status).end(body);
     else if (status === HANG_UP[0]) request.socket.destroy();
@@ -69,6 +70,30 @@ test("a refusal says nothing of another send with the same key", async () => {
   const ends = await (await serve([problem(401)])).client.batch([CALL, again]);
   assert.deepEqual(ends.map((end) => (end as CrankError).outcome), ["refused", "unknown"]);
   await expect("refused", again, problem(400, "refused", { code: "bad_argument" }));
+});
+
+test("every request names the cluster, and one that another refused goes on", async () => {
+  const { client, got } = await serve([problem(409, "refused", { code: "wrong_cluster" }), [200, line(0)]]);
+  await client.send(CALL);
+  assert.deepEqual(got.map((it) => it.request.headers["crank-cluster"]), ["a", "a"]);
+});
+
+test("addresses of two clusters are refused", async (context) => {
+  const both = await Promise.all(["a", "b"].map((name) => serve([[200, line(0)]], undefined, name)));
+  const client = new Client({ urls: both.map((it) => it.client.node) });
+  // So that neither answer can be late.
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  await assert.rejects(client.send(CALL), { outcome: "refused", code: "mixed_clusters" });
+});
+
+test("a silent address is sent no call", async () => {
+  const server = createServer().on("connection", (socket) => socket.unref());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const silent = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const urls = [silent, (await serve([problem(401)])).client.node];
+  let client = new Client({ urls });
+  while (client.node !== silent) client = new Client({ urls });
+  await assert.rejects(client.send(CALL), { outcome: "refused", code: "c" });
 });
 
 test("a silent node is given up on, and a closed client makes no more attempts", async () => {

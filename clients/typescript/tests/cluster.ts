@@ -1,6 +1,8 @@
 // Against a real secure cluster, which `crates/cli/tests/cluster/clients.rs` starts and harms.
 
 import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
+import { resolve } from "node:path";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -48,6 +50,20 @@ test("integers, ids and keys arrive as they are", async () => {
     assert.deepEqual(await all(events), []);
   }
   await expect(client, perform("i", { Add: 2 ** 53 + 1 }), "refused", "bad_argument");
+});
+
+test("a key with quotes is the same alone and in a batch", async () => {
+  const call = { ...perform("q", { Add: 1 }, "Count"), key: '"é\\\\"' };
+  assert.deepEqual([await client.send(call)], await client.batch([call]));
+});
+
+test("a certificate is read however it was saved", async () => {
+  const pem = "\ufeff" + readFileSync(process.env.CRANK_CA_CERT!, "utf8").replaceAll("\n", "\r\n");
+  process.env.HOME = resolve(mkdtempSync("home"));
+  for (const encoding of ["utf8", "utf16le"] as const) {
+    writeFileSync(`${process.env.HOME}/ca.pem`, pem, encoding);
+    assert.deepEqual(await new Client({ caCert: "~/ca.pem", timeoutMs: 180_000 }).kernels(), [0, 1]);
+  }
 });
 
 test("errors say what became of the request", async () => {

@@ -4,6 +4,9 @@ const TOKEN = "token";
 /** A node gives a replay 30 seconds, but an export has no limit. */
 const PATIENCE_MS = 600_000;
 
+/** The cluster that this page first heard from. Any other refuses its requests. */
+let cluster: string | null = null;
+
 /** Why a request has no answer. Status 0 means that nothing was heard at all. */
 export class Problem extends Error {
   constructor(
@@ -54,9 +57,11 @@ async function exchange<T>(to: string, init: RequestInit, headers: Record<string
     throw new Problem(400, "bad_request", "a browser cannot ask for . or ..; use crank");
   }
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
+  if (cluster) headers["Crank-Cluster"] = cluster;
   let response, answer;
   try {
     response = await fetch(to, { ...init, headers, credentials: "omit", cache: "no-store" });
+    cluster ??= response.headers.get("Crank-Cluster");
     answer = JSON.parse(await response.text(), keepDigits);
   } catch {
     throw new Problem(0, "no_answer", "the node did not answer", "unknown");
@@ -64,6 +69,9 @@ async function exchange<T>(to: string, init: RequestInit, headers: Record<string
   if (response.ok) return answer as T;
   // Only a node says what the outcome is. A proxy may answer after the request has gone through.
   const { code = "no_answer", detail, outcome = "unknown", request } = answer ?? {};
+  if (code === "wrong_cluster") {
+    throw new Problem(409, code, "this address now leads to another cluster; reload to see it");
+  }
   const problem = new Problem(response.status, code, detail, outcome, request);
   if (response.status === 401) lapses.dispatchEvent(new CustomEvent("lapse", { detail: problem }));
   throw problem;

@@ -4,6 +4,7 @@ use anyhow::Result;
 use crank_client::api::Outcome;
 use crank_client::{Error, Request};
 use crank_kernel::ActorId;
+use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use crate::remote::Remote;
@@ -16,7 +17,7 @@ pub struct Call {
     #[arg(value_parser = name)]
     method: String,
     /// The argument [default: null]
-    #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
+    #[arg(value_name = "JSON", value_parser = json::<Box<RawValue>>, allow_negative_numbers = true)]
     argument: Option<Box<RawValue>>,
     /// The idempotency key. It may have been sent before, so most refusals then leave the outcome unknown [default: a fresh one]
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
@@ -37,7 +38,7 @@ pub struct Read {
     #[arg(value_parser = name)]
     view: String,
     /// The argument [default: null]
-    #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
+    #[arg(value_name = "JSON", value_parser = json::<Box<RawValue>>, allow_negative_numbers = true)]
     argument: Option<Box<RawValue>>,
     // Gains an answer from any replica, even one without a majority. Off because the read is then
     // not linearizable. Turn it on when an older state will do. No gain was measured, and there is
@@ -84,11 +85,9 @@ async fn send(remote: &Remote, request: Request, report: Report) -> Result<()> {
 
 /// Says what to do about a call that may have been saved. Under `--key`, that is so even if no node was reached.
 fn advise(mut error: anyhow::Error, request: &Request) -> anyhow::Error {
-    let (Some(ended), Some(key)) = (error.downcast_mut::<Error>(), request.idempotency_key())
-    else {
-        return error;
-    };
+    let Some(ended) = error.downcast_mut::<Error>() else { return error };
     ended.may_have_others = request.may_be_saved();
+    let Some(key) = request.idempotency_key() else { return error };
     if ended.outcome() != Outcome::Unknown || ended.problem.code == "key_expired" {
         return error;
     }
@@ -108,7 +107,9 @@ fn name(text: &str) -> Result<String, &'static str> {
     }
 }
 
-fn json(text: &str) -> Result<Box<RawValue>, String> {
+/// It may be the contents of a file, with a byte order mark.
+pub fn json<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    let text = text.trim_start_matches(crank_files::BYTE_ORDER_MARK);
     serde_json::from_str(text).map_err(|error| match text.starts_with(char::is_alphabetic) {
         true => format!("a string needs its double quotes, as in '\"{text}\"'"),
         false => error.to_string(),

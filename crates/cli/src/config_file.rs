@@ -19,7 +19,7 @@ pub fn apply(parser: Command, arguments: impl IntoIterator<Item = OsString>) -> 
     let Some(path) = node.and_then(|node| node.get_one::<PathBuf>("config")) else {
         return Ok(parser);
     };
-    let defaults = std::fs::read_to_string(path).map_err(|error| error.to_string());
+    let defaults = crank_files::read_text(path).map_err(|error| error.to_string());
     let parser = defaults.and_then(|text| with_defaults(parser, &text));
     Ok(parser.map_err(|why| Usage(format!("{}: {why}", path.display())))?)
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use crank_audit::{Endorsement, ObjectStore, Origin, SharedStore};
-use crank_client::api::{Cluster, Node};
+use crank_client::api::Cluster;
 use crank_client::{Endpoint, Method};
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::NodeId;
@@ -98,7 +98,7 @@ pub fn location(text: &str) -> Result<String, Usage> {
         Some((scheme, _)) => {
             Err(Usage(format!("{scheme}:// is not supported; give a folder or s3://")))
         }
-        None => match std::path::absolute(text) {
+        None => match std::path::absolute(crank_files::expand_home(text)) {
             Ok(path) => Ok(path.display().to_string()),
             Err(error) => Err(Usage(error.to_string())),
         },
@@ -109,8 +109,8 @@ impl Nodes {
     /// Some kernels may have no replica to ask.
     pub fn reachable(remote: &Remote, runtime: &Runtime) -> Result<Self> {
         let cluster: Cluster = runtime.block_on(remote.ask(Method::GET, "/v1/cluster"))?;
-        let endpoint = |it: &Node| Some((NodeId(it.id), remote.endpoint(it.url.as_ref()?).ok()?));
-        let endpoints = cluster.nodes.iter().filter_map(endpoint).collect();
+        let endpoints = runtime.block_on(remote.nodes(&cluster))?;
+        let endpoints = endpoints.into_iter().map(|(id, it)| (NodeId(id), it)).collect();
         Ok(Self { endpoints, cluster, runtime: runtime.handle().clone() })
     }
 

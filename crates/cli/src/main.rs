@@ -14,6 +14,7 @@ mod intervene;
 mod logging;
 mod node;
 mod operate;
+mod paths;
 mod progress;
 mod project;
 mod remote;
@@ -128,7 +129,8 @@ enum Fault {
 }
 
 fn main() -> ExitCode {
-    let parser = match config_file::apply(Crank::command(), std::env::args_os()) {
+    let parser = paths::expanding_home(Crank::command());
+    let parser = match config_file::apply(parser, std::env::args_os()) {
         Ok(parser) => parser,
         Err(error) => return Report { json: false }.failure(&error),
     };

@@ -1,12 +1,12 @@
 //! The flags of every command that talks to a cluster.
 
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use crank_client::api::{Outcome, Problem};
-use crank_client::{
-    Client, Config, CredentialFlags, Endpoint, Error, Method, TransportError, fresh_key,
-};
+use crank_client::api::{Cluster, Outcome, Problem};
+use crank_client::{Client, Config, CredentialFlags, Endpoint, Error, Gateway, Method};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -18,7 +18,7 @@ const TIMEOUT_MS: u64 = 15_000;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Remote {
-    /// Any node, or several with commas between them
+    /// Any node or proxy, or several with commas between them
     #[arg(long, env = "CRANK_URL", default_value = "http://127.0.0.1:7401", value_parser = Config::new)]
     url: Config,
     #[command(flatten)]
@@ -26,11 +26,13 @@ pub struct Remote {
     /// How long to keep trying
     #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS", default_value_t = TIMEOUT_MS)]
     timeout_ms: u64,
+    #[arg(skip)]
+    gateway: OnceLock<Box<Gateway>>,
 }
 
 impl Remote {
     pub fn at(url: Config, credentials: CredentialFlags) -> Self {
-        Self { url, credentials, timeout_ms: TIMEOUT_MS }
+        Self { url, credentials, timeout_ms: TIMEOUT_MS, gateway: OnceLock::new() }
     }
 
     /// A client that finds leaders and retries.
@@ -44,68 +46,38 @@ impl Remote {
         Ok(connected.map_err(|error| Error::from(unsent(error)))?)
     }
 
-    /// Sends an operator's request once, to the first node that takes a connection. Unlike the
-    /// client, this needs no kernel to be serving.
+    /// Sends an operator's request to the first address that answers. This needs no kernel to be serving.
     pub async fn ask<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T> {
-        self.exchange(method, path, (&fresh_key(), "")).await
+        Ok(self.gateway()?.ask(method, path, "").await?)
     }
 
     /// The same, with a body.
     pub async fn post(&self, path: &str, body: &Value) -> Result<Value> {
-        self.exchange(Method::POST, path, (&fresh_key(), &body.to_string())).await
+        Ok(self.gateway()?.ask(Method::POST, path, &body.to_string()).await?)
     }
 
-    /// For a request that may be repeated: sends it until it has an answer that will not change, or
-    /// time runs out.
+    /// For a request that may be repeated: sends it until it has a final answer, or time runs out.
     pub async fn insist<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
         body: &str,
     ) -> Result<T> {
-        let (began, key, mut may_be_saved) = (Instant::now(), fresh_key(), false);
-        loop {
-            let mut answer = self.exchange(method.clone(), path, (&key, body)).await;
-            let Some(error) = answer.as_mut().err().and_then(|it| it.downcast_mut::<Error>())
-            else {
-                return answer;
-            };
-            error.may_have_others = may_be_saved;
-            may_be_saved |= error.problem.outcome == Outcome::Unknown;
-            if !error.problem.is_transient() || began.elapsed() > self.timeout() {
-                return answer;
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+        Ok(self.gateway()?.insist(method, path, body).await?)
     }
 
-    async fn exchange<T: DeserializeOwned>(
-        &self,
-        method: Method,
-        path: &str,
-        (key, body): (&str, &str),
-    ) -> Result<T> {
-        let headers = [("idempotency-key", key)];
-        let exchange = async |node: &Endpoint| {
-            let response = node.exchange(method.clone(), path, &headers, body.to_owned());
-            tokio::time::timeout(self.timeout(), response).await
-        };
-        let mut unreachable = None;
-        for node in &self.config()?.nodes {
-            match exchange(node).await.map_err(|_| anyhow::anyhow!("{node} did not answer"))? {
-                Err(error @ TransportError::Connect(..)) => unreachable = Some(error),
-                response => {
-                    let answer = response.map_err(Problem::from).and_then(|it| it.json());
-                    return Ok(answer.map_err(Error::from)?);
-                }
-            }
-        }
-        Err(Error::from(Problem::from(unreachable.expect("a URL names at least one node"))).into())
+    /// An endpoint for each node's own `/v1/node/` routes, even if its address cannot be reached from here.
+    pub async fn nodes(&self, cluster: &Cluster) -> Result<BTreeMap<u64, Endpoint>> {
+        Ok(self.gateway()?.nodes(&cluster.nodes).await?)
     }
 
-    /// The node at a URL that the cluster has named, with the same credentials.
-    pub fn endpoint(&self, url: &str) -> Result<Endpoint> {
-        Ok(self.config()?.nodes[0].sibling(url)?)
+    /// One for the whole command, so that all its requests go to one cluster.
+    pub fn gateway(&self) -> Result<&Gateway> {
+        if let Some(gateway) = self.gateway.get() {
+            return Ok(gateway);
+        }
+        let config = self.config()?.timeout(self.timeout());
+        Ok(self.gateway.get_or_init(|| Box::new(Gateway::new(&config))))
     }
 
     fn config(&self) -> Result<Config, Usage> {

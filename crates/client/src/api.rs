@@ -232,6 +232,16 @@ impl Problem {
         Self { status: 504, code, detail: detail.into(), outcome, request: None }
     }
 
+    /// The problem of an attempt that was not made, because it might have reached another cluster.
+    pub(crate) fn conflict(code: &str, detail: String) -> Self {
+        Self { status: 409, code: code.to_owned(), ..Self::unsent(detail) }
+    }
+
+    /// Whether the address is at fault, because no node of this cluster answered there.
+    pub(crate) fn is_of_the_address(&self) -> bool {
+        matches!(&*self.code, "unreachable" | "unanswered" | "wrong_cluster")
+    }
+
     /// Reads an error's body. One that is not ours, a proxy's for instance, proves nothing.
     pub(crate) fn from_body(status: u16, body: &[u8]) -> Self {
         serde_json::from_slice(body).unwrap_or_else(|_| {
@@ -243,7 +253,7 @@ impl Problem {
     /// Whether the same request may fare better later.
     pub fn is_transient(&self) -> bool {
         match self.outcome {
-            Outcome::Refused => matches!(self.status, 429 | 503),
+            Outcome::Refused => matches!(self.status, 429 | 503) || self.is_of_the_address(),
             Outcome::Unknown => true,
             Outcome::Failed | Outcome::Stalled => false,
         }

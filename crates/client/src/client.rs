@@ -10,10 +10,11 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
 use crate::pipeline::Told;
+use crate::probe::{Probe, watched};
 use crate::routes::Routes;
 use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, TransportError};
 
@@ -29,7 +30,7 @@ pub const PACKETS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 #[derive(Debug, Clone)]
 #[non_exhaustive]
 pub struct Config {
-    /// The nodes to start from. The client learns of the others.
+    /// The nodes to start from. The client learns of the others, and uses those that it can reach.
     pub nodes: Vec<Endpoint>,
     /// How long to keep trying one request: 30 seconds unless changed.
     pub timeout: Duration,
@@ -67,14 +68,16 @@ impl Config {
 }
 
 impl Client {
-    /// Learns the cluster's routes from the first of its nodes to answer. Fails if none does.
+    /// Learns the cluster's id and routes. Fails if no address answers, or if they are of different clusters.
     pub async fn connect(config: Config) -> Result<Self, Error> {
-        let routes = Arc::new(Routes::new(&config));
+        let given = Endpoint::of_one_cluster(&config.nodes);
+        let answering = Probe::all(&given, config.timeout).await?;
+        let routes = Arc::new(Routes::new(&answering, &given, config.packets_per_s));
         let mut last = Problem::unsent("no node was named");
         // A few at a time: one may be paused, and a list may name hundreds.
-        for nodes in config.nodes.chunks(3).cycle().take(config.nodes.len().div_ceil(3) * 3) {
+        for nodes in answering.chunks(3).cycle().take(answering.len().div_ceil(3) * 3) {
             let mut asked = JoinSet::new();
-            for node in nodes {
+            for (node, _) in nodes {
                 let (routes, node) = (routes.clone(), node.clone());
                 asked.spawn(async move { routes.refresh(&node).await });
             }
@@ -213,12 +216,7 @@ impl Client {
         let link = self.routes.any();
         let node = link.endpoint();
         let headers = [("idempotency-key", key)];
-        match timeout_at(deadline, node.exchange(method.clone(), path, &headers, body.clone()))
-            .await
-        {
-            Ok(response) => Ok(response?),
-            Err(_) => Err(Problem::unanswered(format!("{node} did not answer in time"))),
-        }
+        watched(node, deadline, node.exchange(method.clone(), path, &headers, body.clone())).await
     }
 
     /// Repeats `attempt`, which is told how many came before it and when it must end.

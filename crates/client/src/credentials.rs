@@ -40,8 +40,9 @@ impl Credentials {
         let credentials = Self::default();
         token.map(|token| credentials.set_token(token)).transpose()?;
         if let Some(path) = ca_cert {
-            let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
             let unfit = |why| TransportError::Malformed(format!("{}: {why}", path.display()));
+            let pem = crank_files::read_bytes(path).map_err(|error| unfit(error.to_string()))?;
+            let read = CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>();
             let certificates: Vec<_> = read.map_err(|error| unfit(error.to_string()))?;
             if certificates.is_empty() {
                 return Err(unfit("it has no certificate".to_owned()));
@@ -55,7 +56,8 @@ impl Credentials {
     /// so a retry under another would be a new request.
     pub fn set_token(&self, token: &str) -> Result<(), TransportError> {
         let unfit = |_| TransportError::Malformed("a token is one line of ASCII".to_owned());
-        let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim())).map_err(unfit)?;
+        let token = token.trim_start_matches(crank_files::BYTE_ORDER_MARK).trim();
+        let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(unfit)?;
         value.set_sensitive(true);
         *self.authorization.write() = Some(value);
         Ok(())

@@ -7,11 +7,13 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::net::IpAddr;
 use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Body;
 use hyper::client::conn::http1;
+use hyper::header::HeaderValue;
 use hyper::http::uri::Authority;
 use hyper::{HeaderMap, Method, Uri, header};
 use hyper_util::rt::TokioIo;
@@ -22,6 +24,9 @@ use tokio::net::TcpStream;
 use crate::Credentials;
 use crate::api::Problem;
 
+/// The header in which a response names its cluster, and a request the cluster that it is meant for.
+pub(crate) const CLUSTER: &str = "crank-cluster";
+
 /// Where a node serves clients. Its methods neither retry nor time out.
 ///
 /// Two are equal if their URLs are, whatever their credentials.
@@ -30,6 +35,10 @@ pub struct Endpoint {
     authority: Authority,
     is_https: bool,
     credentials: Credentials,
+    /// The id of the cluster that requests are meant for. All of a client's endpoints share it.
+    cluster: Option<Arc<OnceLock<HeaderValue>>>,
+    /// The node that `/v1/node/` requests are meant for.
+    node: Option<u64>,
 }
 
 /// A whole HTTP response.
@@ -76,7 +85,28 @@ impl Endpoint {
         if self.is_https && !sibling.is_https {
             return Err(TransportError::Malformed(format!("{self} names `{url}`, without TLS")));
         }
-        Ok(sibling.with_credentials(&self.credentials))
+        Ok(Self { cluster: self.cluster.clone(), ..sibling.with_credentials(&self.credentials) })
+    }
+
+    /// Copies that all keep to the first cluster that any of them learns of.
+    pub(crate) fn of_one_cluster(endpoints: &[Self]) -> Vec<Self> {
+        let cluster = Some(Arc::default());
+        endpoints.iter().map(|it| Self { cluster: cluster.clone(), ..it.clone() }).collect()
+    }
+
+    pub(crate) fn cluster(&self) -> Option<&HeaderValue> {
+        self.cluster.as_ref()?.get()
+    }
+
+    /// Does nothing if the cluster is already known.
+    pub(crate) fn learn_cluster(&self, id: &HeaderValue) {
+        if let Some(cluster) = &self.cluster {
+            cluster.get_or_init(|| id.clone());
+        }
+    }
+
+    pub(crate) fn for_node(self, node: u64) -> Self {
+        Self { node: Some(node), ..self }
     }
 
     /// Sends `GET path`.
@@ -92,13 +122,25 @@ impl Endpoint {
         headers: &[(&str, &str)],
         body: impl Into<Bytes>,
     ) -> Result<Response, TransportError> {
+        let response = self.round_trip(method, path, headers, body.into()).await?;
+        response.headers.get(CLUSTER).inspect(|id| self.learn_cluster(id));
+        Ok(response)
+    }
+
+    pub(crate) async fn round_trip(
+        &self,
+        method: Method,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: Bytes,
+    ) -> Result<Response, TransportError> {
         let mut head = self.head(method, path);
         for (name, _) in headers {
             head.headers_mut().map(|usual| usual.remove(*name));
         }
         let head = headers.iter().fold(head, |head, &(name, value)| head.header(name, value));
         let request = head
-            .body(Full::new(body.into()))
+            .body(Full::new(body))
             .map_err(|error| TransportError::Malformed(format!("{path}: {error}")))?;
         let (mut sender, connection) = self.dial().await?;
         let response = async move {
@@ -111,15 +153,21 @@ impl Endpoint {
 
     pub(crate) fn head(&self, method: Method, path: &str) -> hyper::http::request::Builder {
         let head = hyper::Request::builder().method(method).uri(path);
-        let head = head.header(header::HOST, self.authority.as_str());
-        match self.authorization() {
-            Some(authorization) => head.header(header::AUTHORIZATION, authorization),
-            None => head,
+        let mut head = head.header(header::HOST, self.authority.as_str());
+        if let Some(authorization) = self.authorization() {
+            head = head.header(header::AUTHORIZATION, authorization);
         }
+        if let Some(cluster) = self.cluster() {
+            head = head.header(CLUSTER, cluster);
+        }
+        if let Some(node) = self.node {
+            head = head.header("crank-node", node);
+        }
+        head
     }
 
     /// A token never leaves this machine in the clear, even if a URL is mistyped.
-    pub(crate) fn authorization(&self) -> Option<header::HeaderValue> {
+    pub(crate) fn authorization(&self) -> Option<HeaderValue> {
         let host = self.host();
         let is_here = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
         self.credentials.authorization().filter(|_| self.is_https || is_here)
@@ -205,7 +253,8 @@ impl FromStr for Endpoint {
             let uri = url.trim().parse::<Uri>().ok().filter(|uri| uri.path() == "/")?;
             let scheme = uri.scheme_str().filter(|scheme| ["http", "https"].contains(scheme))?;
             let (is_https, credentials) = (scheme == "https", Credentials::default());
-            Some(Self { authority: uri.into_parts().authority?, is_https, credentials })
+            let authority = uri.into_parts().authority?;
+            Some(Self { authority, is_https, credentials, cluster: None, node: None })
         };
         let malformed = || format!("`{url}` is not http://HOST:PORT or https://HOST:PORT");
         parse().ok_or_else(|| TransportError::Malformed(malformed()))

@@ -10,9 +10,10 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::api::Problem;
+use crate::probe::watched;
 use crate::{Client, Endpoint, Error, TransportError};
 
 /// A node says something every ten seconds.
@@ -162,8 +163,7 @@ impl Stream {
             }
             Ok(Self { body, unread: BytesMut::new(), is_complete: false, _driver: driver })
         };
-        let late = |_| Err(Problem::unanswered(format!("{node} did not answer in time")));
-        timeout_at(deadline, open).await.unwrap_or_else(late)
+        watched(&node, deadline, open).await
     }
 
     /// The cursor moves only past whole frames, so one that a broken connection cut off comes again.

@@ -17,11 +17,15 @@
 //! `refused` only if none of them can have been saved, counting those of earlier sends, and those that
 //! another process may have made with a [key of your own](Request::key).
 //!
+//! A client keeps to the cluster that its addresses led to when it connected: every request names that
+//! cluster, and any other refuses it. One address that answers is enough, also that of a tunnel or proxy.
+//!
 //! For a cluster with TLS and tokens, give the [`Config`] its [`Credentials`].
 //!
 //! From the top down: `client` retries; `routes` knows which node leads which kernel; `link` keeps
 //! one `/v1/batch` stream to one node and decides when that node is gone; `pipeline` matches that
-//! stream's answers to its requests; `endpoint` opens connections. `events` reads what actors emit.
+//! stream's answers to its requests; `endpoint` opens connections. `probe` finds out which addresses
+//! answer, `events` reads what actors emit, and `gateway` sends operators' requests.
 
 pub mod api;
 mod client;
@@ -29,9 +33,11 @@ mod credentials;
 mod endpoint;
 mod error;
 mod events;
+mod gateway;
 mod link;
 mod metronome;
 mod pipeline;
+mod probe;
 mod request;
 mod routes;
 
@@ -43,5 +49,6 @@ pub use credentials::Credentials;
 pub use endpoint::{Endpoint, Response, TransportError};
 pub use error::{Attempts, Error};
 pub use events::{Event, Events};
+pub use gateway::Gateway;
 pub use hyper::Method;
 pub use request::{Answer, KernelBatch, Request};

@@ -11,6 +11,8 @@
 //! A stream can also die while its node is well, as when a firewall forgets it. So one that stays silent
 //! for longer than a node takes to answer is replaced, whatever `/healthz` says.
 
+mod proxied;
+
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,17 +22,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::{Body, Frame, Incoming};
+use hyper::body::{Body, Frame};
+use hyper::client::conn::http1::SendRequest;
 use hyper::{Method, header};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::api::Problem;
 use crate::endpoint::drive;
 use crate::metronome::Metronome;
 use crate::pipeline::{Pipeline, Told};
+use crate::probe::Probe;
 use crate::request::read_line;
 use crate::{Endpoint, Request};
 
@@ -40,13 +44,20 @@ const TICK: Duration = Duration::from_millis(100);
 const SILENT_TICKS: u32 = 3;
 /// A node answers every line within ten seconds by default, so a stream that owes one for this long is dead.
 const DEAD_AFTER: Duration = Duration::from_secs(12);
-/// A node that takes longer than this over `/healthz` is gone. A wrong verdict costs only retries.
+/// A node whose `/healthz` takes this much longer than it first did is gone. A wrong verdict costs only retries.
 const PROBE_LIMIT: Duration = Duration::from_millis(600);
+/// An address that has never answered has this long for each probe. The pauses between them grow to as much.
+const TRIAL_LIMIT: Duration = Duration::from_secs(3);
+/// Lines that may wait for a node that has stopped reading. Further requests back off instead.
+const UNSENT_BYTES_MAX: usize = 8 << 20;
 
-/// The stream is opened at the first attempt, and closed when the link is dropped.
+/// It is down until its address has answered a probe. The stream is opened at the first attempt, and
+/// closed when the link is dropped.
 #[derive(Debug)]
 pub(crate) struct Link {
     line: Arc<Line>,
+    /// Probes until the address first answers.
+    trial: OnceLock<JoinHandle<()>>,
     task: OnceLock<JoinHandle<()>>,
 }
 
@@ -56,7 +67,11 @@ struct Line {
     endpoint: Endpoint,
     /// Absent while the link is down.
     pipeline: Mutex<Option<Pipeline>>,
-    /// Why it is down, if that is the token's fault, which no retry mends.
+    /// The first answer from its address.
+    reached: OnceLock<Probe>,
+    /// Whether [`proxied`] requests are unanswered.
+    has_requests_out: AtomicBool,
+    /// Why it is down, if the node refused the token or is of another cluster.
     shut_out: Mutex<Option<Problem>>,
     /// Whether anything has arrived since the last tick.
     heard: AtomicBool,
@@ -77,10 +92,36 @@ pub(crate) struct Shared {
 
 impl Link {
     pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
-        let pipeline = Mutex::new(Some(Pipeline::default()));
+        let (pipeline, reached, has_requests_out) = Default::default();
         let (shut_out, heard, silent, stranded) = Default::default();
-        let line = Line { endpoint, pipeline, shut_out, heard, silent, stranded, shared };
-        Self { line: Arc::new(line), task: OnceLock::new() }
+        let line = Line {
+            endpoint,
+            pipeline,
+            reached,
+            has_requests_out,
+            shut_out,
+            heard,
+            silent,
+            stranded,
+            shared,
+        };
+        Self { line: Arc::new(line), trial: OnceLock::new(), task: OnceLock::new() }
+    }
+
+    /// Brings a new link up, since its address has answered.
+    pub fn accept(&self, probe: Probe) {
+        self.line.accept(probe);
+    }
+
+    /// Has a new link come up as soon as its address answers.
+    pub fn try_out(&self) {
+        if !self.was_reached() {
+            self.trial.get_or_init(|| tokio::spawn(self.line.clone().try_out()));
+        }
+    }
+
+    pub fn was_reached(&self) -> bool {
+        self.line.reached.get().is_some()
     }
 
     pub fn endpoint(&self) -> &Endpoint {
@@ -101,27 +142,55 @@ impl Link {
 
     /// Sends a request once.
     pub async fn attempt(&self, request: &Request, deadline: Instant) -> Told {
-        self.task.get_or_init(|| tokio::spawn(self.line.clone().keep_open()));
         let told = match &mut *self.line.pipeline.lock() {
-            Some(pipeline) => pipeline.push(request, deadline)?,
+            Some(pipeline) if pipeline.unsent_bytes() >= self.line.unsent_bytes_max() => {
+                return Err(Problem::unsent("the node takes requests more slowly than they come"));
+            }
+            Some(pipeline) => pipeline.push(request, deadline),
             None => {
                 let silent = || Problem::unsent(format!("{} does not answer", self.endpoint()));
                 return Err(self.line.shut_out.lock().clone().unwrap_or_else(silent));
             }
         };
-        told.await.unwrap_or_else(|_| Err(Problem::unanswered("the client was shut down")))
+        self.task.get_or_init(|| tokio::spawn(self.line.clone().keep_open()));
+        told.await.unwrap_or_else(|_| Err(self.line.lost("the client gave it up")))
     }
 }
 
 impl Drop for Link {
     fn drop(&mut self) {
-        if let Some(task) = self.task.get() {
+        for task in [&self.trial, &self.task].into_iter().filter_map(OnceLock::get) {
             task.abort();
         }
     }
 }
 
 impl Line {
+    fn accept(&self, probe: Probe) {
+        if self.reached.set(probe).is_ok() {
+            *self.pipeline.lock() = Some(Pipeline::default());
+        }
+    }
+
+    async fn try_out(self: Arc<Self>) {
+        let mut pause = TICK;
+        loop {
+            match Probe::of(&self.endpoint, TRIAL_LIMIT).await {
+                Ok(probe) => return self.accept(probe),
+                Err(_) => sleep(pause).await,
+            }
+            pause = (pause * 2).min(TRIAL_LIMIT);
+        }
+    }
+
+    fn is_proxied(&self) -> bool {
+        self.reached.get().is_some_and(|probe| !probe.is_direct)
+    }
+
+    fn unsent_bytes_max(&self) -> usize {
+        if self.is_proxied() { proxied::UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX }
+    }
+
     async fn keep_open(self: Arc<Self>) {
         loop {
             // The connection is dropped by the end of this statement, so no line leaves after it.
@@ -130,7 +199,7 @@ impl Line {
                 ended = self.stream() => ended,
                 silent = self.watch() => silent,
             };
-            let shut_out = matches!(problem.status, 401 | 403);
+            let shut_out = matches!(problem.status, 401 | 403 | 409);
             *self.shut_out.lock() = shut_out.then(|| problem.clone());
             let pipeline = self.pipeline.lock().take();
             pipeline.expect("only this task takes the link down").abandon(&problem);
@@ -150,25 +219,31 @@ impl Line {
 
     /// Runs one stream. It ends with the problem of the attempts that it leaves unanswered.
     async fn stream(self: &Arc<Self>) -> Result<Infallible, Problem> {
+        if self.is_proxied() {
+            return proxied::send(self).await;
+        }
         let (mut sender, connection) = self.endpoint.dial().await?;
-        let head = self.endpoint.head(Method::POST, "/v1/batch");
-        let request = head.header(header::CONTENT_TYPE, "application/x-ndjson");
-        let request = request
-            .body(Lines { line: self.clone(), turn: None })
-            .expect("the head is well formed");
-        drive(connection, async {
-            let response = sender.send_request(request).await.map_err(|error| self.lost(error))?;
-            if response.status().is_success() {
-                return self.read_answers(response.into_body()).await;
-            }
-            let status = response.status().as_u16();
-            let body = response.into_body().collect().await.map_err(|error| self.lost(error))?;
-            Err(Problem::from_body(status, &body.to_bytes()))
-        })
-        .await
+        let lines = Lines { line: self.clone(), turn: None };
+        let answer = |index, told| self.with_pipeline(|pipeline| pipeline.answer(index, told));
+        drive(connection, self.exchange(&mut sender, lines, answer)).await?;
+        Err(self.lost("the node ended it"))
     }
 
-    async fn read_answers(&self, mut body: Incoming) -> Result<Infallible, Problem> {
+    /// Sends one `/v1/batch` request, and passes each line of the response to `answer`.
+    async fn exchange<B: Body + 'static>(
+        &self,
+        sender: &mut SendRequest<B>,
+        lines: B,
+        answer: impl Fn(u64, Told),
+    ) -> Result<(), Problem> {
+        let head = self.endpoint.head(Method::POST, "/v1/batch");
+        let request = head.header(header::CONTENT_TYPE, "application/x-ndjson").body(lines);
+        let response = sender.send_request(request.expect("the head is well formed")).await;
+        let (head, mut body) = response.map_err(|error| self.lost(error))?.into_parts();
+        if !head.status.is_success() {
+            let body = body.collect().await.map_err(|error| self.lost(error))?;
+            return Err(Problem::from_body(head.status.as_u16(), &body.to_bytes()));
+        }
         let mut unread = Vec::new();
         while let Some(frame) = body.frame().await {
             let Ok(data) = frame.map_err(|error| self.lost(error))?.into_data() else { continue };
@@ -181,12 +256,12 @@ impl Line {
                 start = end + 1;
                 if !line.is_empty() {
                     let (index, told) = read_line(line).map_err(|error| self.lost(error))?;
-                    self.with_pipeline(|pipeline| pipeline.answer(index, told));
+                    answer(index, told);
                 }
             }
             unread.drain(..start);
         }
-        Err(self.lost("the node ended it"))
+        Ok(())
     }
 
     /// Expires attempts, and ends if the node has fallen silent.
@@ -203,6 +278,7 @@ impl Line {
                 pipeline.expire(Instant::now());
                 (pipeline.is_waiting(), pipeline.is_owed())
             });
+            let waiting = waiting || self.has_requests_out.load(Relaxed);
             let heard = self.heard.swap(false, Relaxed);
             silent_ticks = if waiting && !heard { silent_ticks + 1 } else { 0 };
             if heard || !owed {
@@ -224,8 +300,8 @@ impl Line {
     }
 
     async fn is_healthy(&self) -> bool {
-        let probe = timeout(PROBE_LIMIT, self.endpoint.get("/healthz")).await;
-        matches!(probe, Ok(Ok(response)) if response.status == 200)
+        let usual = self.reached.get().map_or(Duration::ZERO, |probe| probe.latency);
+        Probe::of(&self.endpoint, usual.min(TRIAL_LIMIT) + PROBE_LIMIT).await.is_ok()
     }
 
     fn with_pipeline<T>(&self, work: impl FnOnce(&mut Pipeline) -> T) -> T {
@@ -271,6 +347,8 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
     use std::thread;
 
+    use tokio::time::timeout;
+
     use super::*;
 
     /// Plays a node that is well, but whose first stream leads nowhere.
@@ -300,6 +378,7 @@ mod tests {
         });
         let metronome = Metronome::new(crate::PACKETS_PER_S);
         let link = Link::new(endpoint, Arc::new(Shared { doubted: Notify::new(), metronome }));
+        link.accept(Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap());
         // Each attempt expires long before the stream is given up.
         let answered = async {
             let request = Request::view("firm", "f1", "cash");

@@ -14,9 +14,6 @@ use tokio::time::Instant;
 use crate::api::Problem;
 use crate::{Answer, Request};
 
-/// Lines that may wait for a node that has stopped reading. Further requests back off instead.
-const UNSENT_BYTES_MAX: usize = 8 << 20;
-
 /// What one attempt was told.
 pub(crate) type Told = Result<Answer, Problem>;
 
@@ -41,21 +38,18 @@ struct Waiting {
 
 impl Pipeline {
     /// Adds a request to the stream. Whatever happens, its receiver is told something.
-    pub fn push(
-        &mut self,
-        request: &Request,
-        deadline: Instant,
-    ) -> Result<oneshot::Receiver<Told>, Problem> {
-        if self.unsent.len() >= UNSENT_BYTES_MAX {
-            return Err(Problem::unsent("the node takes requests more slowly than they come"));
-        }
+    pub fn push(&mut self, request: &Request, deadline: Instant) -> oneshot::Receiver<Told> {
         let (tell, told) = oneshot::channel();
         request.write_line(&mut self.unsent);
         self.waiting.push_back(Some(Waiting { deadline, tell }));
         if let Some(writer) = self.writer.take() {
             writer.wake();
         }
-        Ok(told)
+        told
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
     }
 
     /// Waits until there is a line to send.
@@ -130,7 +124,7 @@ mod tests {
     #[test]
     fn when_a_stream_ends_only_the_lines_that_never_left_are_refused() {
         let (mut pipeline, request) = (Pipeline::default(), Request::call("firm", "f1", "open"));
-        let push = |pipeline: &mut Pipeline| pipeline.push(&request, Instant::now()).unwrap();
+        let push = |pipeline: &mut Pipeline| pipeline.push(&request, Instant::now());
         let (answered, sent) = (push(&mut pipeline), push(&mut pipeline));
         pipeline.take_unsent();
         let unsent = push(&mut pipeline);

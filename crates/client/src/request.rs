@@ -1,5 +1,6 @@
 //! A call or a read and its answer, each one line of `/v1/batch`.
 
+use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -12,8 +13,16 @@ use crate::Attempts;
 use crate::api::Problem;
 
 /// A call or a read. However often one `Request` is sent, it takes effect at most once.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Clone)]
 pub struct Request {
+    members: Members,
+    /// How many attempts of it and of its clones may have been saved. Nobody knows that of a caller's own
+    /// key. Each time that the key is shown counts as one, since whoever sees it may send it.
+    unrefused: Option<Arc<AtomicU64>>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+struct Members {
     #[serde(rename = "type")]
     actor_type: String,
     id: String,
@@ -32,9 +41,6 @@ pub struct Request {
     // no journal entry.
     #[serde(skip_serializing_if = "Option::is_none")]
     min_batch: Option<u64>,
-    /// How many attempts of it and of its clones may have been saved. Nobody knows that of a caller's own key.
-    #[serde(skip)]
-    unrefused: Option<Arc<AtomicU64>>,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -87,7 +93,7 @@ impl Request {
     pub fn call(actor_type: &str, id: impl Into<String>, method: &str) -> Self {
         let key = Uuid::now_v7().hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned();
         let call = Self::new(actor_type, id.into(), Action::Method(method.to_owned()));
-        Self { key: Some(key), unrefused: Some(Arc::default()), ..call }
+        Self { unrefused: Some(Arc::default()), ..call.key(key) }
     }
 
     /// A linearizable read of a view.
@@ -98,7 +104,8 @@ impl Request {
     fn new(actor_type: &str, id: String, action: Action) -> Self {
         let actor_type = actor_type.to_owned();
         let (args, key, until_saved, min_batch, unrefused) = Default::default();
-        Self { actor_type, id, action, args, key, until_saved, min_batch, unrefused }
+        let members = Members { actor_type, id, action, args, key, until_saved, min_batch };
+        Self { members, unrefused }
     }
 
     /// Gives the argument.
@@ -108,7 +115,7 @@ impl Request {
         if json.get().contains('\n') {
             json = RawValue::from_string(json.get().replace('\n', " "))?;
         }
-        self.args = Some(json);
+        self.members.args = Some(json);
         Ok(self)
     }
 
@@ -117,35 +124,41 @@ impl Request {
     /// It may have been sent before, so a refusal leaves the call [unknown](crate::api::Outcome::Unknown),
     /// unless the refusal is of the request itself: `bad_json`, `bad_argument` or `key_conflict`.
     pub fn key(mut self, key: impl Into<String>) -> Self {
-        (self.key, self.unrefused) = (Some(key.into()), None);
+        (self.members.key, self.unrefused) = (Some(key.into()), None);
         self
     }
 
     /// Has a call answered as soon as it is saved, without its result.
     pub fn until_saved(mut self) -> Self {
-        self.until_saved = true;
+        self.members.until_saved = true;
         self
     }
 
     /// Lets any replica that has reached this batch answer a read.
     pub fn min_batch(mut self, batch: u64) -> Self {
-        self.min_batch = Some(batch);
+        self.members.min_batch = Some(batch);
         self
     }
 
     /// The actor that this is for.
     pub fn actor(&self) -> Address<'_> {
-        Address { actor_type: &self.actor_type, id: &self.id }
+        Address { actor_type: &self.members.actor_type, id: &self.members.id }
     }
 
-    /// A call's idempotency key.
+    /// A call's idempotency key. Once it has been read, serialized or printed, it may be sent from
+    /// elsewhere, and so counts as a [key of the caller's own](Self::key).
     pub fn idempotency_key(&self) -> Option<&str> {
-        self.key.as_deref()
+        self.disclose().key.as_deref()
+    }
+
+    fn disclose(&self) -> &Members {
+        self.begin_attempt();
+        &self.members
     }
 
     /// Whether an attempt of this call may have been saved, here or in another process.
     pub fn may_be_saved(&self) -> bool {
-        self.unrefused.as_ref().map_or(self.key.is_some(), |count| count.load(SeqCst) > 0)
+        self.unrefused.as_ref().map_or(self.members.key.is_some(), |count| count.load(SeqCst) > 0)
     }
 
     /// Counts an attempt from before it leaves, so that one that is dropped stays counted.
@@ -159,8 +172,20 @@ impl Request {
     }
 
     pub(crate) fn write_line(&self, lines: &mut Vec<u8>) {
-        serde_json::to_writer(&mut *lines, self).expect("strings and JSON always encode");
+        serde_json::to_writer(&mut *lines, &self.members).expect("strings and JSON always encode");
         lines.push(b'\n');
+    }
+}
+
+impl Serialize for Request {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.disclose().serialize(serializer)
+    }
+}
+
+impl fmt::Debug for Request {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Request").field(self.disclose()).finish()
     }
 }
 
@@ -214,6 +239,19 @@ where
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_call_whose_key_was_shown_may_have_been_sent_from_elsewhere() {
+        let after = |action: fn(&Request)| {
+            let call = Request::call("firm", "f1", "open");
+            action(&call.clone());
+            call.may_be_saved()
+        };
+        assert!(!after(|call| call.write_line(&mut Vec::new())));
+        assert!(after(|call| _ = call.idempotency_key()));
+        assert!(after(|call| _ = serde_json::to_string(call)));
+        assert!(after(|call| _ = format!("{call:?}")));
+    }
 
     #[test]
     fn a_value_that_json_cannot_hold_is_not_passed_off_as_null() {

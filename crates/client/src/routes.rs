@@ -2,8 +2,12 @@
 //!
 //! Any node answers for any actor, so these routes only save a hop: they may be stale or missing
 //! without harm. They are refreshed in the background, and no request ever waits for that.
+//!
+//! An address is used only once it has answered for this cluster. From behind a tunnel or a proxy, the
+//! advertised ones may lead nowhere, or to another cluster.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +18,11 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::Endpoint;
 use crate::api::{Apps, Cluster, Problem};
 use crate::link::{Link, Shared};
 use crate::metronome::Metronome;
-use crate::{Config, Endpoint};
+use crate::probe::Probe;
 
 /// Leaders also move without any error that would tell us, since the old one forwards.
 const REFRESH_PERIOD: Duration = Duration::from_secs(3);
@@ -48,12 +53,20 @@ struct Hosts {
 }
 
 impl Routes {
-    pub fn new(Config { nodes: seeds, packets_per_s, .. }: &Config) -> Self {
-        assert!(!seeds.is_empty(), "a client needs a node to start from");
-        let shared = Shared { doubted: Notify::new(), metronome: Metronome::new(*packets_per_s) };
+    /// Of the `given` addresses, at least one is `answering`.
+    pub fn new(
+        answering: &[(Endpoint, Probe)],
+        given: &[Endpoint],
+        packets_per_s: NonZeroU32,
+    ) -> Self {
+        assert!(!answering.is_empty(), "a client needs a node to start from");
+        let shared = Shared { doubted: Notify::new(), metronome: Metronome::new(packets_per_s) };
         let (mut table, shared) = (Table::default(), Arc::new(shared));
-        for seed in seeds {
-            table.link_to(seed.clone(), &shared);
+        for (endpoint, probe) in answering {
+            table.link_to(endpoint.clone(), &shared).accept(probe.clone());
+        }
+        for endpoint in given {
+            table.link_to(endpoint.clone(), &shared);
         }
         Self { table: RwLock::new(table), shared }
     }
@@ -90,6 +103,8 @@ impl Routes {
     pub async fn keep_fresh(self: Arc<Self>) {
         loop {
             sleep(REFRESH_GAP).await;
+            // After the pause, so that a command which makes one call probes no further address.
+            self.table.read().links.iter().for_each(|link| link.try_out());
             if self.table.read().all_leaders_are_up() {
                 let _ = timeout(REFRESH_PERIOD, self.shared.doubted.notified()).await;
             }
@@ -154,7 +169,9 @@ impl Table {
     }
 
     fn all_leaders_are_up(&self) -> bool {
-        self.kernels.iter().all(|hosts| hosts.leader.as_ref().is_some_and(|link| link.is_up()))
+        // One that was never reached is no sign of an election.
+        let is_well = |link: &Arc<Link>| link.is_up() || !link.was_reached();
+        self.kernels.iter().all(|hosts| hosts.leader.as_ref().is_some_and(is_well))
     }
 
     fn link_to(&mut self, endpoint: Endpoint, shared: &Arc<Shared>) -> Arc<Link> {

@@ -9,6 +9,9 @@ use std::{env, fs, io};
 
 use encoding_rs::Encoding;
 
+/// What `"$(cat FILE)"` may begin with, unseen.
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
+
 /// Reads a text file: UTF-8, or whatever its byte order mark says.
 pub fn read_text(path: impl AsRef<Path>) -> io::Result<String> {
     String::from_utf8(read_bytes(path)?).map_err(|error| {

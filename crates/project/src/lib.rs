@@ -11,6 +11,7 @@
 //! ```
 
 mod error;
+mod manifest;
 mod project;
 mod repository;
 mod rust;

@@ -6,6 +6,7 @@ use std::path::Path;
 use crank_forge::{At, Build, Toolchain, lay, workspace_of};
 use include_dir::{Dir, include_dir};
 
+use crate::manifest::read_manifest;
 use crate::{Built, Error};
 
 /// Where the SDK is laid. Cargo mixes a dependency's path into its symbols, as a relative one only if
@@ -59,7 +60,7 @@ impl Package {
     /// The app whose manifest is in this folder, if there is one.
     pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
         let path = folder.join("Cargo.toml");
-        let Ok(text) = fs::read_to_string(&path) else { return Ok(None) };
+        let Some(text) = read_manifest(&path)? else { return Ok(None) };
         let manifest = text.parse::<toml::Table>();
         let manifest =
             manifest.map_err(|why| Error::BadManifest { path, reason: why.to_string() })?;

@@ -232,7 +232,9 @@ fn start(
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         metrics: Arc::clone(&metrics),
+        routes: Arc::default(),
     };
+    let node_routes = Arc::clone(&desk.routes);
     let counted = Arc::clone(&metrics);
     tokio::spawn(async move { counted.pulse.beat().await });
     trust.iter().for_each(|trust| trust.follow(me, &control, &settings));
@@ -290,6 +292,7 @@ fn start(
         metrics,
     };
     let door = Arc::new(door);
+    node_routes.get_or_init(|| Arc::<Door>::downgrade(&door));
     tokio::spawn(carry_history(Arc::clone(&door), hands));
     Ok((door, log, rounds))
 }

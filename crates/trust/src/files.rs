@@ -23,7 +23,8 @@ impl Blocks {
         path: &Path,
         make: impl FnOnce(Self) -> Result<T, TrustError>,
     ) -> Result<T, TrustError> {
-        let text = fs::read(path).map_err(|error| TrustError::in_file(path, error))?;
+        let text =
+            crank_files::read_bytes(path).map_err(|error| TrustError::in_file(path, error))?;
         let blocks = pem::parse_many(text).map_err(|_| TrustError::in_file(path, "not PEM"))?;
         make(Self(blocks)).map_err(|error| TrustError::in_file(path, error))
     }

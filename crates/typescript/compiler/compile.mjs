@@ -12,7 +12,7 @@ import { findLocales } from "./locales.mjs";
 import { findMistakes } from "./mistakes.mjs";
 
 const scratch = process.argv[2];
-const { name, version = "0.0.0" } = JSON.parse(readFileSync("package.json", "utf8"));
+const { name, version = "0.0.0" } = JSON.parse(ts.sys.readFile("package.json"));
 if (!/^[a-z][a-z0-9_-]*$/.test(name ?? "")) {
   quit("package.json: the app takes its `name` from here, which must be lower-case letters, digits, `-` and `_`");
 }

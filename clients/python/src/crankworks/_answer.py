@@ -4,6 +4,8 @@ import json
 from dataclasses import dataclass, fields
 from typing import Any, Literal, TypedDict, TypeVar, get_args
 
+from ._sends import Sends
+
 Outcome = Literal["refused", "failed", "stalled", "unknown"]
 T = TypeVar("T")
 
@@ -52,7 +54,8 @@ class Problem:
     @property
     def will_pass(self) -> bool:
         """Whether another attempt may fare better."""
-        return self.outcome == "unknown" or self.status in (0, 429, 503)
+        is_misdirected = self.code == "wrong_cluster"
+        return self.outcome == "unknown" or self.status in (0, 429, 503) or is_misdirected
 
 
 class Error(Exception):
@@ -63,11 +66,21 @@ class Error(Exception):
     """
 
     def __init__(self, outcome: Outcome, problem: Problem, key: str | None = None) -> None:
-        super().__init__(outcome, problem, key)
+        super().__init__(outcome, problem)
         self.outcome: Outcome = outcome
         self.problem = problem
         self.code = problem.code
-        self.key = key
+        self._key = key
+
+    @property
+    def key(self) -> str | None:
+        """A call's key."""
+        if self._key is not None:
+            Sends.disclose(self._key)
+        return self._key
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.outcome, self.problem, self.key), vars(self)
 
     def __str__(self) -> str:
         return f"{self.outcome} ({self.code}): {self.problem.detail}"

@@ -19,8 +19,8 @@ STILL_RUNNING = Problem(status=202, code="running", outcome="unknown", detail="i
 class Client:
     """A handle on a cluster, which threads may share.
 
-    `urls` are nodes, as a list or with commas between them. `ca_cert` is the path of the
-    authority's certificate. These and `token` default to `CRANK_URL`, `CRANK_CA_CERT` and
+    `urls` are nodes of one cluster, as a list or with commas between them. `ca_cert` is the path
+    of the authority's certificate. These and `token` default to `CRANK_URL`, `CRANK_CA_CERT` and
     `CRANK_TOKEN`; a token is sent only over TLS. `timeout_s` is how long to keep trying a request.
     """
 
@@ -37,6 +37,7 @@ class Client:
             urls.split(",") if isinstance(urls, str) else urls,
             os.environ.get("CRANK_TOKEN") if token is None else token,
             os.environ.get("CRANK_CA_CERT") if ca_cert is None else os.fspath(ca_cert),
+            timeout_s,
         )
         self._timeout_s = timeout_s
 
@@ -75,7 +76,7 @@ class Client:
 
     def submit(self, call: Call) -> Receipt:
         """Returns as soon as a call is saved, after which it is never lost. See `wait`."""
-        message, effort = as_message(call, until_saved=True), Effort(self._timeout_s, call.key)
+        message, effort = as_message(call, until_saved=True), Effort(self._timeout_s, key_of(call))
         return self._retry(message, effort, lambda members: build(Receipt, members))
 
     def wait(self, request: Receipt | str, *, timeout_s: float | None = None) -> Answer:

@@ -1,39 +1,16 @@
 """All the attempts of one request: whether to make another, and what they come to together."""
 
-import os
 import random
 import time
-from weakref import WeakValueDictionary
 
 from ._answer import Error, Problem
+from ._sends import Sends
 
 # Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 ATTEMPT_LIMIT_S = 15.0
 # The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up
 # before it reads the argument, so a request that it had saved would have got its first answer.
 REFUSED_ALWAYS = ("bad_json", "bad_argument", "key_conflict")
-
-
-class Sends:
-    """The sends under one key that may have been saved, for as long as its `Call` lives.
-
-    Only a key that a `Call` has made has this record. Any other may have been sent by anyone.
-    """
-
-    by_key: "WeakValueDictionary[str, Sends]" = WeakValueDictionary()
-
-    def __init__(self) -> None:
-        self.unrefused: set[object] = set()
-
-    @classmethod
-    def begin_with(cls, key: str) -> "Sends":
-        sends = cls.by_key[key] = cls()
-        return sends
-
-
-# Parent and child would each take their own sends for all that there are.
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=Sends.by_key.clear)
 
 
 class Effort:

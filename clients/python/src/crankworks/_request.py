@@ -5,11 +5,11 @@ import secrets
 import time
 import uuid
 from dataclasses import dataclass, field, fields
-from typing import Any
+from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
-from ._effort import Sends
 from ._nodes import Message
+from ._sends import Sends
 
 
 def new_key() -> str:
@@ -26,7 +26,10 @@ class _Fresh(str):
 
 @dataclass(frozen=True)
 class Call:
-    """A call, which takes effect at most once however often it is sent."""
+    """A call, which takes effect at most once however often it is sent.
+
+    Once its `key` has been read, even to print or copy the call, someone else may have sent it.
+    """
 
     type: str
     id: str
@@ -35,17 +38,23 @@ class Call:
     key: str = field(default_factory=lambda: _Fresh(new_key()))
 
     def __post_init__(self) -> None:
-        if isinstance(self.key, _Fresh):
-            object.__setattr__(self, "key", str(self.key))
-            object.__setattr__(self, "_sends", Sends.begin_with(self.key))
+        key = _member(self, "key")
+        if isinstance(key, _Fresh):
+            object.__setattr__(self, "key", str(key))
+            object.__setattr__(self, "_sends", Sends.begin_with(str(key)))
         # A header would not carry these as they are, and a key that changes is another key.
-        if not self.key or self.key != self.key.strip(" ") or not self.key.isprintable():
+        if not key or key != key.strip(" ") or not key.isprintable():
             raise ValueError("a key must be printable text with no space at either end")
 
+    # Hidden from type checkers, which would otherwise accept any attribute.
+    if not TYPE_CHECKING:
+
+        def __getattribute__(self, name: str) -> Any:
+            if name in ("key", "__dict__"):
+                Sends.disclose(_member(self, "__dict__").get("key", ""))
+            return _member(self, name)
+
     def __getstate__(self) -> dict[str, Any]:
-        # Whoever gets the copy may send it, and this process would not know.
-        if (sends := Sends.by_key.pop(self.key, None)) is not None:
-            sends.unrefused.add(object())
         return {name: value for name, value in vars(self).items() if name != "_sends"}
 
 
@@ -64,7 +73,12 @@ class Read:
 
 
 def key_of(request: Call | Read) -> str | None:
-    return request.key if isinstance(request, Call) else None
+    return _member(request, "key") if isinstance(request, Call) else None
+
+
+def _member(request: Call | Read, name: str) -> Any:
+    """For the client's own use, which discloses no key."""
+    return object.__getattribute__(request, name)
 
 
 def as_message(request: Call | Read, *, until_saved: bool = False) -> Message:
@@ -72,7 +86,10 @@ def as_message(request: Call | Read, *, until_saved: bool = False) -> Message:
         args = None if request.args is None else _json(request.args)
         view = path("actors", request.type, request.id, request.view)
         return Message("GET", view + query(args=args, min_batch=request.min_batch))
-    headers = {b"idempotency-key": request.key.encode(), b"content-type": b"application/json"}
+    key = _member(request, "key")
+    # A node takes the quotes off a header, so a key that has its own needs another pair.
+    key = _json(key) if key.startswith('"') else key
+    headers = {b"idempotency-key": key.encode(), b"content-type": b"application/json"}
     if until_saved:
         headers[b"prefer"] = b"respond-async"
     method = path("actors", request.type, request.id, request.method)
@@ -80,7 +97,7 @@ def as_message(request: Call | Read, *, until_saved: bool = False) -> Message:
 
 
 def as_line(request: Call | Read) -> bytes:
-    given = {it.name: getattr(request, it.name) for it in fields(request)}
+    given = {it.name: _member(request, it.name) for it in fields(request)}
     members = {name: value for name, value in given.items() if value is not None}
     return _json(members).encode() + b"\n"
 

@@ -74,9 +74,10 @@ impl Keys {
         let present = cluster.kernels.iter().flat_map(|kernel| holders(kernel, cluster.version));
         keyring.note(present.collect(), Time(UNIX_EPOCH.elapsed()?.as_millis() as u64));
         let (before, mut silent) = (keyring.keys.len(), Vec::new());
+        let endpoints = self.remote.nodes(&cluster).await?;
         for node in &cluster.nodes {
             let key = async {
-                let endpoint = self.remote.endpoint(node.url.as_ref()?).ok()?;
+                let endpoint = &endpoints[&node.id];
                 let response =
                     tokio::time::timeout(self.remote.timeout(), endpoint.get("/v1/node/key"));
                 response.await.ok()?.ok()?.json::<NodeKey>().ok()

@@ -28,7 +28,7 @@ pub enum Command {
         actor: ActorId,
         method: String,
         /// The argument
-        #[arg(value_name = "JSON", value_parser = value, default_value = "null")]
+        #[arg(value_name = "JSON", value_parser = crate::actors::json::<Value>, default_value = "null")]
         #[arg(allow_negative_numbers = true)]
         argument: Value,
     },
@@ -36,7 +36,7 @@ pub enum Command {
     Succeed {
         #[command(flatten)]
         incident: Incident,
-        #[arg(value_name = "JSON", value_parser = value, allow_negative_numbers = true)]
+        #[arg(value_name = "JSON", value_parser = crate::actors::json::<Value>, allow_negative_numbers = true)]
         result: Value,
     },
     /// Close a stalled task whose effects you have undone: release its holds, and have its request fail
@@ -148,8 +148,4 @@ fn call(invocation: &Value) -> String {
 fn name(text: &str) -> Result<(u32, u64), &'static str> {
     let parse = |(kernel, number): (&str, &str)| Some((kernel.parse().ok()?, number.parse().ok()?));
     text.split_once(':').and_then(parse).ok_or("an incident is KERNEL:NUMBER, such as 3:812")
-}
-
-fn value(text: &str) -> serde_json::Result<Value> {
-    serde_json::from_str(text)
 }

@@ -1,6 +1,6 @@
 //! Giving the cluster an order about its map, and waiting until it has been carried out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -88,12 +88,11 @@ impl Orders {
         remaining: impl Fn(&Cluster, &Kernel) -> usize,
         mut check: impl FnMut(&Cluster) -> Result<()>,
     ) -> Result<()> {
-        let (mut said, mut leaderless, mut urls) =
-            (Instant::now(), BTreeMap::new(), BTreeSet::new());
+        let (mut said, mut leaderless) = (Instant::now(), BTreeMap::new());
         loop {
-            let cluster = self.describe(&urls).await?;
-            // None is forgotten: to a node that has just been removed, all others seem down.
-            urls.extend(cluster.nodes.iter().filter(|it| it.up).filter_map(|it| it.url.clone()));
+            let cluster: Cluster = self.remote.insist(Method::GET, "/v1/cluster", "").await?;
+            // The node that was asked may stop, as it does once it is removed.
+            self.remote.gateway()?.add_fallbacks(&cluster.nodes);
             if cluster.version >= version {
                 check(&cluster)?;
             }
@@ -123,21 +122,6 @@ impl Orders {
             }
             tokio::time::sleep(POLL_PAUSE).await;
         }
-    }
-
-    /// Turns to the others if the node that was asked has stopped, as it does once it is removed.
-    async fn describe(&self, others: &BTreeSet<String>) -> Result<Cluster> {
-        let answer = self.remote.insist(Method::GET, "/v1/cluster", "").await;
-        for url in others.iter().filter(|_| answer.is_err()) {
-            let node = self.remote.endpoint(url)?;
-            let asked = node.exchange(Method::GET, "/v1/cluster", &[], String::new());
-            if let Ok(Ok(response)) = tokio::time::timeout(self.remote.timeout(), asked).await
-                && let Ok(cluster) = response.json()
-            {
-                return Ok(cluster);
-            }
-        }
-        answer
     }
 
     pub fn report(&self, report: Report, mut what: Value, done: impl Display) {

@@ -4,6 +4,7 @@
 //! [`crank_harness::PATIENCE`]. A test that fails prints the end of every node's log.
 
 mod absences;
+mod addresses;
 mod archive;
 mod audit;
 mod bad_disks;
@@ -49,3 +50,4 @@ mod testing;
 mod tutorial;
 mod typescript;
 mod unread_logs;
+mod user_input;

@@ -57,7 +57,9 @@ fn a_refusal_says_nothing_of_an_earlier_try_of_an_operators_command() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         thread::spawn(move || {
-            for ((status, outcome), socket) in answers.iter().zip(listener.incoming().flatten()) {
+            // The first request is the probe of `/healthz`.
+            let answers = [(200, "")].iter().chain(answers);
+            for ((status, outcome), socket) in answers.zip(listener.incoming().flatten()) {
                 let mut lines = BufReader::new(&socket).lines().map_while(Result::ok);
                 lines.find(String::is_empty);
                 let body = json!({"status": status, "code": "c", "outcome": outcome, "detail": ""});

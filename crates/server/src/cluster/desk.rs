@@ -1,7 +1,7 @@
 //! Where a node answers questions about itself, whether they come through its own door or a peer's.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +36,8 @@ pub enum Question {
     Deadline(Duration),
     /// Do this to one of your replicas, unless an operator's permit has lapsed.
     Intervene(KernelId, Intervention, Option<Permit>),
+    /// Answer this path below `/v1/node/`, for a client whose token I have checked.
+    Get(String),
 }
 
 /// What a door knew when it let an operator's order pass.
@@ -63,6 +65,22 @@ pub enum Response {
     NotHalted,
     /// Its kernel was reopened without it, which no repair mends.
     LeftOut,
+    Relayed(Relayed),
+    /// The node does not serve HTTP yet.
+    Starting,
+}
+
+/// An HTTP response, on its way to the node that the client asked.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Relayed {
+    pub status: u16,
+    pub content_type: String,
+    pub body: Bytes,
+}
+
+/// A node's own HTTP routes, as its peers use them.
+pub trait NodeRoutes: Send + Sync {
+    fn get(self: Arc<Self>, path: String) -> BoxFuture<'static, Relayed>;
 }
 
 /// Answers [`Question`]s.
@@ -74,6 +92,8 @@ pub struct Desk {
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
     pub metrics: Arc<Metrics>,
+    /// Set once the node serves HTTP.
+    pub routes: Arc<OnceLock<Weak<dyn NodeRoutes>>>,
 }
 
 impl Desk {
@@ -103,6 +123,10 @@ impl Desk {
                     self.compiler.finish().await;
                     Response::Done
                 }
+                Question::Get(path) => match self.routes.get().and_then(Weak::upgrade) {
+                    Some(routes) => Response::Relayed(routes.get(path).await),
+                    None => Response::Starting,
+                },
                 Question::Deadline(span) => Response::Deadline(Deadline::after(span)),
                 Question::Intervene(kernel, intervention, permit) => {
                     self.intervene(kernel, intervention, permit).await

@@ -14,14 +14,13 @@ use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::Instant;
-use uuid::Uuid;
-use uuid::fmt::Hyphenated;
 
 use super::answer::{Success, interpret, interpret_state, request_of, unknown_request, withheld};
 use super::body::{self, JSON_BYTES_MAX};
 use super::error::ApiError;
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit};
-use super::route::{Route, number, shared};
+use super::key::{KEY_BYTES_MAX, key_in};
+use super::route::{Route, number, shared, text};
 use super::trace_context::TRACEPARENT;
 use super::{Door, Pass, Shared};
 use crate::absence::Arrival;
@@ -30,7 +29,6 @@ use crank_json::Argument;
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 /// The statuses of `failed` and `stalled`.
 const FAILURES: [u16; 2] = [422, 500];
-const KEY_BYTES_MAX: usize = crank_kernel::NAME_BYTES_MAX;
 
 /// `{type}/{id}/{method or view}`.
 type Target = Result<Path<(String, String, String)>, PathRejection>;
@@ -61,10 +59,10 @@ pub struct ReadParameters {
 pub fn routes() -> Vec<Route> {
     let ended = "The request has ended.";
     let runs = "The request is saved, and runs.";
-    let key = json!({"type": "string", "maxLength": KEY_BYTES_MAX});
+    let key = format!("A key of 1 to {KEY_BYTES_MAX} bytes, bare or in double quotes.");
     vec![
 Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method").fails_with(&FAILURES)
- .parameter(json!({"name": "Idempotency-Key", "in": "header", "schema": key}))
+ .header("Idempotency-Key", &key, text())
  .parameter(json!({"name": "traceparent", "in": "header", "schema": {"type": "string"}}))
  .parameter(json!({"name": "Prefer", "in": "header", "schema": {"enum": ["respond-async"]}}))
  .takes_as("application/json", json!({}))
@@ -145,7 +143,8 @@ fn respond(
 }
 
 fn argument(json: &[u8]) -> Result<Argument, ApiError> {
-    Argument::parse(json).map_err(|error| match json.first() {
+    let json = body::text(json)?;
+    Argument::parse(&json).map_err(|error| match json.first() {
         Some(byte) if byte.is_ascii_alphabetic() => {
             ApiError::bad_json(error).advising("bad_json", "a string needs its double quotes")
         }
@@ -190,26 +189,6 @@ async fn grant(
     })
 }
 
-/// The same as [`key_of`], from a request's `Idempotency-Key`.
-pub fn key_in(headers: &HeaderMap) -> Result<Key, ApiError> {
-    let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()));
-    key_of(key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?)
-}
-
-/// The key that a client gave or, if it gave none, a fresh one.
-pub fn key_of(text: Option<&str>) -> Result<Key, ApiError> {
-    // Not version 7: a key that took its age from this node's clock could be refused for it.
-    let Some(text) = text else { return Ok(Key::Uuid(Uuid::new_v4().into_bytes())) };
-    // An empty one comes from a variable that was not set, and would make different calls one.
-    if !(1..=KEY_BYTES_MAX).contains(&text.len()) {
-        return Err(ApiError::bad_request(format!("a key must have 1 to {KEY_BYTES_MAX} bytes")));
-    }
-    Ok(match Uuid::try_parse(text) {
-        Ok(uuid) if text.len() == Hyphenated::LENGTH => Key::Uuid(uuid.into_bytes()),
-        _ => Key::Text(text.to_owned()),
-    })
-}
-
 fn prefers_async(headers: &HeaderMap) -> bool {
     let lists = headers.get_all("prefer").into_iter().filter_map(|list| list.to_str().ok());
     let mut preferences = lists.flat_map(|list| list.split([',', ';']));
@@ -248,37 +227,5 @@ impl Wish {
                 min_batch.map(BatchIndex).map_or(Freshness::Linearizable, Freshness::AtLeast),
             ),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_hyphenated_form_is_a_uuid() {
-        let uuid = Uuid::from_u128(0x0193_2c07_209c_7ab1_8f00_1234_5678_9abc);
-        let key = |text: String| key_of(Some(&text)).unwrap();
-        assert_eq!(key(uuid.to_string()), Key::Uuid(uuid.into_bytes()));
-        assert_eq!(key(uuid.to_string().to_uppercase()), Key::Uuid(uuid.into_bytes()));
-        assert_eq!(key(uuid.simple().to_string()), Key::Text(uuid.simple().to_string()));
-    }
-
-    #[test]
-    fn a_key_has_at_most_255_bytes() {
-        assert!(key_of(Some(&"k".repeat(255))).is_ok());
-        assert!(key_of(Some(&"é".repeat(128))).is_err());
-    }
-
-    #[test]
-    fn an_empty_key_is_refused() {
-        assert!(key_of(Some("")).is_err());
-    }
-
-    #[test]
-    fn a_made_up_key_is_fresh_and_has_no_age() {
-        let Ok(Key::Uuid(bytes)) = key_of(None) else { panic!("not a UUID") };
-        assert_eq!(Uuid::from_bytes(bytes).get_version_num(), 4);
-        assert_ne!(key_of(None).unwrap(), Key::Uuid(bytes));
     }
 }

@@ -9,9 +9,9 @@ use crank_kernel::{Code, Command, Directive, Key, Problem};
 use crank_node::Operation;
 
 use super::Pass;
-use super::actors::{key_in, key_of};
 use super::error::ApiError;
 use super::guard::Visit;
+use super::key::{key_in, key_of};
 use crate::absence::Arrival;
 
 /// An operator who has had no answer for this long may have given up, and gone on to something else.

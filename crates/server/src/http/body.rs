@@ -1,5 +1,6 @@
 //! Bodies, within limits of size and time.
 
+use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -42,6 +43,11 @@ pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec
         // It may be this node that was paused, so the request need not be at fault.
         Err(_) => Err(Problem::new(Code::Timeout, "the body did not arrive in time").into()),
     }
+}
+
+/// A body as plain UTF-8. It is often a file, as its editor saved it.
+pub fn text(body: &[u8]) -> Result<Cow<'_, [u8]>, ApiError> {
+    crank_files::decode(body).map_err(|error| ApiError::bad_json(serde_json::Error::io(error)))
 }
 
 /// A request's body. Over HTTP/1.1, whatever its handler leaves unread is read and dropped.

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::error::ApiError;
+use super::identity::ClusterId;
 use super::route::{Route, list_of, number, object, shared, text};
 use super::{Author, Door, Shared};
 use crate::cluster::desk::{Permit, Question, Response};
@@ -60,7 +61,7 @@ pub fn schema() -> Value {
         "wanted": nodes, "joining": nodes, "leaving": nodes, "former": nodes, "pinned": switch,
     }));
     object(json!({
-        "name": text(), "version": number(), "outage": switch,
+        "id": text(), "name": text(), "version": number(), "outage": switch,
         "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
     }))
 }
@@ -104,6 +105,7 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
         map.groups().map(|(kernel, group)| describe_kernel(survey, kernel, group)).collect();
     let control = kernels.pop();
     json!({
+        "id": ClusterId::text(map.charter().id),
         "name": map.charter().name,
         "version": map.version(),
         "outage": is_outage(map, |node| survey.is_up(node)),

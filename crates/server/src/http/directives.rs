@@ -89,7 +89,8 @@ impl Door {
     pub(super) async fn read_json<T: DeserializeOwned>(&self, body: Body) -> Result<T, ApiError> {
         let deadline = Instant::now() + self.settings.request_timeout;
         let json = body::read(body, BODY_BYTES_MAX, deadline).await?;
-        let json = if json.is_empty() { b"{}" } else { &json[..] };
+        let json = body::text(&json)?;
+        let json = if json.trim_ascii().is_empty() { b"{}" } else { &json[..] };
         serde_json::from_slice(json).map_err(ApiError::bad_json)
     }
 }

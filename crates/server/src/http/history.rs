@@ -30,19 +30,19 @@ static READS: Semaphore = Semaphore::const_new(4);
 pub fn routes() -> Vec<Route> {
     let bytes = "application/octet-stream";
     vec![
-        Route::get("/v1/node/kernels/{kernel}/batches/{batch}", Need::Watch, hash)
+        Route::of_node("/v1/node/kernels/{kernel}/batches/{batch}", Need::Watch, hash)
             .named("batchHash", "This node's own hash of a batch")
             .answers("The chain hash.", object(json!({"batch": number(), "hash": text()}))),
-        Route::get("/v1/node/kernels/{kernel}/history", Need::Audit, inventory)
+        Route::of_node("/v1/node/kernels/{kernel}/history", Need::Audit, inventory)
             .named("inventory", "List this node's history, for an export")
             .answers_as(200, bytes, "The inventory.", json!({})),
-        Route::get("/v1/node/kernels/{kernel}/history/{*file}", Need::Audit, file)
+        Route::of_node("/v1/node/kernels/{kernel}/history/{*file}", Need::Audit, file)
             .named("historyFile", "One file of this node's history")
             .answers_as(200, bytes, "The file.", json!({})),
-        Route::get("/v1/node/kernels/{kernel}/cuts/{batch}/{cut}", Need::Audit, endorse)
+        Route::of_node("/v1/node/kernels/{kernel}/cuts/{batch}/{cut}", Need::Audit, endorse)
             .named("endorseCut", "This node's signature for an export that ends at a batch")
             .answers("The signature.", object(json!({"as_of": number(), "signature": text()}))),
-        Route::get("/v1/node/key", Need::Watch, key)
+        Route::of_node("/v1/node/key", Need::Watch, key)
             .named("signingKey", "The public key with which this node signs history")
             .answers("The Ed25519 key, in hex.", object(json!({"node": number(), "key": text()}))),
     ]

@@ -45,7 +45,7 @@ impl Lines {
                 self.keep(end);
                 &self.start[..]
             };
-            let line = if line.len() > self.limit { Err(TooLong) } else { Ok(line.trim_ascii()) };
+            let line = if line.len() > self.limit { Err(TooLong) } else { Ok(trim(line)) };
             if line != Ok(b"") {
                 let value = read(line);
                 self.skip(end);
@@ -64,6 +64,11 @@ impl Lines {
         self.start.clear();
         self.chunk.advance(end + 1);
     }
+}
+
+/// Files that are joined into one body may each begin with a byte order mark.
+fn trim(line: &[u8]) -> &[u8] {
+    line.strip_prefix(crank_files::BYTE_ORDER_MARK.as_bytes()).unwrap_or(line).trim_ascii()
 }
 
 #[cfg(test)]

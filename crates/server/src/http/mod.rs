@@ -14,7 +14,9 @@ mod events;
 mod explain;
 mod guard;
 mod history;
+mod identity;
 mod incidents;
+mod key;
 mod levers;
 mod lines;
 mod meter;
@@ -22,11 +24,13 @@ mod nodes;
 mod offline;
 mod openapi;
 mod overview;
+mod parameters;
 mod pauses;
 mod pipeline;
 mod portraits;
 mod probes;
 mod receipt;
+mod relay;
 mod route;
 mod stream;
 mod tokens;
@@ -50,6 +54,7 @@ use self::error::ApiError;
 pub use self::events::Tails;
 pub use self::guard::Guard;
 use self::guard::Pass;
+use self::identity::ClusterId;
 pub use self::offline::Offline;
 use self::route::Route;
 pub use self::waiting::Waiting;
@@ -123,15 +128,17 @@ fn routes() -> impl Iterator<Item = Route> {
 
 fn router(door: Arc<Door>) -> Router {
     let metrics = Arc::clone(&door.metrics);
-    let count = move |response: Response| {
+    let cluster = ClusterId::new(door.control.map().charter().id);
+    let router = routes().fold(Router::new(), |router, route| route.add_to(router, &cluster));
+    let finish = move |mut response: Response| {
+        cluster.add_to(response.headers_mut());
         metrics.answer(response.status());
         std::future::ready(response)
     };
-    routes()
-        .fold(Router::new(), |router, route| router.route(route.path, route.handler))
+    router
         .fallback(no_route)
         .method_not_allowed_fallback(wrong_method)
-        .layer(axum::middleware::map_response(count))
+        .layer(axum::middleware::map_response(finish))
         .with_state(door)
 }
 

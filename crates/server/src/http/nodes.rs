@@ -28,17 +28,20 @@ const EXPEL_PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
 type Node = Result<Path<u64>, PathRejection>;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Move {
     from: NodeId,
     to: NodeId,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Lead {
     node: NodeId,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Size {
     replicas: usize,
 }

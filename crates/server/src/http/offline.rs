@@ -10,7 +10,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request, State};
 use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use crank_audit::{
     AuditError, Auditor, Budget, Export, History, Paging, Period, Progress, Subject,
@@ -59,10 +59,10 @@ impl Offline {
             .route("/console.js", get(console::script))
             .route("/console.css", get(console::style))
             .route("/v1/token", get(async move || bearer))
-            .route("/v1/history/traces/{request}", get(trace))
-            .route("/v1/history/actors/{type}/{id}", get(state))
-            .route("/v1/history/actors/{type}/{id}/changes", get(changes))
-            .route("/v1/history/kernels/{kernel}/deliveries", get(deliveries))
+            .merge(question("/v1/history/traces/{request}", get(trace)))
+            .merge(question("/v1/history/actors/{type}/{id}", get(state)))
+            .merge(question("/v1/history/actors/{type}/{id}/changes", get(changes)))
+            .merge(question("/v1/history/kernels/{kernel}/deliveries", get(deliveries)))
             .fallback(async || ApiError::not_found("only a cluster has that; this is an export"))
             .layer(map_request(admit))
             .with_state(Turns(Arc::new(Mutex::new(self))));
@@ -91,6 +91,15 @@ impl Offline {
 async fn admit(request: Request) -> Result<Request, ApiError> {
     let need = if request.uri().path() == "/" { Need::Nothing } else { Need::Audit };
     browser::check(&request, &[], need).map(|()| request)
+}
+
+/// One route, which takes the same parameters as a node's of that path.
+fn question(path: &'static str, handler: MethodRouter<Turns>) -> Router<Turns> {
+    let route = super::routes().find(|route| route.path == path).expect("a node has it too");
+    let known = Arc::new(route.known_parameters());
+    let check =
+        move |request: Request| std::future::ready(known.check(request.uri()).map(|()| request));
+    Router::new().route(path, handler.route_layer(map_request(check)))
 }
 
 async fn trace(

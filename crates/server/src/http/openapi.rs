@@ -57,7 +57,8 @@ fn add(document: &mut Value, actor_type: &str, method: &Method) {
     parameters.retain(|parameter| parameter["name"] != "type" && parameter["name"] != "name");
     match method.kind {
         MethodKind::View => {
-            operation["parameters"][1]["content"]["application/json"]["schema"] = argument
+            let args = parameters.iter_mut().find(|parameter| parameter["name"] == "args");
+            args.expect("a read has it")["content"]["application/json"]["schema"] = argument
         }
         MethodKind::Update => {
             operation["requestBody"]["content"]["application/json"]["schema"] = argument

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::IntoResponse;
 use crank_control::Group;
 use crank_node::{ReplicaState, ReplicaStatus};
@@ -36,8 +36,10 @@ pub fn routes() -> Vec<Route> {
 }
 
 /// It does not wait for the node's thread, so it tells a busy process from a dead one.
-async fn health() -> &'static str {
-    "ok\n"
+///
+/// A proxy removes `Connection` options, so a client that sees this one may keep an endless request open.
+async fn health(version: Version) -> impl IntoResponse {
+    ((version == Version::HTTP_11).then_some([(header::CONNECTION, "crank-direct")]), "ok\n")
 }
 
 /// Every replica here serves, and knows its leader. Clients do not need the control kernel's, nor one

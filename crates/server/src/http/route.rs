@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::handler::Handler;
@@ -15,9 +16,12 @@ use axum::routing::{MethodFilter, MethodRouter, on};
 use crank_trust::Need;
 use serde_json::{Value, json};
 
+use super::error::ApiError;
 use super::guard::Visit;
+use super::identity::ClusterId;
+use super::parameters::KnownParameters;
 use super::trace_context::Span;
-use super::{Door, body};
+use super::{Door, body, relay};
 
 /// Parameters of these names are numbers, in whichever path they stand.
 const NUMBERED: [&str; 3] = ["kernel", "node", "batch"];
@@ -29,9 +33,18 @@ const PROBLEMS: [u16; 9] = [400, 401, 403, 404, 409, 413, 429, 503, 504];
 pub struct Route {
     pub method: Method,
     pub path: &'static str,
-    pub handler: MethodRouter<Arc<Door>>,
+    /// Makes the handler, once the route's parameters are all known.
+    handler: Box<dyn FnOnce(Checks) -> MethodRouter<Arc<Door>> + Send>,
+    /// The handler without its guard, if other nodes may [`relay`] to it.
+    pub for_peers: Option<MethodRouter<Arc<Door>>>,
     /// Its operation object in OpenAPI.
     pub description: Value,
+}
+
+/// What a request must agree with, besides its route's need.
+struct Checks {
+    cluster: ClusterId,
+    parameters: KnownParameters,
 }
 
 impl Route {
@@ -47,6 +60,30 @@ impl Route {
         Self::new(Method::POST, path, need, by)
     }
 
+    /// A `GET` about one node: this one, or the one that `Crank-Node` names.
+    pub fn of_node<T: 'static>(
+        path: &'static str,
+        need: Need,
+        handler: impl Handler<T, Arc<Door>>,
+    ) -> Self {
+        let for_peers = Some(on(MethodFilter::GET, handler.clone()));
+        let here_or_there = move |State(door): State<Arc<Door>>, request: Request| async move {
+            match relay::other_node(request.headers(), door.me)? {
+                Some(node) => {
+                    let path = request.uri().path().to_owned();
+                    relay::get(&door, node, path).await
+                }
+                None => Ok::<_, ApiError>(handler.call(request, door).await),
+            }
+        };
+        let meaning = "The node that is meant, if not the one that is asked.";
+        Self { for_peers, ..Self::get(path, need, here_or_there) }.header(
+            "Crank-Node",
+            meaning,
+            number(),
+        )
+    }
+
     /// The handler runs only for those who meet the need, and may ask for their [`Pass`](super::Pass).
     pub fn new<T: 'static>(
         method: Method,
@@ -54,9 +91,11 @@ impl Route {
         need: Need,
         handler: impl Handler<T, Arc<Door>>,
     ) -> Self {
-        let guarded =
-            move |State(door): State<Arc<Door>>, request| guard(door, request, need, handler);
         let filter = MethodFilter::try_from(method.clone()).expect("a common method");
+        let handler = Box::new(move |checks| {
+            let checks = Arc::new(checks);
+            on(filter, move |State(door), request| guard(door, request, (need, checks), handler))
+        });
         let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
         let parameter = |name: &str| {
             let schema = if NUMBERED.contains(&name) { number() } else { text() };
@@ -67,7 +106,20 @@ impl Route {
             "security": if need == Need::Nothing { json!([]) } else { json!([{"token": []}]) },
             "x-roles": need.roles(),
         });
-        Self { method, path, handler: on(filter, guarded), description }.fails_with(&PROBLEMS)
+        let meaning = "The id of the cluster that is meant. Any other refuses the request.";
+        Self { method, path, handler, for_peers: None, description }
+            .header("Crank-Cluster", meaning, text())
+            .fails_with(&PROBLEMS)
+    }
+
+    /// Has a router serve it.
+    pub fn add_to(self, router: Router<Arc<Door>>, cluster: &ClusterId) -> Router<Arc<Door>> {
+        let checks = Checks { cluster: cluster.clone(), parameters: self.known_parameters() };
+        router.route(self.path, (self.handler)(checks))
+    }
+
+    pub fn known_parameters(&self) -> KnownParameters {
+        KnownParameters::of(self.path, &self.description)
     }
 
     /// Adds the statuses of problems that only this route has.
@@ -86,7 +138,14 @@ impl Route {
         self
     }
 
-    /// Adds an optional parameter to its query.
+    /// Adds an optional header.
+    pub fn header(self, name: &str, meaning: &str, schema: Value) -> Self {
+        let header =
+            json!({"name": name, "in": "header", "description": meaning, "schema": schema});
+        self.parameter(header)
+    }
+
+    /// Adds an optional parameter to its query. Any that is not added is refused.
     pub fn query(self, name: &str, schema: Value) -> Self {
         self.parameter(json!({"name": name, "in": "query", "schema": schema}))
     }
@@ -135,9 +194,13 @@ impl Route {
 async fn guard<T: 'static>(
     door: Arc<Door>,
     mut request: Request,
-    need: Need,
+    (need, checks): (Need, Arc<Checks>),
     handler: impl Handler<T, Arc<Door>>,
 ) -> Response {
+    // Before the token, which another cluster would only call forged.
+    if let Err(refusal) = checks.cluster.check(request.headers()) {
+        return refusal.into_response();
+    }
     if need != Need::Nothing {
         door.guard.ready().await;
     }
@@ -151,6 +214,9 @@ async fn guard<T: 'static>(
         }),
         Err(refusal) => return refusal.into_response(),
     };
+    if let Err(refusal) = checks.parameters.check(request.uri()) {
+        return refusal.into_response();
+    }
     let (answer, is_counted) = (handler.call(request, door), places.are_counted());
     let answer = async { (answer.await, places) };
     // As a task, since hanging up must not free the places of a request that is still in the node's queues.
@@ -164,6 +230,12 @@ async fn guard<T: 'static>(
     if need == Need::Nothing {
         // Or another site could put the console in a frame, and steer the user's clicks.
         response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
+    }
+    let is_stream = response.size_hint().exact().is_none()
+        && !response.headers().contains_key(header::CONTENT_LENGTH);
+    if is_stream {
+        // Or nginx would keep events and answers until its buffer is full.
+        response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     }
     // HTTP/1.1 has one whole answer waiting on a connection at most, and connections are counted.
     if is_counted && (is_multiplexed || response.size_hint().exact().is_none()) {

@@ -28,11 +28,12 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::actors::{Action, Wish, key_of};
+use super::actors::{Action, Wish};
 use super::answer::{Success, interpret, request_of, withheld, write_line};
 use super::body::{JSON_BYTES_MAX, chunk_holding};
 use super::error::ApiError;
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
+use super::key::key_of;
 use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
 use super::{Door, Pass, Shared};
@@ -298,7 +299,10 @@ impl Stream {
 
 fn parse(line: Result<&[u8], TooLong>) -> Result<Wish, ApiError> {
     let line = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
-    let line: Line<'_> = serde_json::from_slice(line).map_err(ApiError::bad_json)?;
+    let line: Line<'_> = serde_json::from_slice(line).map_err(|error| match line.contains(&0) {
+        true => ApiError::bad_json(error).advising("bad_json", "a batch must be UTF-8, not UTF-16"),
+        false => ApiError::bad_json(error),
+    })?;
     let action = match (line.method, line.view) {
         (Some(method), None) => {
             let key = key_of(line.key.as_ref().map(|Text(key)| &**key))?;

@@ -4,7 +4,7 @@
 //! known to have come to nothing: it got no connection, or the server turned it down with a 4xx.
 
 use std::error::Error;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use crank_abi::{FETCH_BYTES_MAX, Failure, FailureKind, HttpAnswer, HttpRequest, HttpResponse};
@@ -129,7 +129,9 @@ impl Attempts {
     pub async fn make(&mut self, call: &Call, client: &Client, turns: &Semaphore) -> HttpAnswer {
         let (deadline, mut pause) = (Instant::now() + call.patience, FIRST_PAUSE);
         let mut last = Ending::Unsent("too many calls to that server are under way".to_owned());
-        let mut grace = Duration::ZERO;
+        let (mut grace, mut hides_an_outcome) = (Duration::ZERO, false);
+        // Whether an attempt may have been carried out, and its answer never seen.
+        let mut has_lost_an_answer = self.may_have_acted;
         while let Ok(turn) = timeout_at(deadline, turns.acquire()).await {
             last = call.attempt(client, deadline.max(Instant::now() + grace)).await;
             drop(turn);
@@ -140,6 +142,11 @@ impl Attempts {
                 Ending::Unsent(_) => (false, true),
                 Ending::Unanswered(_) => (false, false),
             };
+            // "Try later" says nothing of earlier attempts. An actor that took it for the call's outcome
+            // would call again under a new key.
+            let is_in_doubt = has_lost_an_answer || (was_turned_down && self.may_have_acted);
+            hides_an_outcome = !is_final && is_in_doubt && !call.only_reads();
+            has_lost_an_answer |= matches!(last, Ending::Unanswered(_));
             self.may_have_acted |= !was_turned_down;
             let rest = pause.mul_f64(rand::random_range(0.5..1.0)).max(last.retry_after());
             // A retry that is cut off while it connects would cast doubt on a call that never left.
@@ -151,6 +158,9 @@ impl Attempts {
             pause = LAST_PAUSE.min(pause * 2);
         }
         match last {
+            Ending::Answered(it) | Ending::Unreadable(it, _) if hides_an_outcome => {
+                self.fail(&format!("the server said {} to a repeat of it", it.status))
+            }
             Ending::Answered(response) => HttpAnswer::Response(response),
             Ending::Unreadable(_, why) => {
                 HttpAnswer::Failure(Failure::new(FailureKind::Violation, why))
@@ -182,9 +192,13 @@ impl Ending {
         let (Self::Answered(response) | Self::Unreadable(response, _)) = self else {
             return Duration::ZERO;
         };
-        let header = response.headers.iter().find(|(name, _)| name == "retry-after");
-        let seconds = header.and_then(|(_, seconds)| seconds.parse::<u32>().ok());
-        Duration::from_secs(seconds.unwrap_or(0).into())
+        let header = |wanted| response.headers.iter().find(|it| it.0 == wanted).map(|it| &*it.1);
+        let date = |name| httpdate::parse_http_date(header(name)?).ok();
+        let seconds = header("retry-after").and_then(|it| it.parse().ok()).map(Duration::from_secs);
+        // A date is by the server's clock.
+        let now = date("date").unwrap_or_else(SystemTime::now);
+        let wait = seconds.or_else(|| date("retry-after")?.duration_since(now).ok());
+        wait.unwrap_or_default().min(PATIENCE_MAX)
     }
 }
 
@@ -219,4 +233,58 @@ async fn read(mut response: reqwest::Response) -> reqwest::Result<Ending> {
 fn root_cause(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
     causes.last().expect("an error is its own first cause").to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    const HANG_UP: &str = "";
+    const LIMITED: &str = "429 Later\r\nretry-after: 99999999999";
+
+    /// How a call ends if its server gives these replies in turn, and 200 after them.
+    async fn outcome(method: Method, replies: &'static [&str]) -> Result<u16, FailureKind> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        std::thread::spawn(move || {
+            for reply in replies.iter().chain(&["200 OK"]) {
+                let socket = listener.accept().unwrap().0;
+                BufReader::new(&socket).lines().map(Result::unwrap).find(String::is_empty);
+                if *reply != HANG_UP {
+                    write!(&socket, "HTTP/1.0 {reply}\r\n\r\n").unwrap();
+                }
+            }
+        });
+        let (headers, body) = Default::default();
+        let call = Call { origin: 0, method, url, headers, body, patience: PATIENCE_MAX };
+        let client = crate::outbound::connect().unwrap();
+        match Attempts::new(false).make(&call, &client, &Semaphore::new(1)).await {
+            HttpAnswer::Response(response) => Ok(response.status),
+            HttpAnswer::Failure(failure) => Err(failure.kind),
+        }
+    }
+
+    #[tokio::test]
+    async fn try_later_does_not_hide_an_attempt_that_may_have_been_carried_out() {
+        const BUSY: &str = "503 Later\r\nretry-after: 9999";
+        for replies in [&[HANG_UP, LIMITED], &["504 Late", LIMITED], &[HANG_UP, BUSY]] {
+            assert_eq!(outcome(Method::POST, replies).await, Err(FailureKind::Timeout));
+        }
+        assert_eq!(outcome(Method::POST, &[LIMITED]).await, Ok(429));
+        assert_eq!(outcome(Method::POST, &["503 Later", BUSY]).await, Ok(503));
+        assert_eq!(outcome(Method::POST, &[HANG_UP, "402 Declined"]).await, Ok(402));
+        assert_eq!(outcome(Method::GET, &[HANG_UP, LIMITED]).await, Ok(429));
+    }
+
+    #[tokio::test]
+    async fn retry_after_may_be_a_date_by_the_servers_clock() {
+        let in_an_hour = &["429 Later\r\ndate: Sun, 06 Nov 1994 08:00:00 GMT\r\n\
+                            retry-after: Sun, 06 Nov 1994 09:00:00 GMT"];
+        assert_eq!(outcome(Method::POST, in_an_hour).await, Ok(429));
+        let past = &["429 Later\r\nretry-after: Sun, 06 Nov 1994 09:00:00 GMT"];
+        assert_eq!(outcome(Method::POST, past).await, Ok(200));
+    }
 }

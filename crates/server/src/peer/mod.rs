@@ -411,8 +411,10 @@ impl Peers {
         let peers = Arc::clone(self);
         tokio::spawn(async move {
             let response = peers.desk.respond(&peers, to, question).await;
-            peers.push(to, Channel::Urgent, &Frame::Response(id, response));
-            peers.flush(to, Channel::Urgent);
+            let channel =
+                if let Response::Relayed(_) = response { Channel::Bulk } else { Channel::Urgent };
+            peers.push(to, channel, &Frame::Response(id, response));
+            peers.flush(to, channel);
             drop(answering);
         });
     }

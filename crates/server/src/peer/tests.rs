@@ -148,7 +148,9 @@ impl Member {
             let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
-            let desk = Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics };
+            let routes = Arc::default();
+            let desk =
+                Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics, routes };
             Peers::start(&settings, (listener, Handle::current(), trust), desk, Arc::default())
         });
         Self { control: Arc::clone(&peers.desk.control), peers, lost, heard, saving, runtime }

@@ -39,8 +39,6 @@ const EVENT_STREAM: &str = "text/event-stream";
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
-// A misspelled `after` must not pass for a wish to hear everything again.
-#[serde(deny_unknown_fields)]
 struct Wish {
     kernel: Option<u32>,
     after: Option<String>,
@@ -122,7 +120,8 @@ async fn open(
     // The last frame waits in the body for as long as the client takes, and holds nothing else.
     let last = stream::once(tokio::spawn(listener.run(first)));
     let chunks = stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok).chain(last);
-    let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")];
+    let headers =
+        [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store, no-transform")];
     Ok((headers, Body::from_stream(chunks)).into_response())
 }
 

@@ -1,0 +1,127 @@
+//! Reaches a cluster through whichever of the given addresses answers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hyper::Method;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::api::{Node, Outcome, Problem};
+use crate::probe::{Probe, watched};
+use crate::{Config, Endpoint, Error, fresh_key};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// An advertised address that takes longer to answer is not used. That costs only a hop.
+const ADVERTISED_LIMIT: Duration = Duration::from_secs(1);
+
+/// For operators' requests. Unlike a [`Client`](crate::Client), it learns no routes and keeps no connection.
+#[derive(Debug)]
+pub struct Gateway {
+    /// In the order of preference.
+    addresses: Mutex<Vec<Endpoint>>,
+    /// The one in use, until it fails.
+    current: Mutex<Option<Endpoint>>,
+    timeout: Duration,
+}
+
+impl Gateway {
+    /// Nothing is sent until the first request.
+    pub fn new(config: &Config) -> Self {
+        let addresses = Mutex::new(Endpoint::of_one_cluster(&config.nodes));
+        Self { addresses, current: Mutex::default(), timeout: config.timeout }
+    }
+
+    /// Returns the first answer that a node gives. Only a `GET` is sent again once it may have arrived.
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> Result<T, Error> {
+        Ok(self.exchange(&method, path, (&fresh_key(), body)).await?)
+    }
+
+    /// For a request that may be repeated: sends it until it has a final answer, or time runs out.
+    pub async fn insist<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> Result<T, Error> {
+        let (began, key, mut may_have_others) = (Instant::now(), fresh_key(), false);
+        loop {
+            let problem = match self.exchange(&method, path, (&key, body)).await {
+                Ok(answer) => return Ok(answer),
+                Err(problem) => problem,
+            };
+            if !problem.is_transient() || began.elapsed() > self.timeout {
+                return Err(Error { may_have_others, ..problem.into() });
+            }
+            may_have_others |= problem.outcome == Outcome::Unknown;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Adds these nodes' advertised addresses, for use if none of the given ones answers any more.
+    pub fn add_fallbacks(&self, nodes: &[Node]) {
+        let mut addresses = self.addresses.lock();
+        for url in nodes.iter().filter(|node| node.up).filter_map(|node| node.url.as_ref()) {
+            let new = addresses[0].sibling(url).ok().filter(|new| !addresses.contains(new));
+            addresses.extend(new);
+        }
+    }
+
+    /// An endpoint for each node's own `/v1/node/` routes: its advertised address if that answers for this
+    /// cluster, and otherwise the address in use, whose node relays.
+    pub async fn nodes(&self, nodes: &[Node]) -> Result<BTreeMap<u64, Endpoint>, Error> {
+        let (current, mut chosen) = (self.current(self.timeout).await?, JoinSet::new());
+        for Node { id, url, up, .. } in nodes {
+            let advertised = url.as_ref().filter(|_| *up).and_then(|url| current.sibling(url).ok());
+            let (id, relay) = (*id, current.clone());
+            chosen.spawn(async move {
+                let endpoint = match advertised {
+                    Some(own) if Probe::of(&own, ADVERTISED_LIMIT).await.is_ok() => own,
+                    _ => relay,
+                };
+                (id, endpoint.for_node(id))
+            });
+        }
+        Ok(chosen.join_all().await.into_iter().collect())
+    }
+
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        method: &Method,
+        path: &str,
+        (key, body): (&str, &str),
+    ) -> Result<T, Problem> {
+        let (deadline, headers) = (Instant::now() + self.timeout, [("idempotency-key", key)]);
+        let mut tries_left = self.addresses.lock().len();
+        loop {
+            let node = self.current(deadline.saturating_duration_since(Instant::now())).await?;
+            let exchange = node.exchange(method.clone(), path, &headers, body.to_owned());
+            let problem = match watched(&node, deadline, exchange).await.and_then(|it| it.json()) {
+                Err(problem) if problem.is_of_the_address() => problem,
+                answer => return answer,
+            };
+            *self.current.lock() = None;
+            tries_left -= 1;
+            let may_repeat = problem.outcome == Outcome::Refused || method == Method::GET;
+            if !may_repeat || tries_left == 0 || Instant::now() >= deadline {
+                return Err(problem);
+            }
+        }
+    }
+
+    async fn current(&self, limit: Duration) -> Result<Endpoint, Problem> {
+        if let Some(current) = self.current.lock().clone() {
+            return Ok(current);
+        }
+        let addresses = self.addresses.lock().clone();
+        let (first, _) = Probe::all(&addresses, limit).await?.swap_remove(0);
+        Ok(self.current.lock().insert(first).clone())
+    }
+}

@@ -1,0 +1,128 @@
+//! Asks addresses whether they answer, and for which cluster, before any request is sent to them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Method;
+use hyper::header::{self, HeaderValue};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::api::Problem;
+use crate::endpoint::CLUSTER;
+use crate::{Endpoint, Response};
+
+/// Once one address has answered, the others have this much longer.
+const STRAGGLER_LIMIT: Duration = Duration::from_millis(250);
+/// A node that owes a response is probed this often, and is given up if a probe takes this long.
+const WATCH_PAUSE: Duration = Duration::from_secs(1);
+const WATCH_LIMIT: Duration = Duration::from_secs(5);
+
+/// What an answer to `/healthz` says of its address.
+#[derive(Debug, Clone)]
+pub(crate) struct Probe {
+    cluster: Option<HeaderValue>,
+    /// Whether no HTTP proxy stands in between.
+    pub is_direct: bool,
+    pub latency: Duration,
+}
+
+impl Probe {
+    /// Fails unless the address answers in time, and not for a cluster other than the endpoint's.
+    pub async fn of(endpoint: &Endpoint, limit: Duration) -> Result<Self, Problem> {
+        let began = Instant::now();
+        let response = timeout(limit, health(endpoint)).await;
+        let response =
+            response.map_err(|_| Problem::unsent(format!("{endpoint} does not answer")))?;
+        // However the probe ended, the caller's own request has not been sent.
+        let Response { status, headers, .. } =
+            response.map_err(|error| Problem::unsent(error.to_string()))?;
+        let cluster = headers.get(CLUSTER).cloned();
+        if cluster.as_ref().zip(endpoint.cluster()).is_some_and(|(found, ours)| found != ours) {
+            let detail = format!("{endpoint} now answers for another cluster");
+            return Err(Problem::conflict("wrong_cluster", detail));
+        }
+        // A proxy may keep `/healthz` to itself, and says 5xx if it has no node.
+        if status >= 500 {
+            return Err(Problem::unsent(format!("{endpoint} answers with status {status}")));
+        }
+        // A node sends a `Connection` option, which proxies remove. Some answer this path themselves.
+        let mut options = headers.get_all(header::CONNECTION).iter();
+        let is_direct = match cluster {
+            Some(_) => options.any(|option| option == "crank-direct"),
+            None => status == 200 && !headers.contains_key(header::SERVER),
+        };
+        Ok(Self { cluster, is_direct, latency: began.elapsed() })
+    }
+
+    /// Probes endpoints that share one cluster id, and sets that id if it is not yet known. Returns those
+    /// that answered, the best first. Fails if none did, or if they disagree on the id.
+    pub async fn all(
+        endpoints: &[Endpoint],
+        limit: Duration,
+    ) -> Result<Vec<(Endpoint, Self)>, Problem> {
+        let mut probes = JoinSet::new();
+        for (place, endpoint) in endpoints.iter().cloned().enumerate() {
+            probes.spawn(async move { (place, Self::of(&endpoint, limit).await) });
+        }
+        let mut results = vec![None; endpoints.len()];
+        let mut deadline = Instant::now() + limit + STRAGGLER_LIMIT;
+        while let Ok(Some(Ok((place, result)))) = timeout_at(deadline, probes.join_next()).await {
+            if result.is_ok() {
+                deadline = deadline.min(Instant::now() + STRAGGLER_LIMIT);
+            }
+            results[place] = Some(result);
+        }
+        let (mut answering, mut failure) = (Vec::new(), None);
+        for (endpoint, result) in endpoints.iter().zip(results) {
+            match result {
+                Some(Ok(probe)) => answering.push((endpoint.clone(), probe)),
+                Some(Err(problem)) => failure = failure.or(Some(problem)),
+                None => {}
+            }
+        }
+        if answering.is_empty() {
+            return Err(failure.unwrap_or_else(|| Problem::unsent("no address answers")));
+        }
+        agree_on_cluster(&answering)?;
+        // One that names no cluster may be waiting to join.
+        answering.sort_by_key(|(_, probe)| probe.cluster.is_none());
+        Ok(answering)
+    }
+}
+
+fn agree_on_cluster(answering: &[(Endpoint, Probe)]) -> Result<(), Problem> {
+    let mut named = answering.iter().filter_map(|(at, probe)| Some((at, probe.cluster.as_ref()?)));
+    let Some((first, cluster)) = named.next() else { return Ok(()) };
+    if let Some((other, _)) = named.find(|(_, other)| *other != cluster) {
+        let detail = format!("{first} and {other} are different clusters; give addresses of one");
+        return Err(Problem::conflict("mixed_clusters", detail));
+    }
+    first.learn_cluster(cluster);
+    Ok(())
+}
+
+/// Awaits an exchange, unless time is up or its node falls silent. A slow node still answers probes.
+pub(crate) async fn watched<T>(
+    endpoint: &Endpoint,
+    deadline: Instant,
+    exchange: impl Future<Output = Result<T, impl Into<Problem>>>,
+) -> Result<T, Problem> {
+    let silence = async {
+        sleep(WATCH_PAUSE).await;
+        while timeout(WATCH_LIMIT, health(endpoint)).await.is_ok() {
+            sleep(WATCH_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = exchange => ended.map_err(Into::into),
+        _ = timeout_at(deadline, silence) => {
+            Err(Problem::unanswered(format!("{endpoint} did not answer in time")))
+        }
+    }
+}
+
+async fn health(endpoint: &Endpoint) -> Result<Response, crate::TransportError> {
+    endpoint.round_trip(Method::GET, "/healthz", &[], Bytes::new()).await
+}
