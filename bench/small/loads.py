@@ -118,7 +118,8 @@ def hot_contract(case: Case) -> Record:
     one = case.settings | {
         "firms": 2,
         "contracts": 1,
-        "skew": "uniform",
+        # Under any other skew the last two firms are short, and the trades would be rejected.
+        "skew": "moving",
         "settle_only": True,
         "warmup": 0,
     }
@@ -167,7 +168,8 @@ def hot_flood(case: Case) -> Record:
         others.begin()
         start = others.at(0)
         while time.time() < start + 8:
-            firm.fill(drill, 2_000)
+            firm.flood(drill, 2_000, spin)
+            firm.drain()
         best = firm.sent / (time.time() - start)
     with case.market() as (small, others):
         firm, drill = prepare(small)
