@@ -99,5 +99,6 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Breaking in](break-in.md): an independent attempt, what held and what did not.
 - [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes. [The early ones](replaced-tests-early.md) and [those of the first fixes](replaced-tests-first-fixes.md) have pages of their own.
 - [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
+- [Small machines on one large one](rig.md): a share of a core and a delay for each node, and what that shows.
 - [The first ten minutes](first-ten-minutes.md): two apps written from the docs alone, and every stumble.
 - [The first version](first-version.md): the figures that later work is measured against.

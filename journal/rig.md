@@ -1,0 +1,39 @@
+# Small machines on one large one
+
+**Problem.** On 320 machines of two cores, `c45a34cd` settled half of Tidewater's peak with no fault, and changed leaders over 800 times.
+Three nodes on one large machine show little of that. There a hot kernel borrows idle cores, every node both leads and follows, and a hop takes
+microseconds. Remedies cannot be compared if each trial needs hundreds of machines.
+
+**Choice.** `bench/small` gives each node one replica, a quarter of one core and a round trip of 2 ms. It founds its cluster with the driver that all
+benchmarks use, and then restarts the nodes within their limits. [The benchmarks' page](../bench/README.md#small-machines) has the workloads.
+
+## Options
+
+Only the chosen ones were built. The reasons against the others were not measured.
+
+| Need | Option | |
+|---|---|---|
+| A share of a core | SIGSTOP and SIGCONT every few milliseconds | It needs no privilege, and first showed the cold start's collapse. One process cannot pace a hundred nodes |
+| | Several nodes pinned to one core | A hot node would take its neighbours' idle time, which hides what we are looking for |
+| | **A cgroup's quota on one pinned core, with a period of 4 ms** | The default period of 100 ms would be a stall. Linux gives quota to cores in slices of 5 ms, hence the one core |
+| A delay | netem | Many virtual machines' kernels lack it, ours among them |
+| | A TCP proxy for each pair | Over 9,000 listeners for 96 nodes, and TCP would see neither delay nor loss |
+| | **A TUN device that returns each packet later, with its addresses swapped** | 50 lines with no state for a connection. With the generator it took 0.42 cores, beside 4.3 for twelve nodes. A cut is a route to a device that nobody reads |
+| Disks | One real disk | All nodes would stall together |
+| | **Memory** | Syncs are free, so the round trip stands for both. Workloads that limit disk or memory use a real one |
+| "Usual" | The quiet seconds of the same run | A cold start has none |
+| | **A separate run, with the large firms split by hand** | Without the split, every workload would measure the cold start again |
+
+## What it does not show
+
+- Clients have no delay, and the delay line pays for receiving packets, which on a real machine the node does.
+- A node's threads never run side by side, as they do on two cores.
+- The load is half of saturation, but that is not half of the CPU, since smaller batches cost more: twelve nodes used 4.3 of their 6 cores.
+  For the same reason `archive_cpu_percent` can be too low.
+- With few kernels, the largest firm's kernel is not much busier than the others. On eight cores (eight kernels) the cold start of `c45a34cd` only doubled the p99,
+  and with two kernels `small-moving` and `small-thin` met their targets. Judge those on 32 cores.
+
+## Wrong guesses
+
+- That a market of two firms trades. The generator makes the last two firms short, so the hot contract's best rate was nearly zero.
+- The hot firm's best rate was first taken with cheap notices and compared with costly ones, which gave 4%. It was 89%.
