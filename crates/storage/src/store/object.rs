@@ -13,7 +13,8 @@ use object_store::local::LocalFileSystem;
 use object_store::{ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 use rustix::io::Errno;
 
-use super::{OnDemand, Store, StoreError, UNREADABLE, s3, swap};
+use super::s3::{self, Bucket, Retries};
+use super::{OnDemand, Store, StoreError, UNREADABLE, swap};
 
 /// How often a file is judged again, because another writer has replaced it meanwhile.
 const REPLACE_TRIES: usize = 4;
@@ -25,31 +26,43 @@ type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
 #[derive(Debug, Clone)]
 pub struct ObjectStore {
     store: Arc<dyn object_store::ObjectStore>,
-    /// None for a bucket.
-    folder: Option<PathBuf>,
+    place: Place,
     /// Whether it is part of a node's data folder, whose files the peers can replace.
     is_own: bool,
+}
+
+#[derive(Debug, Clone)]
+enum Place {
+    Folder(PathBuf),
+    Bucket(Bucket),
 }
 
 impl ObjectStore {
     /// The store at a location that exists.
     pub fn open(location: impl AsRef<Path>) -> Result<Self, StoreError> {
         let folder = location.as_ref();
-        if let Some(path) = in_bucket(folder)? {
-            return Ok(Self { store: s3::connect(path)?, folder: None, is_own: false });
+        if let Some(path) = bucket_path(folder)? {
+            return Ok(Self::in_bucket(Bucket::connect(path, Retries::Many)?));
         }
-        if !folder.is_dir() {
-            return Err(StoreError::Failed(format!("{} is not a folder", folder.display())));
+        let no_folder = |cause| format!("{} is not a folder{cause}", folder.display());
+        match folder.metadata() {
+            Ok(found) if found.is_dir() => {}
+            Ok(_) => return Err(StoreError::Failed(no_folder(String::new()))),
+            Err(error) => return Err(StoreError::Failed(no_folder(format!(": {error}")))),
         }
         let folder = folder.canonicalize()?;
         let store = Arc::new(LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true));
-        Ok(Self { store, folder: Some(folder), is_own: false })
+        Ok(Self { store, place: Place::Folder(folder), is_own: false })
+    }
+
+    pub(super) fn in_bucket(bucket: Bucket) -> Self {
+        Self { store: bucket.client(), place: Place::Bucket(bucket), is_own: false }
     }
 
     /// The store at a location. A folder is made if need be; a bucket is not.
     pub fn create(location: impl AsRef<Path>) -> Result<Self, StoreError> {
         let folder = location.as_ref();
-        if in_bucket(folder)?.is_none() {
+        if bucket_path(folder)?.is_none() {
             crate::folder::create_durably(folder).map_err(|error| {
                 match crate::space::is_full(&error) && matches!(folder.try_exists(), Ok(false)) {
                     true => StoreError::Full,
@@ -65,8 +78,8 @@ impl ObjectStore {
     /// The store at a location that may be out of reach for now. Only a URL that can never work is refused.
     /// A folder is not made: its mount may be away.
     pub fn on_demand(location: String) -> Result<Arc<dyn Store>, StoreError> {
-        Ok(match in_bucket(location.as_ref())? {
-            Some(_) => Arc::new(Self::open(location)?),
+        Ok(match bucket_path(location.as_ref())? {
+            Some(path) => Arc::new(Self::in_bucket(Bucket::connect(path, Retries::Few)?)),
             None => Arc::new(OnDemand::new(move || Self::open(&location))),
         })
     }
@@ -83,13 +96,23 @@ impl ObjectStore {
         (meta, old): (ObjectMeta, Bytes),
         new: Bytes,
     ) -> Result<bool, StoreError> {
-        if let Some(folder) = &self.folder {
+        if let Place::Folder(folder) = &self.place {
             return Ok(swap::swap(&folder.join(name), &old, &new)?);
         }
         let mode = PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version });
-        match self.wait(self.store.put_opts(&name.into(), new.into(), mode.into())) {
+        match self.write(name, new, mode) {
             Err(object_store::Error::Precondition { .. }) => Ok(false),
             other => Ok(other.map(|_| true)?),
+        }
+    }
+
+    fn write(&self, name: &str, file: Bytes, mode: PutMode) -> object_store::Result<()> {
+        let name = name.into();
+        match &self.place {
+            Place::Bucket(bucket) => self.wait(bucket.upload(&name, file, mode)),
+            Place::Folder(_) => {
+                self.wait(self.store.put_opts(&name, file.into(), mode.into())).map(drop)
+            }
         }
     }
 
@@ -110,14 +133,14 @@ impl ObjectStore {
     }
 
     fn wait<T>(&self, work: impl Future<Output = T>) -> T {
-        let _sockets = self.folder.is_none().then(|| s3::RUNTIME.enter());
+        let _sockets = matches!(self.place, Place::Bucket(_)).then(|| s3::RUNTIME.enter());
         // A task of tokio's is told to yield after so many waits, and this one could never do so.
         block_on(tokio::task::unconstrained(work))
     }
 }
 
 /// Refuses any other URL, which would otherwise quietly become a folder called `gs:`.
-fn in_bucket(location: &Path) -> Result<Option<&str>, StoreError> {
+fn bucket_path(location: &Path) -> Result<Option<&str>, StoreError> {
     match location.to_str().and_then(|location| location.split_once("://")) {
         None => Ok(None),
         Some(("s3", path)) => Ok(Some(path)),
@@ -129,13 +152,18 @@ fn in_bucket(location: &Path) -> Result<Option<&str>, StoreError> {
 
 impl Store for ObjectStore {
     fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
-        self.wait(self.store.put(&name.into(), bytes.into()))?;
-        Ok(())
+        Ok(self.write(name, bytes, PutMode::Overwrite)?)
     }
 
     fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
-        match self.wait(self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into())) {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+        match self.write(name, bytes, PutMode::Create) {
+            // S3's 409 is reported in this way too, and it means that nothing was written.
+            Err(object_store::Error::AlreadyExists { source, .. }) => {
+                match unless_absent(self.wait(self.store.head(&name.into())))? {
+                    Some(_) => Ok(false),
+                    None => Err(StoreError::Failed(with_causes(&*source))),
+                }
+            }
             other => Ok(other.map(|_| true)?),
         }
     }
@@ -191,9 +219,19 @@ impl Store for ObjectStore {
 
 fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, StoreError> {
     match result {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error @ object_store::Error::NotFound { .. }) if !s3::is_missing_bucket(&error) => {
+            Ok(None)
+        }
         other => Ok(Some(other?)),
     }
+}
+
+/// An error's message, and those of its causes that it leaves out, such as a refused connection.
+fn with_causes(error: &dyn Error) -> String {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source());
+    causes.map(ToString::to_string).fold(error.to_string(), |words, cause| {
+        if words.contains(&cause) { words } else { format!("{words}: {cause}") }
+    })
 }
 
 fn io_causes(error: &object_store::Error) -> impl Iterator<Item = &io::Error> {
@@ -217,7 +255,7 @@ impl From<object_store::Error> for StoreError {
         if io_causes(&error).any(crate::space::is_full) {
             return Self::Full;
         }
-        Self::Failed(error.to_string())
+        Self::Failed(with_causes(&error))
     }
 }
 
@@ -228,8 +266,7 @@ mod tests {
     #[test]
     fn a_write_that_arrives_late_replaces_nothing_newer_in_a_bucket_or_a_folder() {
         let folder = tempfile::tempdir().unwrap();
-        let bucket = Arc::new(object_store::memory::InMemory::new());
-        let bucket = ObjectStore { store: bucket, folder: None, is_own: false };
+        let bucket = ObjectStore::in_bucket(Bucket::in_memory());
         for store in [bucket, ObjectStore::open(folder.path()).unwrap()] {
             store.replace_if("a/tail", "1".into(), &|_| true).unwrap();
             let is_outdated = |found: &[u8]| {
