@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash, KernelId};
-use crank_storage::checkpoint::{PieceId, landmark};
+use crank_storage::checkpoint::{Manifest, PieceId, landmark};
 use crank_storage::segment::{Segment, Span};
 use crank_storage::{Store, StoreError, Summary, envelope};
 use rayon::prelude::*;
@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::index::{INDEX, Index, Listing, Text};
 use crate::shortfall::shortfalls;
-use crate::source::Source;
+use crate::source::{Source, first_copy};
 use crate::{End, IndexError, Origin, Progress, cut};
 
 /// What an export holds.
@@ -26,6 +26,8 @@ pub struct Exported {
     pub unsigned: Vec<KernelId>,
     /// Why it lacks history that it should have, if it does. It is then sound as far as it goes, but has failed.
     pub short: Vec<String>,
+    /// The checkpoints that are left out because no intact copy exists. They only make replays quicker.
+    pub incomplete_checkpoints: Vec<String>,
     /// How many files there are.
     pub files: u64,
     /// How many bytes were written. Files that an earlier export left are not written again.
@@ -41,6 +43,18 @@ pub enum ExportError {
     /// None that answered has a batch.
     #[error("no reachable replica of kernel {0} has an intact copy of batch {1}")]
     Missing(KernelId, BatchIndex),
+    /// A read failed, and no other copy was found.
+    #[error("cannot read {what} of kernel {kernel} from {place}: {cause}")]
+    Unreadable {
+        /// Whose history it is.
+        kernel: KernelId,
+        /// The file or the batch.
+        what: String,
+        /// The node, or the shared store.
+        place: String,
+        /// The read's error.
+        cause: String,
+    },
     /// They have segments, but nothing that shows which of those are history.
     #[error(
         "no reachable replica of kernel {0} has a readable checkpoint or a running kernel, \
@@ -74,6 +88,7 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
     let earlier = match Index::read(store) {
         Ok(index) => index.kernels,
         Err(IndexError::Absent) => Vec::new(),
+        Err(IndexError::Store(error)) => return Err(error.into()),
         Err(error) => return Err(ExportError::Index(error)),
     };
     let kernels = origin.kernels().max(1);
@@ -98,14 +113,15 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
     let mut index = endorsed(&sources, &cut);
     progress.expect(cut.iter().map(|end| end.batch.0).sum());
     let bytes = AtomicU64::new(0);
-    (&sources, &mut index.kernels).into_par_iter().try_for_each(|(source, listing)| {
+    let incomplete = (&sources, &mut index.kernels).into_par_iter().map(|(source, listing)| {
         let earlier = earlier.get(source.kernel.0 as usize);
         let folder = listing.path("");
         let present = store.list(&listing.folder())?;
         let present = present.iter().filter_map(|path| path.strip_prefix(&folder)).collect();
         Part { source, store, folder: &folder, earlier, present, bytes: &bytes }
             .write(listing, progress)
-    })?;
+    });
+    let incomplete_checkpoints = incomplete.collect::<Result<Vec<_>>>()?.concat();
     store.put(INDEX, envelope::wrap_json(&index))?;
     index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing))?;
 
@@ -119,6 +135,7 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
         kernels: index.kernels.iter().map(Listing::end).collect(),
         unsigned: unsigned.map(|(listing, _)| listing.kernel).collect(),
         short,
+        incomplete_checkpoints,
         files: index.kernels.iter().map(|listing| listing.files.len() as u64).sum(),
         bytes: bytes.into_inner(),
     })
@@ -168,7 +185,8 @@ struct Part<'a> {
 }
 
 impl Part<'_> {
-    fn write(&self, listing: &mut Listing, progress: &Progress) -> Result<()> {
+    /// Returns the paths of the checkpoints that it has left out.
+    fn write(&self, listing: &mut Listing, progress: &Progress) -> Result<Vec<String>> {
         let end = listing.batch;
         // The replicas need not have what an earlier export does, but for its last segment.
         let mut old: Vec<_> = self.earlier.iter().flat_map(|earlier| earlier.spans()).collect();
@@ -198,13 +216,17 @@ impl Part<'_> {
         let known = self.earlier.iter().flat_map(|earlier| earlier.checkpoints());
         let known: BTreeSet<_> = known.chain(self.source.checkpoints()).collect();
         let ends: Vec<_> = listing.spans().map(|span| span.last).collect();
+        let mut incomplete = Vec::new();
         for batch in ends.into_iter().filter(|batch| known.contains(batch)) {
             match self.reuse(&landmark::name(batch)).filter(|_| has_pieces) {
                 Some(entry) => listing.files.extend([entry]),
-                None => self.checkpoint(batch, listing)?,
+                None => match self.checkpoint(batch, listing)? {
+                    Some(entries) => listing.files.extend(entries),
+                    None => incomplete.push(listing.path(&landmark::name(batch))),
+                },
             }
         }
-        Ok(())
+        Ok(incomplete)
     }
 
     /// The segments between two batches, last first, since each names the digest of the one before it.
@@ -232,22 +254,21 @@ impl Part<'_> {
         })
     }
 
-    /// A checkpoint only saves time. One whose pieces are not all to be had is left out.
-    fn checkpoint(&self, batch: BatchIndex, listing: &mut Listing) -> Result<()> {
-        let name = landmark::name(batch);
-        for manifest in self.source.manifests(batch) {
+    /// Copies the first replica's checkpoint whose pieces all exist, and returns the files that it has added.
+    fn checkpoint(&self, batch: BatchIndex, listing: &Listing) -> Result<Option<Vec<Entry>>> {
+        let copy_piece =
+            |id: PieceId| self.source.piece(id)?.map(|file| self.put(id.name(), file)).transpose();
+        let copy = |manifest: Result<Manifest>| {
+            let manifest = manifest?;
             let wanted = manifest.pieces().filter(|id| !listing.files.contains_key(&id.name()));
-            let pieces = wanted
-                .collect::<Vec<_>>()
-                .into_par_iter()
-                .map(|id| self.source.piece(id).map(|file| self.put(id.name(), file)).transpose());
-            if let Some(pieces) = pieces.collect::<Result<Option<Vec<_>>>>()? {
-                listing.files.extend(pieces);
-                listing.files.extend([self.put(name, manifest.encode())?]);
-                break;
-            }
-        }
-        Ok(())
+            let pieces = wanted.collect::<Vec<_>>().into_par_iter().map(copy_piece);
+            let Some(mut entries) = pieces.collect::<Result<Option<Vec<_>>>>()? else {
+                return Ok(None);
+            };
+            entries.push(self.put(landmark::name(batch), manifest.encode())?);
+            Ok(Some(entries))
+        };
+        first_copy(self.source.manifests(batch).map(copy).filter_map(Result::transpose))
     }
 
     /// A file that an earlier export left. It is not read again: that is for a replay to do.

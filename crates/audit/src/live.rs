@@ -11,7 +11,7 @@ use crank_storage::StoreError;
 use crank_storage::checkpoint::{Manifest, PieceId};
 use crank_storage::segment::{Segment, Span};
 
-use crate::source::Source;
+use crate::source::{Source, first_copy};
 use crate::{Finding, History, Origin, Outline};
 
 /// A [`History`] that is read from an [`Origin`].
@@ -69,23 +69,24 @@ impl History for Live<'_> {
 
     fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {
         let (source, _) = self.surveyed(kernel)?;
-        let segment = source.segment(span.last).ok().and_then(|it| it.part(span).ok());
-        let lost =
-            || Finding::in_file(kernel, span.first, &span.name(), source.missing(span.first));
-        segment.ok_or_else(lost)
+        let part = |segment: Segment| segment.part(span).map_err(|_| source.missing(span.first));
+        let segment = source.segment(span.last).and_then(part);
+        segment.map_err(|error| Finding::in_file(kernel, span.first, &span.name(), error))
     }
 
     fn manifest(&self, kernel: KernelId, batch: BatchIndex) -> Result<Manifest, Finding> {
-        let manifest = self.surveyed(kernel)?.0.manifests(batch).next();
-        manifest.ok_or_else(|| Finding::in_checkpoint(kernel, batch, "no replica has it"))
+        first_copy(self.surveyed(kernel)?.0.manifests(batch))
+            .map_err(|error| Finding::in_checkpoint(kernel, batch, error))?
+            .ok_or_else(|| Finding::in_checkpoint(kernel, batch, "no replica has it"))
     }
 
     fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.surveyed(kernel).ok().and_then(|(source, _)| source.piece(id)))
+        let (source, _) = self.surveyed(kernel).map_err(|it| StoreError::Failed(it.error))?;
+        source.piece(id).map_err(|error| StoreError::Failed(error.to_string()))
     }
 
-    /// A checkpoint that is not kept for good may go while it is fetched. Then it is made again from
-    /// the one before.
+    /// A checkpoint that is not kept for good may go while it is fetched. One that cannot be had, for
+    /// that or any other reason, is made again from the one before.
     fn restore(
         &self,
         id: KernelId,
@@ -95,11 +96,11 @@ impl History for Live<'_> {
     ) -> Result<(Kernel, RootSum), Finding> {
         let (source, outline) = self.surveyed(id)?;
         let restore = |manifest: Manifest| {
-            let pieces = |piece| Ok(source.piece(piece));
+            let pieces = |piece| self.piece(id, piece);
             manifest.restore_with_help(&self.settings, sandbox, &pieces, helpers).ok()
         };
         let earlier = outline.checkpoints.iter().rev().filter(|&&it| it <= batch);
-        let restored = earlier.flat_map(|&it| source.manifests(it)).find_map(restore);
+        let restored = earlier.flat_map(|&it| source.manifests(it)).flatten().find_map(restore);
         let (mut kernel, mut sum) = restored.unwrap_or_else(|| {
             (Kernel::new(id, self.settings.clone(), sandbox.clone()), RootSum::default())
         });

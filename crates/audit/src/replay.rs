@@ -140,7 +140,8 @@ impl Auditor<'_> {
         let mut seen = BTreeSet::new();
         for &batch in &outline.checkpoints {
             for id in self.history.manifest(kernel, batch)?.pieces().filter(|id| seen.insert(*id)) {
-                let piece = self.history.piece(kernel, id).ok().flatten();
+                let unreadable = |error| Finding::in_file(kernel, batch, &id.name(), error);
+                let piece = self.history.piece(kernel, id).map_err(unreadable)?;
                 piece.filter(|file| id.names(file)).ok_or(Finding::in_piece(kernel, batch, id))?;
             }
         }

@@ -1,13 +1,15 @@
 //! Where an export's files come from.
 //!
 //! No one replica is relied on. Each file comes from the first that has it intact, so an export succeeds
-//! while nodes are down, damaged or still filling in their history.
+//! while nodes are down, damaged or still filling in their history. A read that fails is never taken for
+//! a file that is absent: if no other copy is found, its error is the result.
 //!
 //! After a forced recovery, replicas may also hold segments of a past that was given up. So the history is
 //! followed backwards from its latest known end, and a segment is taken only if its digest joins that chain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::iter::once_with;
 use std::sync::Mutex;
 
 use bytes::Bytes;
@@ -24,6 +26,9 @@ use crate::{Endorsement, ExportError};
 /// A leader sends its tail every five rounds of a second or more, and it may take as long to replace a leader.
 const STORE_LAG_MAX_MS: u64 = 20_000;
 
+/// The shared store stands in for one replica, under a number that no node has.
+const STORE: NodeId = NodeId(0);
+
 /// A cluster to export from. Every call blocks.
 pub trait Origin: Sync {
     /// How many kernels it has.
@@ -35,7 +40,7 @@ pub trait Origin: Sync {
     /// What [`Reader::inventory`](crank_storage::Reader::inventory) gives on a node.
     fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes>;
 
-    /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is an error.
+    /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is `NotFound`.
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
 
     /// How far one kernel's history here may be behind another's while all is well, if it is only a copy.
@@ -88,6 +93,9 @@ impl<'a> Source<'a> {
             let bytes = origin.inventory(node, kernel);
             match bytes.and_then(|bytes| Inventory::decode(&bytes).map_err(io::Error::other)) {
                 Ok(inventory) => answers.push((node, inventory)),
+                Err(error) if node == STORE => {
+                    return Err(source.unreadable(node, "the list of files", error));
+                }
                 Err(error) => reason = format!("node {node}: {error}"),
             }
         }
@@ -129,7 +137,8 @@ impl<'a> Source<'a> {
             if let Some(manifest) = &inventory.manifest {
                 ends.push(manifest.summary.clone());
             } else if let Some(&span) = inventory.spans.last() {
-                let end = self.fetch(*node, span).and_then(|it| it.summary(span.last).ok());
+                let end =
+                    self.fetch(*node, span).transpose()?.and_then(|it| it.summary(span.last).ok());
                 ends.push(end.ok_or(self.missing(span.first))?);
             }
         }
@@ -168,9 +177,10 @@ impl<'a> Source<'a> {
             let nearest = self.digests().range(batch..).next().map(|(&last, &it)| (last, it));
             let (last, digest) = nearest.ok_or(self.missing(batch))?;
             let known = self.known_holders(batch).filter(|(_, span)| span.last < last);
-            let segment = (known.flat_map(|(node, span)| self.fetch(node, span)).next())
-                .or_else(|| self.archived(last, digest))
-                .or_else(|| self.in_tail(last, digest));
+            let known = known.filter_map(|(node, span)| self.fetch(node, span));
+            let archived = once_with(|| self.archived(last, digest).transpose());
+            let in_tail = once_with(|| self.in_tail(last, digest).map(Ok));
+            let segment = first_copy(known.chain(archived.chain(in_tail).flatten()))?;
             let segment = segment.ok_or(self.missing(self.archived_before(last).next()))?;
             self.note_digest(segment.before());
             if segment.span().first <= batch {
@@ -204,26 +214,36 @@ impl<'a> Source<'a> {
         ending.map(|(&(_, span), nodes)| (span, &nodes[..]))
     }
 
-    fn fetch(&self, node: NodeId, span: Span) -> Option<Segment> {
-        let file = self.origin.file(node, self.kernel, &span.name()).ok()?;
-        Segment::decode_as(self.kernel, span, &file).ok()
+    /// None only if the node says that it has no such file.
+    fn file(&self, node: NodeId, name: &str) -> Result<Option<Bytes>, ExportError> {
+        match self.origin.file(node, self.kernel, name) {
+            Ok(file) => Ok(Some(file)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(self.unreadable(node, name, error)),
+        }
+    }
+
+    /// None if the node has no intact copy.
+    fn fetch(&self, node: NodeId, span: Span) -> Option<Result<Segment, ExportError>> {
+        let decode = |file: Bytes| Segment::decode_as(self.kernel, span, &file).ok();
+        self.file(node, &span.name()).map(|file| file.and_then(decode)).transpose()
     }
 
     /// An archived segment that ends at a batch, with a digest.
-    fn archived(&self, last: BatchIndex, digest: Hash) -> Option<Segment> {
-        let copies = self
+    fn archived(&self, last: BatchIndex, digest: Hash) -> Result<Option<Segment>, ExportError> {
+        let mut copies = self
             .ending_at(last)
-            .flat_map(|(span, nodes)| nodes.iter().filter_map(move |&node| self.fetch(node, span)));
+            .flat_map(|(span, nodes)| nodes.iter().filter_map(move |&node| self.fetch(node, span)))
+            .filter(|read| !read.as_ref().is_ok_and(|copy| copy.digest() != digest));
+        let Some(mut best) = first_copy(&mut copies)? else { return Ok(None) };
         // A replica that sealed late has few signatures in its copy, and another's may have more.
         let signed = |copy: &Segment| copy.signatures().map_or(0, |(_, all)| all.len());
-        let mut best = None;
-        for copy in copies.filter(|copy| copy.digest() == digest) {
-            best = [Some(copy), best].into_iter().flatten().max_by_key(signed);
-            if best.as_ref().is_some_and(|best| signed(best) > self.inventories.len() / 2) {
-                break;
-            }
+        while signed(&best) <= self.inventories.len() / 2
+            && let Some(copy) = copies.find_map(Result::ok)
+        {
+            best = std::cmp::max_by_key(copy, best, signed);
         }
-        best
+        Ok(Some(best))
     }
 
     /// The same from a tail, but only back to where an archived segment ends, since that has a root.
@@ -247,9 +267,10 @@ impl<'a> Source<'a> {
     }
 
     /// An intact copy of a piece, unless every replica has collected it by now.
-    pub fn piece(&self, id: PieceId) -> Option<Bytes> {
-        let copy = |&(node, _): &(NodeId, _)| self.origin.file(node, self.kernel, &id.name()).ok();
-        self.inventories.iter().filter_map(copy).find(|file| id.names(file))
+    pub fn piece(&self, id: PieceId) -> Result<Option<Bytes>, ExportError> {
+        let read = |&(node, _): &(NodeId, _)| self.file(node, &id.name()).transpose();
+        let reads = self.inventories.iter().filter_map(read);
+        first_copy(reads.filter(|read| !read.as_ref().is_ok_and(|file| !id.names(file))))
     }
 
     /// The batches of which some replica has a checkpoint.
@@ -260,18 +281,22 @@ impl<'a> Source<'a> {
     }
 
     /// Each replica's manifest of a checkpoint. They need not be made of the same pieces.
-    pub fn manifests(&self, batch: BatchIndex) -> impl Iterator<Item = Manifest> {
-        let manifests = self.inventories.iter().filter_map(move |(node, inventory)| {
-            if inventory.landmarks.binary_search(&batch).is_err() {
-                return inventory.manifest.clone();
+    pub fn manifests(
+        &self,
+        batch: BatchIndex,
+    ) -> impl Iterator<Item = Result<Manifest, ExportError>> {
+        let manifest = move |(node, inventory): &(NodeId, Inventory)| {
+            let manifest = match inventory.landmarks.binary_search(&batch) {
+                Ok(_) => (self.file(*node, &landmark::name(batch))?)
+                    .and_then(|file| Manifest::decode(self.kernel, &file).ok()),
+                Err(_) => inventory.manifest.clone(),
+            };
+            match manifest.filter(|it| it.checkpoint.batch == batch) {
+                Some(it) if it.summary.digest == self.digest(batch)? => Ok(Some(it)),
+                _ => Ok(None),
             }
-            let file = self.origin.file(*node, self.kernel, &landmark::name(batch)).ok()?;
-            Manifest::decode(self.kernel, &file).ok()
-        });
-        manifests.filter(move |manifest| {
-            manifest.checkpoint.batch == batch
-                && self.digest(batch).is_ok_and(|digest| digest == manifest.summary.digest)
-        })
+        };
+        self.inventories.iter().map(manifest).filter_map(Result::transpose)
     }
 
     /// The digest of the history up to a batch. It stands for all before it.
@@ -303,9 +328,32 @@ impl<'a> Source<'a> {
         asked.flatten().collect()
     }
 
+    /// No copy of a batch was found. That shows it to be lost only if every place was searched.
     pub fn missing(&self, batch: BatchIndex) -> ExportError {
-        ExportError::Missing(self.kernel, batch)
+        let errors = self.inventories.iter().map(|(_, it)| it.store_error.as_ref());
+        match errors.flatten().next() {
+            Some(error) => self.unreadable(STORE, &format!("batch {batch}"), error),
+            None => ExportError::Missing(self.kernel, batch),
+        }
     }
+
+    fn unreadable(&self, node: NodeId, what: &str, cause: impl ToString) -> ExportError {
+        let place = if node == STORE { "the shared store".into() } else { format!("node {node}") };
+        let (kernel, what, cause) = (self.kernel, what.to_owned(), cause.to_string());
+        ExportError::Unreadable { kernel, what, place, cause }
+    }
+}
+
+/// The first copy that was read. If there is none, the first failure, since that may have been one.
+pub(crate) fn first_copy<T, E>(reads: impl Iterator<Item = Result<T, E>>) -> Result<Option<T>, E> {
+    let mut failure = None;
+    for read in reads {
+        match read {
+            Ok(copy) => return Ok(Some(copy)),
+            Err(error) => failure = failure.or(Some(error)),
+        }
+    }
+    failure.map_or(Ok(None), Err)
 }
 
 /// Drops what follows the first missing batch after `known`, and returns that batch, unless nothing new would be left.
@@ -332,14 +380,14 @@ fn end_before_gap(
     None
 }
 
-/// A cluster's shared store is an origin too, which outlasts the cluster. It stands in for one replica.
+/// A cluster's shared store is an origin too, which outlasts the cluster.
 impl Origin for SharedStore {
     fn kernels(&self) -> u32 {
         self.settings().kernels
     }
 
     fn replicas(&self, _: KernelId) -> Vec<NodeId> {
-        vec![NodeId(0)]
+        vec![STORE]
     }
 
     fn lag_max_ms(&self) -> Option<u64> {

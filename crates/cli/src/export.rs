@@ -78,6 +78,12 @@ impl Options {
                 kernels.join(", ")
             );
         }
+        if !exported.incomplete_checkpoints.is_empty() {
+            words += &format!(
+                "\nthese checkpoints have no intact copy and are left out, which only slows replays: {}",
+                exported.incomplete_checkpoints.join(", ")
+            );
+        }
         let mut json = serde_json::to_value(&exported)?;
         json["ok"] = exported.short.is_empty().into();
         report.result(&json, words);

@@ -45,6 +45,8 @@ pub struct Inventory {
     pub tail: Option<Bytes>,
     /// Whether its replica could not make sure that it has every batch from which anyone had an answer.
     pub may_be_behind: bool,
+    /// Why the shared store could not be listed, if it could not. What was pruned is then left out.
+    pub store_error: Option<String>,
 }
 
 /// Why something could not be read.
@@ -89,9 +91,10 @@ impl Reader {
         let mut landmarks = landmark::list(&*self.store)?;
         landmarks.retain(|&batch| batch <= kept);
         // In an outage, what is here may still do: an export that adds to another needs nothing old.
-        if let Some(shared) = &self.shared
-            && let Ok(theirs) = self::spans(&**shared)
-        {
+        let list = |shared| Ok::<_, StoreError>((self::spans(shared)?, landmark::list(shared)?));
+        let listed = self.shared.as_deref().map(list).transpose();
+        let store_error = listed.as_ref().err().map(ToString::to_string);
+        if let Ok(Some((theirs, their_landmarks))) = listed {
             let stored = self.stored()?;
             let ours = |theirs: &Span| {
                 let next = spans.get(spans.partition_point(|it| it.last < theirs.first));
@@ -101,14 +104,21 @@ impl Reader {
                 theirs.into_iter().filter(|it| stored.holds(it.last) && !ours(it)).collect();
             if manifest.is_some() { &mut spans } else { &mut spares }.extend(pruned);
             spans.sort();
-            landmarks.extend(
-                landmark::list(&**shared).into_iter().flatten().filter(|&it| stored.holds(it)),
-            );
+            landmarks.extend(their_landmarks.into_iter().filter(|&it| stored.holds(it)));
             landmarks.sort();
             landmarks.dedup();
         }
         let settings = self.settings.clone();
-        Ok(Inventory { settings, manifest, spans, spares, landmarks, tail, may_be_behind: false })
+        Ok(Inventory {
+            settings,
+            manifest,
+            spans,
+            spares,
+            landmarks,
+            tail,
+            may_be_behind: false,
+            store_error,
+        })
     }
 
     /// An intact segment, landmark or piece, or the evidence of a divergence. The name may come from anyone.

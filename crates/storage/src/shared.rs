@@ -158,6 +158,7 @@ impl SharedStore {
             landmarks,
             tail,
             may_be_behind: false,
+            store_error: None,
         })
     }
 }
