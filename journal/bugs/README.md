@@ -21,6 +21,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
 - [clients-repeat-timeouts-at-once](clients-repeat-timeouts-at-once.md): The Python and TypeScript clients repeated a call at once after a full node's timeout.
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
+- [conflict-taken-for-written](conflict-taken-for-written.md): A write that S3 refused with 409 counted as done.
 - [console-forgets-key](console-forgets-key.md): The console applied a call twice, or called it refused, after it had ended unknown.
 - [console-orders-have-no-key](console-orders-have-no-key.md): The console sent a resume or a rollback without a key.
 - [copied-key-called-refused](copied-key-called-refused.md): A call whose key was handed on as text was called `refused` after it took effect.
@@ -47,6 +48,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
 - [edited-profile-crashes-compiler](edited-profile-crashes-compiler.md): `cargo xtask build` crashed the compiler.
 - [empty-key-joins-calls](empty-key-joins-calls.md): An empty key made two calls one.
+- [empty-receipts-pass](empty-receipts-pass.md): An audit against an empty receipts file passed.
 - [erased-on-late-news](erased-on-late-news.md): An erasure deleted a segment that the shared store had lost, if its replica was behind.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
 - [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
@@ -120,6 +122,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [listing-order-splits-replicas](listing-order-splits-replicas.md): After a vouch, a replica that had restarted listed incidents in another order.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
 - [listing-takes-a-requests-room](listing-takes-a-requests-room.md): A vouch that lost nothing made a request stall, by listing it.
+- [locked-bucket-takes-nothing](locked-bucket-takes-nothing.md): A bucket with an object lock took no history.
 - [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.
 - [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
 - [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
@@ -276,6 +279,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [tagged-variants-refused](tagged-variants-refused.md): In Rust, a tagged enum with an untagged fallback was refused.
 - [taken-map-keeps-its-rows](taken-map-keeps-its-rows.md): A `Map` that was taken out of the state kept its rows, so a payroll was paid twice.
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
+- [throttled-store-called-lost](throttled-store-called-lost.md): An export took a failed read for a missing file.
 - [time-step-hides-late-command](time-step-hides-late-command.md): A step of a kernel's time let a late resume lift a later pause.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
 - [timer-letter-cannot-be-retried](timer-letter-cannot-be-retried.md): The dead letter of a timer could not be retried if its method was for other callers.

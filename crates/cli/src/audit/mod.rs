@@ -4,6 +4,7 @@ mod actor;
 mod console;
 mod divergence;
 mod proof;
+mod receipts_file;
 mod replay;
 mod source;
 mod tables;

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use crank_audit::{Checked, Export, Finding, Holders, Keyring, NodeKey, Receipt, Signed};
+use crank_audit::{Checked, Export, Finding, Holders, Keyring, NodeKey, Signed};
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel};
 use crank_kernel::{KernelId, NodeId, Time};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
-use serde_json::value::RawValue;
 
+use super::receipts_file::Receipts;
 use super::source::Source;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
@@ -58,6 +58,8 @@ pub struct Proof {
     signed: Option<Vec<Signed>>,
     /// How many were borne out.
     receipts: usize,
+    /// How many lines and answers among them were no receipts.
+    passed_over: usize,
     #[serde(skip)]
     pub errors: Vec<Finding>,
 }
@@ -105,7 +107,9 @@ impl Verify {
         let export = self.source.open()?;
         let (mut proof, receipts) = (self.against.check_keys(&export)?, self.against.receipts()?);
         let machine = &self.source.machine;
-        proof.add(machine.ask(&export, "checking receipts", |it| it.check_receipts(&receipts))?);
+        let checked = machine
+            .ask(&export, "checking receipts", |it| it.check_receipts(receipts.as_slice()))?;
+        proof.add(&receipts, checked);
         let mut json = json!(proof);
         (json["ok"], json["errors"]) = (proof.errors.is_empty().into(), json!(proof.errors));
         report.result(&json, proof.words());
@@ -131,19 +135,15 @@ impl Against {
         Ok(proof)
     }
 
-    pub fn receipts(&self) -> Result<Vec<Receipt>> {
-        let mut receipts = Vec::new();
-        for file in &self.receipts {
-            read_receipts(file, &mut receipts)
-                .with_context(|| format!("cannot read receipts from {}", file.display()))?;
-        }
-        Ok(receipts)
+    pub fn receipts(&self) -> Result<Receipts> {
+        Receipts::read(&self.receipts)
     }
 }
 
 impl Proof {
-    pub fn add(&mut self, receipts: Vec<Checked>) {
-        for checked in receipts {
+    pub fn add(&mut self, receipts: &Receipts, results: Vec<Checked>) {
+        self.passed_over += receipts.passed_over();
+        for checked in results {
             match checked {
                 Ok(()) => self.receipts += 1,
                 Err(finding) => self.errors.push(finding),
@@ -168,6 +168,12 @@ impl Proof {
         if self.receipts > 0 {
             words += &format!("The history bears out {} receipts.\n", self.receipts);
         }
+        if self.passed_over > 0 {
+            words += &format!(
+                "{} other lines and answers have no hash, and were not checked.\n",
+                self.passed_over
+            );
+        }
         words
     }
 }
@@ -184,45 +190,6 @@ fn holders(Kernel { id, wanted, joining, leaving, .. }: &Kernel, version: u64) -
 }
 
 fn read_keyring(file: &Path) -> Result<Keyring> {
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(file)?)?);
+    let read = || anyhow::Ok(serde_json::from_str(&crank_files::read_text(file)?)?);
     read().with_context(|| format!("cannot read keys from {}", file.display()))
-}
-
-fn read_receipts(file: &Path, receipts: &mut Vec<Receipt>) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Exported {
-        kernels: Vec<Receipt>,
-    }
-    /// The 202 of a request that was asked after. It has no hash and no outcome, so it claims nothing.
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    #[allow(dead_code, reason = "only its shape matters")]
-    struct Running {
-        request: String,
-        kernel: u32,
-        batch: u64,
-    }
-    let text = fs::read_to_string(file)?;
-    for object in serde_json::Deserializer::from_str(&text).into_iter::<&RawValue>() {
-        let object = object?.get();
-        match serde_json::from_str(object) {
-            Ok(receipt) => receipts.push(receipt),
-            Err(_) if serde_json::from_str::<Running>(object).is_ok() => {}
-            Err(error) => {
-                let Exported { kernels } = serde_json::from_str(object).map_err(|_| error)?;
-                receipts.extend(kernels.into_iter().filter(|end| end.batch.0 > 0));
-            }
-        }
-    }
-    Ok(())
-}
-
-#[test]
-fn only_the_answer_that_a_request_still_runs_needs_no_hash() {
-    let read = |rest| {
-        let (file, mut receipts) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
-        fs::write(&file, format!(r#"{{"request": "r", "kernel": 0, "batch": 7{rest}}}"#)).unwrap();
-        read_receipts(file.path(), &mut receipts).ok().map(|()| receipts.len())
-    };
-    assert_eq!(["", r#", "result": null"#].map(read), [Some(0), None]);
 }

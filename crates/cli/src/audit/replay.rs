@@ -46,9 +46,9 @@ impl Options {
         let export = self.source.open()?;
         let (mut proof, receipts) = (self.against.check_keys(&export)?, self.against.receipts()?);
         let machine = &self.source.machine;
-        let (mut verdict, checked) =
-            machine.ask(&export, "replaying", |it| it.replay_against(&options, &receipts))?;
-        proof.add(checked);
+        let (mut verdict, checked) = machine
+            .ask(&export, "replaying", |it| it.replay_against(&options, receipts.as_slice()))?;
+        proof.add(&receipts, checked);
         verdict.errors.append(&mut proof.errors);
         verdict.ok = verdict.errors.is_empty();
         report
