@@ -371,3 +371,8 @@ Two independent checks read this: *the old demand was wrong, and the new one is 
 `security::limits::a_principal_has_only_so_many_bytes_of_answers_unread` twice waited in vain for an answer to be withheld, on a machine with a load of over 100. It could not be made to do so again.
 The likely cause is its set-up: the sockets can take in answers after the rest were withheld, which leaves room for good.
 Two replacements were tried: to add streams, and to fill four anew. Independent checks found neither as strict, so the test is as it was, and may still fail on so busy a machine.
+
+## Two copies of one disk
+
+`members::of_two_copies_of_one_disk_the_one_that_ran_first_stops` demanded that a copy displace a running original, which was [the bug](bugs/backup-drill-stops-cluster.md).
+The original is now paused while the copy starts, and must still stop once it wakes. `backups` covers an original that answers.

@@ -9,6 +9,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [answered-without-a-gap](answered-without-a-gap.md): After a vouch that found no gap, a request ended otherwise than its client was told, with no incident.
 - [archive-open-to-all](archive-open-to-all.md): A secure node's archive folder was readable by all.
 - [archive-waits-for-control-plane](archive-waits-for-control-plane.md): Nothing was archived until the control plane had named the store.
+- [backup-drill-stops-cluster](backup-drill-stops-cluster.md): Starting copies of the data folders stopped the live cluster.
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file made a node exit at every start.
 - [balance-never-had](balance-never-had.md): A read of a busy firm showed cash that it never had.
 - [balance-out-of-fuel](balance-out-of-fuel.md): A firm that could be read whole could not be read once it had split.

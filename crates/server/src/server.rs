@@ -134,6 +134,7 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
         membership.come_back(&settings, port).await?;
+        membership.check_original_is_gone(&settings, port).await?;
         Ok::<_, StartError>((membership, folder))
     };
     let (membership, folder) = tokio::select! {

@@ -7,6 +7,7 @@ mod absences;
 mod addresses;
 mod archive;
 mod audit;
+mod backups;
 mod bad_disks;
 mod bad_input;
 mod chaos;

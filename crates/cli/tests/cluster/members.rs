@@ -165,8 +165,11 @@ fn of_two_copies_of_one_disk_the_one_that_ran_first_stops() {
     cluster.restart(&[3]).unwrap();
     cluster.wait_until_serving().unwrap();
 
-    cluster.expect_to_end(&[3]);
+    // A copy starts only while its original does not answer.
+    cluster.pause(&[3]).unwrap();
     cluster.add_node(&[("--data-dir", &copy.display().to_string())]).unwrap();
+    cluster.resume(&[3]).unwrap();
+    cluster.expect_to_end(&[3]);
     cluster.wait_until_ended(3).unwrap();
     assert!(is_open(&cluster, &firm));
 }

@@ -10,6 +10,7 @@
 //! gave up long ago, and must not take any of them for a live one.
 //!
 //! A node that has yet to join begins with a [`Knock`] instead, and one that checks its map with an [`Inquiry`].
+//! One that starts at a new address first asks a [`Locate`].
 //!
 //! In a secure cluster TLS comes first, and a caller can only claim to be what
 //! its certificate says.
@@ -28,6 +29,7 @@ use super::frame::{self, FrameError};
 use super::{Channel, PeerError, Socket};
 use crate::cluster::control::Incarnation;
 use crate::cluster::join::knock::{Knock, Reception};
+use crate::cluster::join::original::Locate;
 use crate::cluster::trust::{self, Inquiry, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
@@ -40,6 +42,7 @@ pub enum Greeting {
     Peer(Hello),
     Knock(Knock),
     Inquiry(Inquiry),
+    Locate(Locate),
 }
 
 /// What a node says of itself.
@@ -87,9 +90,12 @@ pub async fn open(
 ) -> Result<Option<(Socket, Greeting)>, PeerError> {
     let Some((mut stream, caller)) = trust::answer(trust, tcp).await? else { return Ok(None) };
     match (greeting(&mut stream).await?, caller.bar_to_joining()) {
-        (Greeting::Peer(Hello { node, .. }) | Greeting::Inquiry(Inquiry { node, .. }), _)
-            if !caller.may_be(node) =>
-        {
+        (
+            Greeting::Peer(Hello { node, .. })
+            | Greeting::Inquiry(Inquiry { node, .. })
+            | Greeting::Locate(Locate { node, .. }),
+            _,
+        ) if !caller.may_be(node) => {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))
         }
         // A member may say where it is, which admits nobody.

@@ -298,6 +298,11 @@ impl Peers {
                     .await?;
                 Ok(None)
             }
+            Greeting::Locate(question) => {
+                let location = question.answer(&self.desk.control);
+                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &location)).await?;
+                Ok(None)
+            }
             Greeting::Peer(theirs) if theirs.node > NODE_MAX => {
                 Err(PeerError::Stranger(format!("no cluster has a node {}", theirs.node)))
             }

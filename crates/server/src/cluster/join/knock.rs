@@ -131,7 +131,13 @@ pub async fn receive(control: &Control, Knock { shape, profile, member, .. }: &K
             return Reception::Refused(format!("node {node} was removed from the cluster"));
         }
         Some(Member { node, incarnation, .. }) => {
-            if map.node(*node).is_none_or(|it| it.profile.peer == incarnation.address) {
+            // A node may be back at its listed address after a start elsewhere that the map never heard of.
+            let is_where_dialled =
+                incarnations.of(*node).is_none_or(|it| it.address == incarnation.address);
+            if map
+                .node(*node)
+                .is_none_or(|it| it.profile.peer == incarnation.address && is_where_dialled)
+            {
                 return Reception::Noted(Latest::new());
             }
             incarnations.learn([(*node, incarnation.clone())]);

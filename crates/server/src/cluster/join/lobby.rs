@@ -245,7 +245,7 @@ impl Lobby {
                     self.accept_init();
                 }
             }
-            Greeting::Peer(_) | Greeting::Inquiry(_) => {}
+            Greeting::Peer(_) | Greeting::Inquiry(_) | Greeting::Locate(_) => {}
         }
     }
 

@@ -13,6 +13,7 @@ mod comeback;
 pub mod knock;
 mod lobby;
 mod membership;
+pub mod original;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
