@@ -47,7 +47,7 @@ pub enum Order {
     Repair,
     /// The replica was outvoted. Keep this, in place of any earlier, for whoever asks why.
     Preserve(Evidence),
-    /// What the node's courier has seen in the shared store.
+    /// What the node's uploader has seen in the shared store.
     Stored {
         /// The store holds every batch up to this one.
         through: BatchIndex,

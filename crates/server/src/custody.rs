@@ -9,8 +9,8 @@ use crank_control::{Fact, Map};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 use crank_storage::{
-    Archive, ArchiveConfig, Courier, KEY_FILE, ObjectStore, Reader, SharedStore, Signer, Store,
-    StoreError, Tuning,
+    Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, SharedStore, Signer, Store, StoreError,
+    Tuning, Uploader,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -30,7 +30,7 @@ const MAP_PATIENCE: Duration = Duration::from_secs(3);
 /// The map's note of the shared store's id.
 const STORE_NOTE: &str = "store";
 
-/// Couriers at work at once. Each holds a thread and a whole file.
+/// Uploaders at work at once. Each holds a thread and a whole file.
 static TRIPS: Semaphore = Semaphore::const_new(4);
 
 /// What a server is told about its history.
@@ -54,8 +54,8 @@ pub struct Custody {
     shared: Option<SharedStore>,
 }
 
-/// A courier, and whether its last round failed.
-type Trip = (Box<Courier>, bool);
+/// An uploader, and whether its last round failed.
+type Trip = (Box<Uploader>, bool);
 
 /// Whether the store is ready to be written, once that has been tried.
 type Prepared = Option<Result<(), StoreError>>;
@@ -122,7 +122,7 @@ fn store_id(map: &Map) -> Option<&str> {
     str::from_utf8(map.note(STORE_NOTE)?).ok()
 }
 
-/// Sees that the map names a store, and that this node expects that one. Says each time whether couriers may set out.
+/// Sees that the map names a store, and that this node expects that one. Says each time whether uploaders may set out.
 ///
 /// They do not wait for the control plane: history is safer in a store that is not agreed on than in none.
 async fn settle_store(door: Arc<Door>, shared: SharedStore, prepared: watch::Sender<Prepared>) {
@@ -168,7 +168,7 @@ fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, St
     Ok(id)
 }
 
-/// Sends a courier on a round for each replica here, every second, unless it is still on the last.
+/// Sends an uploader on a round for each replica here, every second, unless it is still on the last.
 pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
     let Some(shared) = door.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
@@ -198,7 +198,7 @@ pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
                 Some(trip) => trip.await.expect("a panic ends the process"),
                 None => {
                     let local_batches = door.settings.archiving.tuning.local_batches;
-                    (Box::new(Courier::new(&local, shared.clone(), local_batches)), false)
+                    (Box::new(Uploader::new(&local, shared.clone(), local_batches)), false)
                 }
             };
             let leads = replica.leader == Some(door.custody.node);
@@ -222,14 +222,14 @@ fn go_round(
     door: &Door,
     hands: &Hands,
 ) -> Trip {
-    let (mut courier, had_failed) = trip;
-    let before = courier.stored();
+    let (mut uploader, had_failed) = trip;
+    let before = uploader.stored();
     // A leader whose tail is damaged resigns, and its successor sends one.
     let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
     let tail = || Handle::current().block_on(tail);
-    let result = prepared.map_err(Into::into).and_then(|()| courier.round(leads, tail));
-    if courier.stored() > before || courier.has_compared() {
-        hands.archives.order(kernel, courier.order());
+    let result = prepared.map_err(Into::into).and_then(|()| uploader.round(leads, tail));
+    if uploader.stored() > before || uploader.has_compared() {
+        hands.archives.order(kernel, uploader.order());
     }
     door.metrics.archive_failures.add(result.is_err().into());
     match &result {
@@ -248,5 +248,5 @@ fn go_round(
         }
         _ => {}
     }
-    (courier, result.is_err())
+    (uploader, result.is_err())
 }

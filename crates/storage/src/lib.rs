@@ -12,11 +12,10 @@
 //!
 //! The [`Log`] is on the path of every request and talks to the disk directly. The [`Archive`] is off
 //! that path and as pure as the node: all it can touch is a [`Store`], so the simulator runs it unchanged.
-//! Further off still, a [`Courier`] carries the history to the cluster's [`SharedStore`], if it has one.
+//! Further off still, an [`Uploader`] carries the history to the cluster's [`SharedStore`], if it has one.
 
 mod archive;
 pub mod checkpoint;
-mod courier;
 pub mod envelope;
 pub mod evidence;
 mod folder;
@@ -33,9 +32,9 @@ mod stored;
 mod summary;
 mod sweep;
 mod tail;
+mod uploader;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, HALT, Handled, Remark, Tuning};
-pub use courier::{Courier, CourierError};
 pub use envelope::{Damage, OtherFormat};
 pub use folder::{Claim, Folder, FolderError, Identity};
 pub use key_file::KEY_FILE;
@@ -47,3 +46,4 @@ pub use signing::{PublicKey, Signature, Signer, Statement};
 pub use space::Space;
 pub use store::{MemoryStore, ObjectStore, Store, StoreError, UNREADABLE};
 pub use summary::{Moment, Summary};
+pub use uploader::{Uploader, UploaderError};

@@ -36,7 +36,7 @@ impl Stretch {
 }
 
 impl Stored {
-    /// What a disk says. If the file is damaged, the peers or the courier will say it again.
+    /// What a disk says. If the file is damaged, the peers or the uploader will say it again.
     pub fn on(disk: &dyn Store) -> Result<Self, StoreError> {
         Ok(disk.get(STORED)?.and_then(|file| Self::decode(&file).ok()).unwrap_or_default())
     }

@@ -101,7 +101,7 @@ impl Archive {
             self.history.remove(span);
             self.remark(Remark::Damaged(span.name()));
             self.unread.extend(is_unreadable.then_some(span));
-            // No peer replaces one that the shared store has, and it would be in the courier's way.
+            // No peer replaces one that the shared store has, and it would be in the uploader's way.
             let is_stored = self.history.stored().holds(span.last);
             let mark = if is_unreadable { rereading::MARK } else { "damaged" };
             let is_aside = (is_unreadable || is_stored) && self.copy_aside(span, mark)?;

@@ -1,7 +1,7 @@
 //! Letting go of history that the shared store holds.
 //!
 //! The archive talks to that store only for a search while it keeps a kernel, so an outage cannot slow it otherwise. It is told
-//! how far the store has come, by its own [`Courier`](crate::Courier) or by a peer, and from then on
+//! how far the store has come, by its own [`Uploader`](crate::Uploader) or by a peer, and from then on
 //! counts those batches as held. It deletes nothing on a peer's word.
 
 use std::sync::Arc;
@@ -42,7 +42,7 @@ impl Archive {
         Ok(())
     }
 
-    /// The courier has seen that the store holds every batch up to this one, and has just read some segments back.
+    /// The uploader has seen that the store holds every batch up to this one, and has just read some segments back.
     /// Those may lie beyond a gap.
     pub(super) fn prune(
         &mut self,
@@ -66,7 +66,7 @@ impl Archive {
                 stretches.push(Stretch { span, before: segment.before().digest });
             }
         }
-        // A full disk has room for the note only afterwards. If it is never written, the courier finds it all again.
+        // A full disk has room for the note only afterwards. If it is never written, the uploader finds it all again.
         self.note_stored(&stretches)?;
         let mut pruned = None;
         for span in due {

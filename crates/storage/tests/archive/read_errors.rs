@@ -54,7 +54,7 @@ fn a_segment_that_the_store_has_lost_is_sent_again_once_it_can_be_read() {
     depot.group.members[0].disk.heal();
     depot.group.restart(0, 20);
     depot.group.until(|group| group.files(0, "history").contains(&name));
-    depot.couriers[0] = depot.courier(0);
+    depot.uploaders[0] = depot.uploader(0);
     depot.round(0, true).unwrap();
     assert!(depot.stored("history").contains(&name));
 }

@@ -6,17 +6,17 @@ use crank_kernel::{BatchIndex, Hash};
 use crank_node::archive::Order;
 use crank_storage::checkpoint::{Manifest, landmark};
 use crank_storage::segment::Segment;
-use crank_storage::{Courier, CourierError, Inventory, Reader, SharedStore, Store, Summary};
+use crank_storage::{Inventory, Reader, SharedStore, Store, Summary, Uploader, UploaderError};
 
 use crate::group::{Disk, Group, KERNEL, SCRIPT};
 use crate::script::{SANDBOX, SPAN, settings};
 
-/// A group whose couriers carry to one store.
+/// A group whose uploaders carry to one store.
 pub struct Depot {
     pub group: Group,
     pub disk: Arc<Disk>,
     pub shared: SharedStore,
-    pub couriers: Vec<Courier>,
+    pub uploaders: Vec<Uploader>,
 }
 
 impl Depot {
@@ -30,8 +30,8 @@ impl Depot {
         let shared = SharedStore::new(wrap(disk.clone()), "ours".into(), settings(1));
         shared.expect(&shared.claim().unwrap());
         let group = Group::sharing(size, shared.kernel(KERNEL));
-        let mut depot = Self { group, disk, shared, couriers: Vec::new() };
-        depot.couriers = (0..size).map(|who| depot.courier(who)).collect();
+        let mut depot = Self { group, disk, shared, uploaders: Vec::new() };
+        depot.uploaders = (0..size).map(|who| depot.uploader(who)).collect();
         depot
     }
 
@@ -40,13 +40,13 @@ impl Depot {
         Reader::new(KERNEL, settings(1), disk).sharing(self.shared.kernel(KERNEL))
     }
 
-    pub fn courier(&self, who: usize) -> Courier {
-        Courier::new(&self.reader(who), self.shared.clone(), 2 * SPAN)
+    pub fn uploader(&self, who: usize) -> Uploader {
+        Uploader::new(&self.reader(who), self.shared.clone(), 2 * SPAN)
     }
 
-    pub fn round(&mut self, who: usize, leads: bool) -> Result<(), CourierError> {
-        let result = self.couriers[who].round(leads, Vec::new);
-        self.group.order(who, self.couriers[who].order());
+    pub fn round(&mut self, who: usize, leads: bool) -> Result<(), UploaderError> {
+        let result = self.uploaders[who].round(leads, Vec::new);
+        self.group.order(who, self.uploaders[who].order());
         result
     }
 
@@ -58,7 +58,7 @@ impl Depot {
     }
 
     pub fn keep_until(&mut self, batch: u64) {
-        (0..self.couriers.len()).for_each(|who| self.group.keep_until(who, batch));
+        (0..self.uploaders.len()).for_each(|who| self.group.keep_until(who, batch));
     }
 
     pub fn stored(&self, folder: &str) -> Vec<String> {
@@ -116,7 +116,7 @@ fn a_store_that_fails_at_any_step_delays_and_loses_nothing() {
         assert_eq!(held.len() as u64, batch / 4, "after {steps} steps");
         if steps % 3 == 0 {
             depot.group.restart(0, batch);
-            depot.couriers[0] = depot.courier(0);
+            depot.uploaders[0] = depot.uploader(0);
         }
     }
     depot.set_down(false);
@@ -153,7 +153,7 @@ fn a_rebuilt_replica_copies_only_what_the_store_lacks_even_while_that_is_down() 
 
     // And it can carry on for the others.
     depot.set_down(false);
-    depot.couriers[2] = depot.courier(2);
+    depot.uploaders[2] = depot.uploader(2);
     depot.round(2, true).unwrap();
     assert_eq!(depot.stored("history").len(), 15);
 }
@@ -164,12 +164,12 @@ fn nothing_is_pruned_for_a_copy_that_is_damaged_or_a_store_that_is_another_s() {
     depot.keep_until(20);
     depot.round(0, true).unwrap();
     depot.disk.flip(&format!("kernels/0/{}", depot.stored("history")[4]));
-    assert!(matches!(depot.round(1, false), Err(CourierError::Occupied(_))));
+    assert!(matches!(depot.round(1, false), Err(UploaderError::Occupied(_))));
     assert_eq!(depot.group.files(1, "history").len(), 5);
 
     let theirs = SharedStore::new(depot.disk.clone(), "theirs".into(), settings(1));
     assert!(theirs.claim().is_err());
-    let error = Courier::new(&depot.reader(2), theirs, 0).round(true, Vec::new).unwrap_err();
+    let error = Uploader::new(&depot.reader(2), theirs, 0).round(true, Vec::new).unwrap_err();
     assert!(error.to_string().contains("another cluster"), "{error}");
 }
 
@@ -239,18 +239,18 @@ fn nothing_is_read_from_another_cluster_s_store() {
 }
 
 #[test]
-fn a_new_courier_reads_back_every_segment_that_is_here_and_not_only_the_newest() {
+fn a_new_uploader_reads_back_every_segment_that_is_here_and_not_only_the_newest() {
     let mut depot = Depot::new(3);
     depot.keep_until(40);
     depot.round(0, true).unwrap();
     let damaged = depot.stored("history").remove(2);
     depot.disk.flip(&format!("kernels/0/{damaged}"));
 
-    depot.couriers[1] = depot.courier(1);
+    depot.uploaders[1] = depot.uploader(1);
     let result = depot.round(1, false);
     assert!(depot.group.files(1, "history").contains(&damaged), "the intact copy is gone");
-    assert!(matches!(result, Err(CourierError::Occupied(_))));
-    assert_eq!(depot.couriers[1].stored(), BatchIndex(8));
+    assert!(matches!(result, Err(UploaderError::Occupied(_))));
+    assert_eq!(depot.uploaders[1].stored(), BatchIndex(8));
 
     // The operator does as the error says.
     depot.shared.kernel(KERNEL).delete(&damaged).unwrap();
@@ -259,12 +259,12 @@ fn a_new_courier_reads_back_every_segment_that_is_here_and_not_only_the_newest()
 }
 
 #[test]
-fn a_segment_that_arrives_after_the_courier_has_passed_it_is_read_back_too() {
+fn a_segment_that_arrives_after_the_uploader_has_passed_it_is_read_back_too() {
     let mut depot = Depot::new(3);
     depot.keep_until(40);
     depot.round(0, true).unwrap();
     depot.round(1, false).unwrap();
-    depot.couriers[1] = depot.courier(1);
+    depot.uploaders[1] = depot.uploader(1);
     depot.round(1, false).unwrap();
     let (disk, names) = (depot.group.members[1].disk.clone(), depot.stored("history"));
     for name in &names[1..3] {
@@ -274,7 +274,7 @@ fn a_segment_that_arrives_after_the_courier_has_passed_it_is_read_back_too() {
 
     let result = depot.round(1, false);
     assert_eq!(depot.group.files(1, "history"), [&names[1..3], &names[8..]].concat());
-    assert!(matches!(result, Err(CourierError::Occupied(_))));
+    assert!(matches!(result, Err(UploaderError::Occupied(_))));
 
     // A second flip undoes the first.
     depot.disk.flip(&format!("kernels/0/{}", names[2]));
@@ -299,7 +299,7 @@ fn a_lone_replica_rebuilds_its_checkpoint_from_history_that_it_has_pruned() {
 fn batches_that_no_checkpoint_follows_are_sent_after_a_while_and_once() {
     let mut depot = Depot::new(1);
     depot.keep_until(8);
-    (0..20).for_each(|_| depot.couriers[0].round(true, || SCRIPT[4..11].to_vec()).unwrap());
+    (0..20).for_each(|_| depot.uploaders[0].round(true, || SCRIPT[4..11].to_vec()).unwrap());
     let tail = Segment::decode(KERNEL, &depot.shared.inventory(KERNEL).unwrap().tail.unwrap());
     assert_eq!(tail.unwrap().batches().unwrap(), SCRIPT[8..11]);
     // It has replaced the blank tail.
@@ -310,7 +310,7 @@ fn batches_that_no_checkpoint_follows_are_sent_after_a_while_and_once() {
 fn a_follower_sends_those_batches_if_the_leader_does_not() {
     let mut depot = Depot::new(3);
     depot.keep_until(8);
-    (0..40).for_each(|_| depot.couriers[1].round(false, || SCRIPT[4..11].to_vec()).unwrap());
+    (0..40).for_each(|_| depot.uploaders[1].round(false, || SCRIPT[4..11].to_vec()).unwrap());
     let tail = Segment::decode(KERNEL, &depot.shared.inventory(KERNEL).unwrap().tail.unwrap());
     assert_eq!(tail.unwrap().batches().unwrap(), SCRIPT[8..11]);
 }

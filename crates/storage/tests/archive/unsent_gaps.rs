@@ -4,7 +4,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash};
 use crank_node::archive::Order;
 use crank_storage::segment::Segment;
-use crank_storage::{CourierError, Store, Summary};
+use crank_storage::{Store, Summary, UploaderError};
 
 use crate::group::{KERNEL, SCRIPT};
 use crate::shared::{Depot, store_another_past};
@@ -23,8 +23,8 @@ fn lose_a_segment(size: usize) -> (Depot, String, Bytes) {
 }
 
 /// Returns what the last of the leader's rounds came to.
-fn many_rounds(depot: &mut Depot) -> Result<(), CourierError> {
-    for who in (0..100).flat_map(|_| 0..depot.couriers.len()).collect::<Vec<_>>() {
+fn many_rounds(depot: &mut Depot) -> Result<(), UploaderError> {
+    for who in (0..100).flat_map(|_| 0..depot.uploaders.len()).collect::<Vec<_>>() {
         let _ = depot.round(who, who == 0);
     }
     depot.round(0, true)
@@ -37,9 +37,9 @@ fn history_after_a_segment_that_was_lost_before_it_was_sent_is_stored() {
         depot.keep_until(batch);
         if restarts {
             depot.group.restart(0, batch);
-            depot.couriers[0] = depot.courier(0);
+            depot.uploaders[0] = depot.uploader(0);
         }
-        assert!(matches!(many_rounds(&mut depot), Err(CourierError::Gap(BatchIndex(5)))));
+        assert!(matches!(many_rounds(&mut depot), Err(UploaderError::Gap(BatchIndex(5)))));
         assert_eq!(
             depot.stored("history").len() as u64,
             batch / 4 - 1,
@@ -62,7 +62,7 @@ fn a_rebuilt_replica_fetches_nothing_that_was_pruned_beyond_a_gap_and_the_gap_ca
     assert_eq!(depot.disk.faults.lock().unwrap().puts, depot.disk.memory.files().len());
     depot.group.wipe(2);
     depot.group.restart(2, 60);
-    depot.couriers[2] = depot.courier(2);
+    depot.uploaders[2] = depot.uploader(2);
     depot.group.until(|group| group.members[2].kept == 60 && group.members[2].lacking.is_none());
     assert_eq!((depot.group.files(2, "history").len(), depot.group.members[2].history), (2, 4));
 
@@ -72,7 +72,7 @@ fn a_rebuilt_replica_fetches_nothing_that_was_pruned_beyond_a_gap_and_the_gap_ca
     many_rounds(&mut depot).unwrap();
     assert_eq!(depot.stored("history").len(), 15);
     for who in 0..3 {
-        assert_eq!(depot.couriers[who].stored(), BatchIndex(60));
+        assert_eq!(depot.uploaders[who].stored(), BatchIndex(60));
         assert_eq!(depot.group.files(who, "history").len(), 2);
     }
 }
@@ -109,7 +109,7 @@ fn nothing_beyond_a_gap_is_stored_after_or_beside_a_past_that_was_given_up() {
         depot.keep_until(60);
         let name = depot.group.files(0, "history").remove(4);
         depot.group.members[0].disk.delete(&name).unwrap();
-        assert!(matches!(many_rounds(&mut depot), Err(CourierError::Occupied(_))));
+        assert!(matches!(many_rounds(&mut depot), Err(UploaderError::Occupied(_))));
         assert_eq!(depot.stored("history").last(), rival.last());
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crank_kernel::BatchIndex;
 use crank_node::archive::Order;
 use crank_storage::segment::Segment;
-use crank_storage::{CourierError, MemoryStore, SharedStore, Store, StoreError};
+use crank_storage::{MemoryStore, SharedStore, Store, StoreError, UploaderError};
 
 use crate::group::{Disk, KERNEL, SCRIPT};
 use crate::script::settings;
@@ -63,7 +63,7 @@ fn nothing_is_left_to_the_mount_point_whenever_the_mount_drops() {
         assert_eq!(result.is_err(), left.load(Relaxed) < 0, "after {operations} operations");
         if operations % 3 == 0 {
             left.store(0, Relaxed);
-            depot.couriers[0] = depot.courier(0);
+            depot.uploaders[0] = depot.uploader(0);
             let error = depot.round(0, true).unwrap_err().to_string();
             assert!(error.contains("not this cluster's store"), "{error}");
         }
@@ -95,7 +95,7 @@ fn a_segment_that_rots_in_the_store_after_it_was_compared_is_not_pruned() {
     depot.keep_until(60);
     let result = depot.round(0, true);
     assert!(depot.group.files(0, "history").contains(&name), "the intact copy is gone");
-    assert!(matches!(result, Err(CourierError::Occupied(_))));
+    assert!(matches!(result, Err(UploaderError::Occupied(_))));
     assert_eq!(depot.stored("history").len(), 15, "later history is still sent");
 }
 
@@ -104,7 +104,7 @@ fn a_segment_that_the_store_loses_is_sent_again_before_it_is_pruned() {
     let (mut depot, name) = stored_but_not_yet_pruned();
     depot.shared.kernel(KERNEL).delete(&name).unwrap();
     depot.keep_until(60);
-    assert!(matches!(depot.round(0, true), Err(CourierError::Lost(_))));
+    assert!(matches!(depot.round(0, true), Err(UploaderError::Lost(_))));
     assert!(depot.group.files(0, "history").contains(&name), "the only copy is gone");
     depot.round(0, true).unwrap();
     assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (15, 2));
@@ -114,14 +114,14 @@ fn a_segment_that_the_store_loses_is_sent_again_before_it_is_pruned() {
 fn a_store_that_has_lost_what_was_pruned_is_reported() {
     let (mut depot, _) = stored_but_not_yet_pruned();
     depot.shared.kernel(KERNEL).delete(&depot.stored("history")[1]).unwrap();
-    depot.couriers[0] = depot.courier(0);
-    assert!(matches!(depot.round(0, true), Err(CourierError::Lost(BatchIndex(5)))));
+    depot.uploaders[0] = depot.uploader(0);
+    assert!(matches!(depot.round(0, true), Err(UploaderError::Lost(BatchIndex(5)))));
 }
 
 /// Has a member lead for so many rounds, with the script up to a batch. Says where the store's tail then ends.
 fn lead(depot: &mut Depot, who: usize, rounds: usize, until: usize) -> Option<u64> {
     for _ in 0..rounds {
-        depot.couriers[who].round(true, || SCRIPT[..until].to_vec()).unwrap();
+        depot.uploaders[who].round(true, || SCRIPT[..until].to_vec()).unwrap();
     }
     let tail = depot.shared.inventory(KERNEL).unwrap().tail?;
     Some(Segment::decode(KERNEL, &tail).ok()?.span().last.0)
@@ -158,19 +158,19 @@ fn a_place_that_is_not_agreed_on_is_written_but_not_relied_on() {
         let (mut depot, place) = (Depot::new(1), Arc::new(MemoryStore::default()));
         depot.shared = SharedStore::new(place.clone(), "ours".into(), settings(1));
         let id = depot.shared.claim().unwrap();
-        depot.couriers[0] = depot.courier(0);
+        depot.uploaders[0] = depot.uploader(0);
         depot.keep_until(40);
         depot.round(0, true).unwrap();
         assert_eq!(
             (depot.stored("history").len(), depot.group.files(0, "history").len()),
             (10, 10)
         );
-        assert_eq!(depot.couriers[0].stored(), BatchIndex(0));
+        assert_eq!(depot.uploaders[0].stored(), BatchIndex(0));
 
         depot.shared.expect(if is_the_store { &id } else { "another" });
         assert_eq!(depot.round(0, true).is_ok(), is_the_store);
         assert_eq!(depot.group.files(0, "history").len(), if is_the_store { 2 } else { 10 });
-        assert_eq!(depot.couriers[0].stored().0, if is_the_store { 40 } else { 0 });
+        assert_eq!(depot.uploaders[0].stored().0, if is_the_store { 40 } else { 0 });
     }
 }
 
@@ -208,7 +208,7 @@ fn a_disk_that_stays_full_is_pruned_and_notes_that_once_it_has_room() {
     let disk = depot.group.members[0].disk.clone();
     disk.faults.lock().unwrap().fills_after = Some(0);
     depot.round(0, true).unwrap();
-    assert!(depot.couriers[0].has_compared(), "or its archive would not be told again");
+    assert!(depot.uploaders[0].has_compared(), "or its archive would not be told again");
     assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (15, 2));
     depot.group.order(0, Order::Tick);
     assert_eq!(depot.group.members[0].history, 60);
@@ -227,7 +227,7 @@ fn a_replica_that_stops_before_it_has_noted_what_it_pruned_learns_it_from_the_st
     depot.round(0, true).unwrap();
     depot.group.members[0].disk.heal();
     depot.group.restart(0, 60);
-    depot.couriers[0] = depot.courier(0);
+    depot.uploaders[0] = depot.uploader(0);
     depot.round(0, true).unwrap();
     assert_eq!((depot.group.files(0, "history").len(), depot.group.members[0].history), (2, 60));
 }
@@ -246,10 +246,10 @@ fn later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment() {
     let (store, name) = (depot.shared.kernel(KERNEL), depot.stored("history").remove(1));
     let file = store.get(&name).unwrap().unwrap();
     store.delete(&name).unwrap();
-    depot.couriers[0] = depot.courier(0);
+    depot.uploaders[0] = depot.uploader(0);
     depot.keep_until(60);
     for _ in 0..40 {
-        assert!(matches!(depot.round(0, true), Err(CourierError::Lost(BatchIndex(5)))));
+        assert!(matches!(depot.round(0, true), Err(UploaderError::Lost(BatchIndex(5)))));
     }
     assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (14, 2));
     store.put(&name, file).unwrap();

@@ -1,11 +1,11 @@
 //! Carries one kernel's history from a node's disk to the shared store.
 //!
-//! Every replica has a [`Courier`], and all do the same: take the next segment, and see that the store
+//! Every replica has an [`Uploader`], and all do the same: take the next segment, and see that the store
 //! holds it. If it does not, the leader's puts it there, and the others wait for that. They step in only
 //! when the store has stood still for long, and a conditional write settles any race. So a segment is as
 //! a rule sent once, and is never replaced.
 //!
-//! Each courier reads the store's copy back and compares it with its own before it counts it as stored, and
+//! Each uploader reads the store's copy back and compares it with its own before it counts it as stored, and
 //! again in the round in which it lets its archive delete it. After a restart it begins again with the oldest
 //! segment on the disk.
 //! It shares nothing with the archive but the files, so a store that is slow or gone holds up nobody.
@@ -42,8 +42,8 @@ const TAIL_TURNS_BETWEEN_CHECKS: u32 = 3;
 /// The most segments in a round, so that one kernel's backlog holds up no other.
 const SEGMENTS_A_ROUND: usize = 16;
 
-/// One replica's courier. A round is about a second.
-pub struct Courier {
+/// One replica's uploader. A round is about a second.
+pub struct Uploader {
     kernel: KernelId,
     /// Of this node's disk alone.
     local: Reader,
@@ -65,7 +65,7 @@ pub struct Courier {
     lost: Option<(BatchIndex, u32)>,
     /// Rounds since `stored` moved, or since the store last failed.
     still: u32,
-    /// Whether the last segment was put there by this courier.
+    /// Whether the last segment was put there by this uploader.
     is_carrying: bool,
     /// The pieces of the last landmark that it sent, which the next mostly shares.
     pieces: BTreeSet<PieceId>,
@@ -76,7 +76,7 @@ pub struct Courier {
 
 /// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
 #[derive(Debug, thiserror::Error)]
-pub enum CourierError {
+pub enum UploaderError {
     /// The store, or the disk, failed.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -109,10 +109,10 @@ pub enum CourierError {
     },
 }
 
-type Result<T> = std::result::Result<T, CourierError>;
+type Result<T> = std::result::Result<T, UploaderError>;
 
-impl Courier {
-    /// A courier for the archive that a reader reads, which keeps so many of the latest batches.
+impl Uploader {
+    /// An uploader for the archive that a reader reads, which keeps so many of the latest batches.
     pub fn new(archive: &Reader, shared: SharedStore, local_batches: u64) -> Self {
         let (kernel, local) = archive.unshared();
         Self {
@@ -179,9 +179,9 @@ impl Courier {
         // This comes last, so that the archive deletes just after it.
         self.compared = self.compare_due(&kept, &spans, &spares)?;
         match self.lost {
-            Some((batch, _)) => Err(CourierError::Lost(batch)),
+            Some((batch, _)) => Err(UploaderError::Lost(batch)),
             None if is_held_up => {
-                Err(CourierError::Gap(next.max(self.local.stored()?.through().next())))
+                Err(UploaderError::Gap(next.max(self.local.stored()?.through().next())))
             }
             None => Ok(()),
         }
@@ -262,11 +262,11 @@ impl Courier {
                 // The next round sends it again, or says what is in its way.
                 _ if span.last > self.reached() => _ = self.beyond.sent.remove(&span),
                 _ if spares.contains(&span) => _ = self.unmatched.insert(span),
-                Some(_) => return Err(CourierError::Occupied(span)),
+                Some(_) => return Err(UploaderError::Occupied(span)),
                 None => {
                     // Begin again, and so send it again.
                     self.stored = None;
-                    return Err(CourierError::Lost(span.first));
+                    return Err(UploaderError::Lost(span.first));
                 }
             }
         }
@@ -340,7 +340,7 @@ impl Courier {
 
     fn holds(&self, span: Span, digest: Hash) -> Result<bool> {
         match self.digest_of(span)? {
-            Some(theirs) if theirs != digest => Err(CourierError::Occupied(span)),
+            Some(theirs) if theirs != digest => Err(UploaderError::Occupied(span)),
             theirs => Ok(theirs.is_some()),
         }
     }
@@ -349,7 +349,7 @@ impl Courier {
     fn digest_of(&self, span: Span) -> Result<Option<Hash>> {
         let Some(file) = self.store.get(&span.name())? else { return Ok(None) };
         let theirs = Segment::decode_as(self.kernel, span, &file);
-        Ok(Some(theirs.map_err(|_| CourierError::Occupied(span))?.digest()))
+        Ok(Some(theirs.map_err(|_| UploaderError::Occupied(span))?.digest()))
     }
 
     /// Fails if another segment overlaps this one. Readers go by names, and would mix the two histories.
@@ -360,7 +360,7 @@ impl Courier {
         let later = self.store.list_after(segment::FOLDER, &before)?;
         let mut later = later.iter().filter_map(|name| Span::parse(name));
         match later.find(|&other| other != span && other.first <= span.last) {
-            Some(rival) => Err(CourierError::Forked { rival, stored }),
+            Some(rival) => Err(UploaderError::Forked { rival, stored }),
             None => Ok(()),
         }
     }

@@ -2,16 +2,16 @@
 //!
 //! Later segments go to their usual places, and are compared and pruned as usual. But `stored` stays before the
 //! gap, so replicas go on asking for that segment, and former members keep their data. If it turns up, it is sent
-//! from here too, and the courier then finds the store whole.
+//! from here too, and the uploader then finds the store whole.
 
 use std::collections::BTreeSet;
 
-use super::{Courier, CourierError, PATIENCE_ROUNDS, Result, SEGMENTS_A_ROUND};
+use super::{PATIENCE_ROUNDS, Result, SEGMENTS_A_ROUND, Uploader, UploaderError};
 use crate::checkpoint::Manifest;
 use crate::reader;
 use crate::segment::{Segment, Span};
 
-/// What a courier knows of the segments here that lie beyond its `stored`.
+/// What an uploader knows of the segments here that lie beyond its `stored`.
 #[derive(Default)]
 pub(super) struct Beyond {
     /// They are history, and the store has them.
@@ -22,7 +22,7 @@ pub(super) struct Beyond {
     waited: u32,
 }
 
-impl Courier {
+impl Uploader {
     pub(super) fn carry_beyond(
         &mut self,
         leads: bool,
@@ -79,7 +79,7 @@ impl Courier {
             if theirs.last.next() == span.first {
                 self.holds(theirs, segment.before().digest)?;
             } else if theirs != span && theirs.first <= span.last && span.first <= theirs.last {
-                return Err(CourierError::Occupied(theirs));
+                return Err(UploaderError::Occupied(theirs));
             }
         }
         self.deliver_landmark(span.last)?;
