@@ -121,6 +121,7 @@ impl<'a> Source<'a> {
         for &span in inventory.spans.iter().chain(&inventory.spares) {
             self.segments.entry((span.last, span)).or_default().push(node);
         }
+        self.has_lost_tail |= inventory.has_lost_tail;
         match inventory.tail.as_ref().map(|file| Segment::decode(self.kernel, file)) {
             Some(Ok(tail)) => self.tails.push(tail),
             Some(Err(_)) => self.has_lost_tail = true,

@@ -43,6 +43,8 @@ pub struct Inventory {
     pub landmarks: Vec<BatchIndex>,
     /// The file of a segment that is not in the archive: the batches since that checkpoint.
     pub tail: Option<Bytes>,
+    /// Whether some of the tail is damaged or missing, so that there may have been later batches.
+    pub has_lost_tail: bool,
     /// Whether its replica could not make sure that it has every batch from which anyone had an answer.
     pub may_be_behind: bool,
     /// Why the shared store could not be listed, if it could not. What was pruned is then left out.
@@ -116,6 +118,7 @@ impl Reader {
             spares,
             landmarks,
             tail,
+            has_lost_tail: false,
             may_be_behind: false,
             store_error,
         })
@@ -206,15 +209,10 @@ impl Reader {
         Ok(self.store.get(MANIFEST)?.and_then(|file| Manifest::decode(self.kernel, &file).ok()))
     }
 
-    /// Those of a replica's latest batches that come after the kept checkpoint, if they go on from it.
-    pub(crate) fn tail(&self, batches: &[Recorded]) -> Result<Option<Segment>, StoreError> {
+    /// The batches after the kept checkpoint, as a segment.
+    fn tail(&self, batches: &[Recorded]) -> Result<Option<Segment>, StoreError> {
         let mut summary = self.manifest()?.map(|manifest| manifest.summary).unwrap_or_default();
-        let first = batches.iter().position(|batch| batch.index == summary.batch.next());
-        let batches = first.map_or(&[][..], |first| &batches[first..]);
-        if !Segment::fits(batches, segment::BYTES_MAX) {
-            let reason = "the batches since the last checkpoint are too large for a segment";
-            return Err(StoreError::Failed(reason.into()));
-        }
+        let batches = batches_after(&summary, batches)?;
         Ok(Segment::new(self.kernel, &mut summary, batches))
     }
 
@@ -285,6 +283,20 @@ impl Inventory {
     pub fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         envelope::unwrap(KIND, bytes)
     }
+}
+
+/// Those of a replica's latest batches that come after a summary, if they go on from it.
+pub(crate) fn batches_after<'a>(
+    summary: &Summary,
+    batches: &'a [Recorded],
+) -> Result<&'a [Recorded], StoreError> {
+    let first = batches.iter().position(|batch| batch.index == summary.batch.next());
+    let batches = first.map_or(&[][..], |first| &batches[first..]);
+    if !Segment::fits(batches, segment::BYTES_MAX) {
+        let reason = "the batches since the last checkpoint are too large for a segment";
+        return Err(StoreError::Failed(reason.into()));
+    }
+    Ok(batches)
 }
 
 /// The segments in a store, going by their names.

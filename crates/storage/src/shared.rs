@@ -6,7 +6,7 @@
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
-//! kernels/7/tail                  the batches since the last segment, if that was a while ago
+//! kernels/7/tail, tails/N         the batches since the last segment, if that was a while ago
 //! ```
 //!
 //! A path or a URL may lead elsewhere at any moment. So the cluster agrees once on the store's id, and every
@@ -20,7 +20,8 @@ use crank_kernel::{Hash, KernelId, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
-use crate::{Inventory, Store, StoreError, envelope, reader, tail};
+use crate::tail::Tail;
+use crate::{Inventory, Store, StoreError, envelope, reader};
 
 const OWNER: &str = "archive.json";
 const ID: &str = "store-id";
@@ -147,7 +148,7 @@ impl SharedStore {
     pub fn inventory(&self, kernel: KernelId) -> Result<Inventory, StoreError> {
         let store = self.kernel(kernel);
         // The tail comes first: it is only written once the segments before it are.
-        let tail = tail::read(&*store)?;
+        let tail = Tail::read(&*store, kernel)?;
         let (spans, landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
         let settings = self.settings().clone();
         Ok(Inventory {
@@ -156,7 +157,8 @@ impl SharedStore {
             spans,
             spares: Vec::new(),
             landmarks,
-            tail,
+            has_lost_tail: tail.has_lost_part(),
+            tail: tail.into_segment(kernel).map(|tail| tail.encode()),
             may_be_behind: false,
             store_error: None,
         })
@@ -218,6 +220,10 @@ impl Store for KernelFolder {
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
         self.checked(|store| store.get(&self.path(name)))
+    }
+
+    fn get_each(&self, names: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        self.checked(|store| names.iter().map(|name| store.get(&self.path(name))).collect())
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

@@ -52,6 +52,13 @@ impl Summary {
         }
     }
 
+    /// The summary once these batches have followed.
+    pub fn after(&self, batches: &[Recorded]) -> Self {
+        let mut summary = self.clone();
+        batches.iter().for_each(|batch| summary.advance(batch));
+        summary
+    }
+
     /// Stands for all of it. This is what replicas compare, beside the root, before they keep a checkpoint.
     pub fn fingerprint(&self) -> Hash {
         Hash::of(&postcard::to_allocvec(self).expect("a summary encodes"))

@@ -1,43 +1,136 @@
 //! A kernel's tail in the shared store: the batches since its last segment.
 //!
-//! It is the one file there that is ever replaced, and a deposed leader's write may arrive at any time. So
-//! a tail replaces only one that ends earlier. A kernel has a blank tail from the start, so one that has
-//! none has lost it.
+//! The tail lies in a few numbered slots, `tail`, `tails/1`, `tails/2` and so on, so that it can grow without being
+//! written again. Each slot holds a [`Segment`] that goes on from the slots below it, and may overlap them. A slot
+//! that ends no later than those below it is left over from earlier, and means nothing.
+//!
+//! Slots are the only files there that are ever replaced, and a deposed leader's write may arrive at any time. Two
+//! rules keep the tail whole without a lock:
+//!
+//! 1. A slot is replaced only by a part that ends later, or that ends there too and begins earlier.
+//! 2. A part is written only once the segments and the slots below it reach its first batch.
+//!
+//! A slot is made blank before it is needed and is never deleted, so one that is missing has been lost.
 
 use bytes::Bytes;
-use crank_kernel::KernelId;
+use crank_kernel::{Hash, KernelId};
+use crank_node::archive::Recorded;
 
 use crate::envelope::{self, Kind};
 use crate::segment::Segment;
-use crate::{Moment, Store, StoreError};
+use crate::{Damage, Store, StoreError, Summary};
 
-const NAME: &str = "tail";
+const FIRST: &str = "tail";
+const FOLDER: &str = "tails";
 const BLANK: Kind = *b"CWBT";
 
-/// Gives a kernel a blank tail, unless it has one.
-pub(crate) fn begin(store: &dyn Store) -> Result<(), StoreError> {
-    store.put_new(NAME, envelope::wrap(BLANK, &())).map(drop)
+/// What a slot holds.
+pub(crate) enum Slot {
+    Blank,
+    /// It is damaged or missing.
+    Lost,
+    Part(Box<Segment>),
 }
 
-/// Sees that the store's tail is intact, and ends no earlier than this one.
+/// The batches that the slots hold between them.
+#[derive(Default)]
+pub(crate) struct Tail {
+    before: Summary,
+    batches: Vec<Recorded>,
+    end: Summary,
+    has_lost_part: bool,
+}
+
+impl Tail {
+    /// Reads and joins the slots.
+    pub fn read(store: &dyn Store, kernel: KernelId) -> Result<Self, StoreError> {
+        let mut tail = Self::default();
+        for slot in read_slots(store, kernel)? {
+            tail.has_lost_part |= match slot {
+                Slot::Blank => false,
+                Slot::Lost => true,
+                Slot::Part(part) => tail.join(&part).is_err(),
+            };
+        }
+        Ok(tail)
+    }
+
+    /// Whether the store may once have had later batches.
+    pub fn has_lost_part(&self) -> bool {
+        self.has_lost_part
+    }
+
+    /// All of it as one segment, unless it is empty.
+    pub fn into_segment(mut self, kernel: KernelId) -> Option<Segment> {
+        Segment::new(kernel, &mut self.before, &self.batches)
+    }
+
+    fn join(&mut self, part: &Segment) -> Result<(), Damage> {
+        let batches = part.batches()?;
+        let end = part.before().after(&batches);
+        if end.moment() <= self.end.moment() {
+            return Ok(());
+        }
+        let kept = self.batches.partition_point(|it| it.index < part.span().first);
+        if kept == 0 {
+            self.before = part.before().clone();
+        } else if self.end != *part.before() {
+            let follows = self.before.after(&self.batches[..kept]) == *part.before();
+            Damage::unless(follows, "it does not follow from the slots below it")?;
+        }
+        self.batches.splice(kept.., batches);
+        self.end = end;
+        Ok(())
+    }
+}
+
+/// Every slot, lowest first.
+pub(crate) fn read_slots(store: &dyn Store, kernel: KernelId) -> Result<Vec<Slot>, StoreError> {
+    let number = |name: &String| name.strip_prefix(FOLDER)?.strip_prefix('/')?.parse::<u8>().ok();
+    let highest = store.list(FOLDER)?.iter().filter_map(number).max().unwrap_or(0);
+    // The highest is read first, since those below it only ever reach further.
+    let names: Vec<_> = (0..=highest.into()).rev().map(name).collect();
+    let decode = |file: Option<Bytes>| match file.unwrap_or_default() {
+        file if file == blank() => Slot::Blank,
+        file => Segment::decode(kernel, &file).map_or(Slot::Lost, |it| Slot::Part(Box::new(it))),
+    };
+    Ok(store.get_each(&names)?.into_iter().rev().map(decode).collect())
+}
+
+/// Makes a blank slot, unless the slot exists.
+pub(crate) fn create(store: &dyn Store, slot: usize) -> Result<(), StoreError> {
+    store.put_new(&name(slot), blank()).map(drop)
+}
+
+/// Makes a slot blank, unless it holds an intact part.
+pub(crate) fn repair(store: &dyn Store, kernel: KernelId, slot: usize) -> Result<(), StoreError> {
+    store.replace_if(&name(slot), blank(), &|file| Segment::decode(kernel, file).is_err())
+}
+
+/// Sees that a slot is intact, and ends no earlier than this part. `earlier` is a digest that is known to be of the
+/// same history and no later, which spares unpacking the slot's file.
 pub(crate) fn advance(
     store: &dyn Store,
-    kernel: KernelId,
-    tail: &Segment,
+    (kernel, slot): (KernelId, usize),
+    part: &Segment,
+    earlier: Option<Hash>,
 ) -> Result<(), StoreError> {
-    let is_outdated = |file: &[u8]| {
-        Segment::decode(kernel, file)
-            .map_or(true, |theirs| theirs.digest() != tail.digest() && end(&theirs) < end(tail))
+    let reach = |part: &Segment| {
+        let end = part.summary(part.span().last).ok()?;
+        Some(end.moment())
     };
-    store.replace_if(NAME, tail.encode(), &is_outdated)
+    let is_outdated = |file: &[u8]| match Segment::decode(kernel, file) {
+        Ok(theirs) if theirs.digest() == part.digest() => part.span().first < theirs.span().first,
+        Ok(theirs) => Some(theirs.digest()) == earlier || reach(&theirs) < reach(part),
+        Err(_) => true,
+    };
+    store.replace_if(&name(slot), part.encode(), &is_outdated)
 }
 
-/// The file, unless it is blank. One that is missing is given as empty, which is damaged to any reader.
-pub(crate) fn read(store: &dyn Store) -> Result<Option<Bytes>, StoreError> {
-    let file = store.get(NAME)?.unwrap_or_default();
-    Ok(envelope::unwrap::<()>(BLANK, &file).is_err().then_some(file))
+fn name(slot: usize) -> String {
+    if slot == 0 { FIRST.to_owned() } else { format!("{FOLDER}/{slot}") }
 }
 
-fn end(tail: &Segment) -> Option<Moment> {
-    tail.summary(tail.span().last).ok().map(|summary| summary.moment())
+fn blank() -> Bytes {
+    envelope::wrap(BLANK, &())
 }

@@ -52,6 +52,11 @@ pub trait Store: Send + Sync {
     /// A file, if there is one. Callers check what they get: it may have rotted.
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError>;
 
+    /// Several files, read in this order.
+    fn get_each(&self, names: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        names.iter().map(|name| self.get(name)).collect()
+    }
+
     /// The full names that begin with `folder/`, in order.
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
 

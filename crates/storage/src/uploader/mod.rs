@@ -11,6 +11,7 @@
 //! It shares nothing with the archive but the files, so a store that is slow or gone holds up nobody.
 
 mod beyond;
+mod tail_writer;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use crate::checkpoint::{Manifest, PieceId, landmark};
 use crate::segment::{self, Segment, Span};
 use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader, tail};
 use beyond::Beyond;
+use tail_writer::TailWriter;
 
 /// For how many rounds a follower leaves a segment to the leader.
 const PATIENCE_ROUNDS: u32 = 15;
@@ -30,14 +32,8 @@ const PATIENCE_ROUNDS: u32 = 15;
 /// are sent without it.
 const GAP_ROUNDS: u32 = 60;
 
-/// After so many rounds without a new segment, the batches since the last are sent as they are.
+/// After so many rounds without a new segment, the latest batches are added to the tail.
 const TAIL_ROUNDS: u32 = 5;
-
-/// A follower sends its tail only at every so many of those times, in case the leader cannot.
-const TAIL_TURNS_OF_A_FOLLOWER: u64 = 3;
-
-/// A tail that has not changed is compared with the store's at every so many of those times.
-const TAIL_TURNS_BETWEEN_CHECKS: u32 = 3;
 
 /// The most segments in a round, so that one kernel's backlog holds up no other.
 const SEGMENTS_A_ROUND: usize = 16;
@@ -69,9 +65,7 @@ pub struct Uploader {
     is_carrying: bool,
     /// The pieces of the last landmark that it sent, which the next mostly shares.
     pieces: BTreeSet<PieceId>,
-    /// The digest of the last tail that it sent, and how many turns have passed since.
-    sent_tail: (Hash, u32),
-    tail_turns: u64,
+    tail: TailWriter,
 }
 
 /// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
@@ -119,6 +113,7 @@ impl Uploader {
             kernel,
             local,
             store: shared.kernel(kernel),
+            tail: TailWriter::new(kernel, shared.kernel(kernel)),
             shared,
             stored: None,
             is_identified: false,
@@ -130,8 +125,6 @@ impl Uploader {
             still: 0,
             is_carrying: false,
             pieces: BTreeSet::new(),
-            sent_tail: Default::default(),
-            tail_turns: 0,
         }
     }
 
@@ -200,7 +193,7 @@ impl Uploader {
             || self.is_put_back()?
         {
             self.shared.confirm()?;
-            tail::begin(&*self.store)?;
+            tail::create(&*self.store, 0)?;
             (self.stored, self.lost) = (Some(Default::default()), None);
             self.unmatched.clear();
             self.beyond = Beyond::default();
@@ -218,9 +211,8 @@ impl Uploader {
         if self.reached() == kept.checkpoint.batch {
             self.is_carrying = false;
             if self.still >= TAIL_ROUNDS {
-                (self.still, self.tail_turns) = (0, self.tail_turns + 1);
-                let is_due = leads || self.tail_turns.is_multiple_of(TAIL_TURNS_OF_A_FOLLOWER);
-                self.deliver_tail(if is_due { tail() } else { Vec::new() })?;
+                self.still = 0;
+                self.tail.turn(leads, &kept.summary, tail)?;
             }
         }
         Ok(())
@@ -385,20 +377,6 @@ impl Uploader {
         }
         self.store.put_new(&landmark::name(batch), file)?;
         self.pieces = manifest.pieces().collect();
-        Ok(())
-    }
-
-    fn deliver_tail(&mut self, batches: Vec<Recorded>) -> Result<()> {
-        let next = self.reached().next();
-        let Some(ours) = self.local.tail(&batches)?.filter(|it| it.span().first == next) else {
-            return Ok(());
-        };
-        let (digest, turns) = &mut self.sent_tail;
-        *turns += 1;
-        if *digest != ours.digest() || *turns >= TAIL_TURNS_BETWEEN_CHECKS {
-            tail::advance(&*self.store, self.kernel, &ours)?;
-            self.sent_tail = (ours.digest(), 0);
-        }
         Ok(())
     }
 }

@@ -34,6 +34,7 @@ pub struct Faults {
     /// There is no room for a put while it has so many files.
     pub capacity: Option<usize>,
     pub puts: usize,
+    pub bytes_put: usize,
     /// The contents that lie on bad sectors, under whatever name.
     pub unreadable: Vec<Bytes>,
     /// The next read of this file panics.
@@ -76,6 +77,7 @@ impl Disk {
 impl Store for Disk {
     fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
         self.change(true)?;
+        self.faults.lock().unwrap().bytes_put += bytes.len();
         self.memory.put(name, bytes)
     }
 

@@ -9,6 +9,7 @@ mod read_errors;
 mod script;
 mod scrub;
 mod shared;
+mod tails;
 mod unsent_gaps;
 mod unsteady_store;
 mod verdicts;

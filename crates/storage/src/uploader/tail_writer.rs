@@ -1,0 +1,182 @@
+//! Adds a replica's latest batches to the [tail](crate::tail) in the shared store.
+//!
+//! Each turn's batches go into the next free slot. Small parts are merged as in a size-tiered LSM tree, so after
+//! n turns there are O(log n) parts, and each batch has been written O(log n) times.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_node::archive::Recorded;
+
+use crate::segment::Segment;
+use crate::tail::{self, Slot};
+use crate::{Store, StoreError, Summary, reader};
+
+/// Every so many turns the slots are read again. Only then may a follower write.
+const TURNS_BETWEEN_CHECKS: u64 = 3;
+
+/// A part is merged with all that follows it once that is so many times as large.
+const MERGE_RATIO: usize = 3;
+
+/// One replica's writer of one kernel's tail.
+pub(super) struct TailWriter {
+    kernel: KernelId,
+    store: Arc<dyn Store>,
+    turns: u64,
+    layout: Option<Layout>,
+    /// For each slot, the digest of the last part of our own history that was seen there.
+    seen: BTreeMap<usize, Hash>,
+}
+
+/// How much of our tail the store is known to hold.
+struct Layout {
+    /// The digest at the checkpoint after which the tail begins.
+    base: Hash,
+    /// The history before each part, from slot 0 up.
+    starts: Vec<Summary>,
+    /// The last of our batches that they hold, and its chain hash.
+    last: Option<(BatchIndex, Hash)>,
+    /// The history up to that batch, if it has been worked out.
+    end: Option<Summary>,
+    /// How many slots exist, in use or not.
+    slots: usize,
+    /// The slots that are damaged or missing.
+    lost: Vec<usize>,
+}
+
+impl TailWriter {
+    pub fn new(kernel: KernelId, store: Arc<dyn Store>) -> Self {
+        Self { kernel, store, turns: 0, layout: None, seen: BTreeMap::new() }
+    }
+
+    /// Sends what the store lacks of the batches after `kept`, up to which it has the segments.
+    pub fn turn(
+        &mut self,
+        leads: bool,
+        kept: &Summary,
+        batches: impl FnOnce() -> Vec<Recorded>,
+    ) -> Result<(), StoreError> {
+        self.turns += 1;
+        let is_check_due = self.turns.is_multiple_of(TURNS_BETWEEN_CHECKS);
+        let batches = if leads || is_check_due { batches() } else { Vec::new() };
+        let batches = reader::batches_after(kept, &batches)?;
+        if batches.is_empty() {
+            return Ok(());
+        }
+        // After a failure nothing is assumed, and the next turn reads the slots.
+        let known = self.layout.take().filter(|it| it.is_of(kept, batches));
+        let held_before = known.as_ref().map_or(0, |it| it.held(batches));
+        let mut layout = match known {
+            Some(known) if !is_check_due || (!leads && held_before == batches.len()) => known,
+            _ => self.read_layout(kept, batches)?,
+        };
+        // A follower steps in only if the tail has stood still since it last looked.
+        if leads || layout.held(batches) <= held_before {
+            self.append(&mut layout, kept, batches)?;
+            for slot in std::mem::take(&mut layout.lost) {
+                tail::repair(&*self.store, self.kernel, slot)?;
+            }
+        }
+        self.layout = Some(layout);
+        Ok(())
+    }
+
+    /// Follows the slots for as long as each adds some of our batches.
+    fn read_layout(&mut self, kept: &Summary, batches: &[Recorded]) -> Result<Layout, StoreError> {
+        let slots = tail::read_slots(&*self.store, self.kernel)?;
+        let (mut starts, mut held) = (Vec::new(), 0);
+        for (slot, found) in slots.iter().enumerate() {
+            let Slot::Part(part) = found else { break };
+            let reached = count_through(batches, part.span().last);
+            if reached <= held || part.span().first > batches[held].index {
+                break;
+            }
+            let ours = &batches[reached - 1];
+            if part.hash(ours.index) != Ok(Some(ours.hash)) {
+                break;
+            }
+            if part.span().last == ours.index {
+                self.seen.insert(slot, part.digest());
+            }
+            starts
+                .push(if part.before().batch > kept.batch { part.before() } else { kept }.clone());
+            held = reached;
+        }
+        Ok(Layout {
+            base: kept.digest,
+            starts,
+            last: batches[..held].last().map(|it| (it.index, it.hash)),
+            end: None,
+            slots: slots.len(),
+            lost: (0..slots.len()).filter(|&slot| matches!(slots[slot], Slot::Lost)).collect(),
+        })
+    }
+
+    /// Writes one part that ends with our last batch, unless the store has that.
+    fn append(
+        &mut self,
+        layout: &mut Layout,
+        kept: &Summary,
+        batches: &[Recorded],
+    ) -> Result<(), StoreError> {
+        let held = layout.held(batches);
+        let Some(last) = batches[held..].last() else { return Ok(()) };
+        let slot = layout.slot_for(batches);
+        let start = layout.starts.get(slot).or(layout.end.as_ref()).cloned().unwrap_or_else(|| {
+            let start = layout.starts.last().unwrap_or(kept);
+            start.after(&batches[count_through(batches, start.batch)..held])
+        });
+        let mut end = start.clone();
+        let part =
+            Segment::new(self.kernel, &mut end, &batches[count_through(batches, start.batch)..]);
+        let part = part.expect("it has the last batch");
+
+        // A blank slot above it makes its loss show as a gap.
+        while slot > 0 && layout.slots <= slot + 1 {
+            tail::create(&*self.store, layout.slots)?;
+            layout.slots += 1;
+        }
+        tail::advance(&*self.store, (self.kernel, slot), &part, self.seen.get(&slot).copied())?;
+        self.seen.insert(slot, part.digest());
+        layout.starts.splice(slot.., [start]);
+        (layout.last, layout.end) = (Some((last.index, last.hash)), Some(end));
+        Ok(())
+    }
+}
+
+impl Layout {
+    /// Whether it still describes the start of these batches. A checkpoint or a reopening ends that.
+    fn is_of(&self, kept: &Summary, batches: &[Recorded]) -> bool {
+        let last = batches[..self.held(batches)].last().map(|it| (it.index, it.hash));
+        self.base == kept.digest && self.last == last
+    }
+
+    /// How many of these batches the store holds.
+    fn held(&self, batches: &[Recorded]) -> usize {
+        self.last.map_or(0, |(last, _)| count_through(batches, last))
+    }
+
+    /// The lowest slot that is due to be merged with all that follows, or else the next free one.
+    fn slot_for(&self, batches: &[Recorded]) -> usize {
+        let bytes = |batches: &[Recorded]| -> usize {
+            batches.iter().map(|it| it.batch.len() + size_of::<Hash>()).sum()
+        };
+        let (mut chosen, mut end) = (self.starts.len(), self.held(batches));
+        let mut following = bytes(&batches[end..]);
+        for (slot, start) in self.starts.iter().enumerate().rev() {
+            let first = count_through(batches, start.batch).min(end);
+            let own = bytes(&batches[first..end]);
+            if own * MERGE_RATIO <= following {
+                chosen = slot;
+            }
+            (following, end) = (following + own, first);
+        }
+        chosen
+    }
+}
+
+/// How many of some consecutive batches come no later than one.
+fn count_through(batches: &[Recorded], last: BatchIndex) -> usize {
+    batches.partition_point(|it| it.index <= last)
+}

@@ -1,0 +1,145 @@
+//! The tail in the shared store, which grows by parts.
+
+use std::sync::Arc;
+
+use crank_kernel::{Batch, Command, Era, Hash, Input};
+use crank_node::archive::Recorded;
+use crank_storage::segment::Segment;
+use crank_storage::{MemoryStore, Reader, SharedStore, Store, Summary, Uploader};
+
+use crate::group::{Disk, KERNEL, SCRIPT};
+use crate::script::settings;
+use crate::shared::Depot;
+
+const ROUNDS_A_TURN: usize = 5;
+
+/// Three replicas that have taken no checkpoint. Their batches are never run.
+struct Tails {
+    disk: Arc<Disk>,
+    shared: SharedStore,
+    uploaders: [Uploader; 3],
+}
+
+impl Tails {
+    fn new() -> Self {
+        let disk = Arc::<Disk>::default();
+        let shared = SharedStore::new(disk.clone(), "ours".into(), settings(1));
+        shared.expect(&shared.claim().unwrap());
+        let reader = Reader::new(KERNEL, settings(1), Arc::new(MemoryStore::default()));
+        let uploaders = [(); 3].map(|()| Uploader::new(&reader, shared.clone(), 1));
+        Self { disk, shared, uploaders }
+    }
+
+    fn turn(&mut self, who: usize, leads: bool, batches: &[Recorded]) {
+        for _ in 0..ROUNDS_A_TURN {
+            self.uploaders[who].round(leads, || batches.to_vec()).unwrap();
+        }
+    }
+}
+
+/// The batches of the store's tail, of which no part may be lost.
+fn stored(shared: &SharedStore) -> Vec<Recorded> {
+    let inventory = shared.inventory(KERNEL).unwrap();
+    assert!(!inventory.has_lost_tail);
+    let decode = |file: bytes::Bytes| Segment::decode(KERNEL, &file).unwrap().batches().unwrap();
+    inventory.tail.map(decode).unwrap_or_default()
+}
+
+/// Adds batches of an era, which do not compress.
+fn grow(history: &mut Vec<Recorded>, era: Era, count: usize) {
+    for _ in 0..count {
+        let index = history.last().map(|it| it.index).unwrap_or_default().next();
+        let mut random = fastrand::Rng::with_seed(index.0);
+        let module = (0..500).map(|_| random.u8(..)).collect();
+        let inputs = [Command::Reopen { era }, Command::Install { module }].map(Input::Command);
+        let batch = Batch { inputs: inputs.into(), ..Batch::default() }.encode();
+        history.push(Recorded { index, hash: Hash::of(&batch), batch });
+    }
+}
+
+#[test]
+fn a_growing_tail_is_written_only_a_few_times_into_a_few_files() {
+    let (mut tails, mut history) = (Tails::new(), Vec::new());
+    for _ in 0..200 {
+        // Followers look a little later than the leader, and so have more.
+        for who in 0..3 {
+            grow(&mut history, Era(0), 1);
+            tails.turn(who, who == 0, &history);
+        }
+    }
+    assert_eq!(stored(&tails.shared), history[..598]);
+    let once = Segment::new(KERNEL, &mut Summary::default(), &history).unwrap().encode().len();
+    let written = tails.disk.faults.lock().unwrap().bytes_put;
+    assert!(written < 6 * once, "{written} bytes for a tail of {once}");
+    assert!(tails.disk.memory.files().len() < 20);
+}
+
+#[test]
+fn the_tail_stays_whole_whoever_writes_it_and_however_far_behind_they_are() {
+    for seed in 0..30 {
+        let (mut tails, mut random) = (Tails::new(), fastrand::Rng::with_seed(seed));
+        let (mut history, mut era) = (Vec::new(), Era(0));
+        let mut replicas = [(); 3].map(|()| Vec::new());
+        let end = |batches: &[Recorded]| Summary::default().after(batches);
+        let (mut ends, mut furthest) = (vec![Summary::default()], Summary::default().moment());
+        for _ in 0..60 {
+            if random.usize(..15) == 0 {
+                history.truncate(random.usize(..=history.len()));
+                era.0 += 1;
+            }
+            grow(&mut history, era, random.usize(1..5));
+            replicas[random.usize(..3)] = history.clone();
+            ends.push(end(&history));
+
+            let (who, leads) = (random.usize(..3), random.bool());
+            tails.turn(who, leads, &replicas[who]);
+            let found = end(&stored(&tails.shared));
+            assert!(ends.contains(&found), "seed {seed}: it is nobody's history");
+            assert!(found.moment() >= furthest, "seed {seed}: it was set back");
+            assert!(!leads || found.moment() >= end(&replicas[who]).moment(), "seed {seed}");
+            furthest = found.moment();
+        }
+    }
+}
+
+#[test]
+fn any_part_that_is_damaged_or_missing_is_noticed_and_sent_again() {
+    for name in ["tail", "tails/1", "tails/2"].map(|name| format!("kernels/0/{name}")) {
+        for is_deleted in [false, true] {
+            let (mut tails, mut history) = (Tails::new(), Vec::new());
+            for _ in 0..3 {
+                grow(&mut history, Era(0), 2);
+                tails.turn(0, true, &history);
+            }
+            if is_deleted {
+                tails.disk.delete(&name).unwrap()
+            } else {
+                tails.disk.flip(&name)
+            }
+            assert!(tails.shared.inventory(KERNEL).unwrap().has_lost_tail, "{name}");
+            (0..3).for_each(|_| tails.turn(0, true, &history));
+            assert_eq!(stored(&tails.shared), history, "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_follower_goes_on_from_the_parts_of_a_leader_that_has_stopped() {
+    let (mut tails, mut history) = (Tails::new(), Vec::new());
+    grow(&mut history, Era(0), 9);
+    tails.turn(0, true, &history[..6]);
+    (0..6).for_each(|_| tails.turn(1, false, &history));
+    assert_eq!(stored(&tails.shared), history);
+}
+
+#[test]
+fn the_parts_from_before_a_segment_mean_nothing_after_it() {
+    let mut depot = Depot::new(1);
+    for (kept, until) in [(4, 5), (4, 6), (4, 7), (8, 9), (8, 10)] {
+        depot.keep_until(kept as u64);
+        for _ in 0..=ROUNDS_A_TURN {
+            depot.uploaders[0].round(true, || SCRIPT[..until].to_vec()).unwrap();
+        }
+        assert_eq!(stored(&depot.shared), SCRIPT[kept..until]);
+    }
+}
