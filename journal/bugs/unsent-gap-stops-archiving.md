@@ -14,7 +14,7 @@ A courier sends segments in order, and all that a replica knew of the store was 
 
 ## Fix
 
-After a minute the wait is logged and counted like any outage, and later segments are sent to their usual places, compared and pruned (`storage/src/courier/beyond.rs`). A replica notes what it has
+After a minute the wait is logged and counted like any outage, and later segments are sent to their usual places, compared and pruned (`storage/src/uploader/beyond.rs`). A replica notes what it has
 pruned as stretches, each with the digest before it. So a rebuilt replica does not ask for them, hashes are still read from them, and a segment that turns up for the gap is taken only if it joins.
 `stored` and `history` stay before the gap, so replicas go on asking and former members keep their data. To let `stored` pass the gap would have been simpler, but gives up both.
 
