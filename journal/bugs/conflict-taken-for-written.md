@@ -12,7 +12,8 @@ After four answers of `ConditionalRequestConflict`, landmarks in the store named
 
 ## Fix
 
-`put_new` asks whether the file is there before it says so. That costs one request for each refused write, and does not depend on how the library nests its errors.
+Only a failed precondition counts as "it exists". Any other refusal is an error, and the upload is tried again.
+A first version confirmed each refusal with a `HEAD`. That cost a request, and failed behind a proxy that does not pass `HEAD` on.
 
 ## Test
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use crank_audit::{Endorsement, ObjectStore, Origin, SharedStore};
-use crank_client::api::Cluster;
+use crank_client::api::{Cluster, Problem};
 use crank_client::{Endpoint, Method};
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::NodeId;
@@ -137,8 +137,10 @@ impl Nodes {
         match response.status {
             200 => Ok(response.body),
             status => {
-                let kind =
-                    if status == 404 { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+                // A proxy's own 404 says nothing about the file.
+                let is_absent =
+                    status == 404 && serde_json::from_slice::<Problem>(&response.body).is_ok();
+                let kind = if is_absent { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
                 Err(io::Error::new(kind, String::from_utf8_lossy(response.body.trim_ascii())))
             }
         }

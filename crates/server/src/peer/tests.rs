@@ -434,6 +434,7 @@ fn a_node_that_returns_to_its_listed_address_is_dialled_there() {
         profile: map.node(node).unwrap().profile.clone(),
         is_blank: false,
         member: Some(knock::Member { cluster: map.charter().id, node, incarnation: own.clone() }),
+        purpose: knock::Purpose::Visit,
         clock_ms: 0,
     };
     seed.runtime.block_on(knock::receive(&seed.control, &knock));

@@ -157,13 +157,12 @@ impl Store for ObjectStore {
 
     fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
         match self.write(name, bytes, PutMode::Create) {
-            // S3's 409 is reported in this way too, and it means that nothing was written.
-            Err(object_store::Error::AlreadyExists { source, .. }) => {
-                match unless_absent(self.wait(self.store.head(&name.into())))? {
-                    Some(_) => Ok(false),
-                    None => Err(StoreError::Failed(with_causes(&*source))),
+            Err(object_store::Error::AlreadyExists { source, .. }) => match self.place {
+                Place::Bucket(_) if !s3::is_failed_precondition(&*source) => {
+                    Err(StoreError::Failed(with_causes(&*source)))
                 }
-            }
+                _ => Ok(false),
+            },
             other => Ok(other.map(|_| true)?),
         }
     }

@@ -151,3 +151,9 @@ impl Retries {
 pub(super) fn is_missing_bucket(error: &object_store::Error) -> bool {
     error.to_string().contains("<Code>NoSuchBucket</Code>")
 }
+
+/// Whether the cause of an `AlreadyExists` shows that the file exists. A 409 does not: nothing was written.
+pub(super) fn is_failed_precondition(cause: &(dyn std::error::Error + 'static)) -> bool {
+    use object_store::Error::{NotModified, Precondition};
+    matches!(cause.downcast_ref(), Some(Precondition { .. } | NotModified { .. }))
+}

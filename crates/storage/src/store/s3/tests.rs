@@ -42,9 +42,7 @@ impl Request {
     fn fail(mut self, status: u16, code: &str) {
         let body = format!("<Error><Code>{code}</Code></Error>");
         self.begin(status, body.len());
-        if !self.head.starts_with("HEAD") {
-            self.socket.write_all(body.as_bytes()).unwrap();
-        }
+        self.socket.write_all(body.as_bytes()).unwrap();
     }
 }
 
@@ -84,11 +82,9 @@ fn an_upload_has_the_checksum_that_an_object_lock_requires_and_the_prefix_as_typ
 
 #[test]
 fn a_conflict_is_not_taken_for_a_file_that_exists() {
-    let server = serve(|mut request| match request.head.split_once(" /books/~ada/2027/") {
-        Some(("PUT", rest)) if rest.starts_with("old") => request.fail(412, "PreconditionFailed"),
-        Some(("PUT", _)) => request.fail(409, "ConditionalRequestConflict"),
-        Some((_, rest)) if rest.starts_with("old") => request.begin(200, 0),
-        _ => request.fail(404, "NoSuchKey"),
+    let server = serve(|request| match request.head.contains("/old ") {
+        true => request.fail(412, "PreconditionFailed"),
+        false => request.fail(409, "ConditionalRequestConflict"),
     });
     let store = store(server, Retries::Few, "30s");
     assert_eq!(store.put_new("old", "a".into()), Ok(false));
