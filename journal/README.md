@@ -61,6 +61,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Explaining](explaining.md): parallel replay, the proof of streams, traces without an index, and what-if.
 - [Signatures](signatures.md): a second chain, and gathering a majority's word for it.
 - [The shared store](shared-store.md): history in S3, off the request's path, and starting again from it.
+- [The tail by parts](tail-by-parts.md): why the latest batches in the shared store lie in a few merged files.
 
 ## The server
 
