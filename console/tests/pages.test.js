@@ -199,6 +199,18 @@ test("a dead letter is discarded, and a stalled task is mended and closed", asyn
       await dialog.waitFor({ state: "detached" });
     };
     await shows(page.getByRole("navigation"), "Incidents 2");
+
+    // Only a vouch makes a kernel refuse this way, so the first answer is made up.
+    const json = { code: "may_repeat", outcome: "refused", detail: "puppet/c perform stands" };
+    await page.route("**/resolve", (route) => route.fulfill({ status: 409, json }), { times: 1 });
+    await letters.getByRole("button", { name: "Retry" }).click();
+    const warning = page.getByRole("dialog");
+    await warning.getByRole("button", { name: "Retry" }).click();
+    await shows(warning, "perform stands");
+    await warning.getByRole("checkbox").check();
+    await warning.getByRole("button", { name: "Retry" }).click();
+    await shows(letters, /Repairs.*failed/s);
+
     await remedy(letters, "Discard", {});
     await shows(letters, "There are no dead letters");
     await remedy(stalled, "Make a call", {
@@ -213,6 +225,8 @@ test("a dead letter is discarded, and a stalled task is mended and closed", asyn
   assert.deepEqual((await cluster.crank(["read", "puppet/c", "peek", `["Count"]`])).result, ["5"]);
   const { logbook } = await cluster.crank(["logbook"]);
   assert(logbook.some((it) => it.command === "decide" && it.note === "ticket 41"));
+  const accepted = logbook.filter((it) => it.of.accept_repeat).map((it) => it.command);
+  assert.deepEqual(accepted, ["retry"]);
 });
 
 test("a paused vat is resumed, and an upgrade is rolled back", async () => {

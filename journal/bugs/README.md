@@ -46,6 +46,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [double-vouch-stalls-new-work](double-vouch-stalls-new-work.md): After a vouch for two kernels, new messages between them were given up.
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
+- [early-retry-pays-twice](early-retry-pays-twice.md): A repair that failed at once made the next one pay twice after a vouch or a restore.
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
 - [edited-profile-crashes-compiler](edited-profile-crashes-compiler.md): `cargo xtask build` crashed the compiler.
 - [empty-key-joins-calls](empty-key-joins-calls.md): An empty key made two calls one.
@@ -368,7 +369,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [early-retry-pays-twice](early-retry-pays-twice.md): A repair that failed at once made the next one pay twice after a vouch or a restore.
 - [hold-stalls-later-refusal](hold-stalls-later-refusal.md): After any hold, a plain refusal at a split actor stalled.
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.

@@ -26,8 +26,21 @@ Both were seen to fail without the fix.
 
 A reply has a new kind, and a stored incident has a count for each call.
 
-## Still open
+## An attempt that had only asked another actor
 
-An independent tester found that an attempt which has only asked another actor, and then fails, still counts (`early-retry-that-asks-pays-twice`). So the next one pays twice, and the first payment stays listed.
-The fix above was the attempt. To go further, a reply must say whether anything that the callee set off has called the outside, which none does. That was not built.
-`lost_tasks::nor_does_one_whose_first_attempt_has_only_asked_another_actor` is expected to fail.
+An independent check found that such an attempt still counts (`early-retry-that-asks-pays-twice`), so the next one paid twice. Two more cases have the same cause, a repair whose lineage is not the lost run's:
+the first retry after a vouch that had lost two, and a payment that an operator makes by hand for a lost call.
+
+The kernel now refuses each repair that it cannot show to be safe (`may_repeat` in `admin/remedy.rs`). The node then asks every kernel what the lost batches sent for that request, and puts that in the refusal.
+The operator goes on with `accept_repeat`.
+
+| Not built | Why |
+|---|---|
+| Give every attempt the lost run's lineage | A server outside may keep its refusal under the key, so the next attempt could never succeed |
+| Count attempts only in the keys of calls to the outside | Actors would be paid once, but the outside still twice |
+| Refuse only if some kernel lists a message that stands | Calls to the outside are never listed, nor are old messages, and a kernel may not have listed its own yet |
+
+The price is that the refusal is sometimes needless. Nothing dates a request, so in a cluster that has ever had a vouch, every incident with the code `callee_stalled` needs consent.
+One gap is left: a handler that turns its lost call's `stalled` into an error of its own leaves an ordinary stalled task, and calls made by hand for it need no consent.
+
+`lost_tasks::nor_does_one_*` has the three cases. `incidents::a_repair_that_may_repeat_a_lost_payment_shows_it_and_needs_consent` has real nodes and the command line.

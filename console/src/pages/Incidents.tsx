@@ -13,6 +13,11 @@ import { count, moment, named, plain, sentence } from "../words";
 import { checked } from "./form";
 
 const SHOWN = 25;
+const REPEAT = {
+  code: "may_repeat",
+  name: "accept_repeat",
+  label: "I have checked what stands, and accept that this may repeat it",
+};
 
 export function IncidentsPage() {
   const incidents = useIncidents();
@@ -90,10 +95,12 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
       verb={verb}
       title={`${verb}: incident ${nameOf(of)}`}
       done={again}
+      consent={REPEAT}
       send={async (fields, key) =>
         post(
           `/v1/kernels/${kernel}/incidents/${of.number}/resolve`,
-          `{"remedy":${json(fields)},"key":"${key}","note":${JSON.stringify(fields.note)}}`,
+          `{"remedy":${json(fields)},"key":"${key}","note":${JSON.stringify(fields.note)},` +
+            `"accept_repeat":${REPEAT.name in fields}}`,
         )
       }
     >

@@ -15,6 +15,8 @@ interface Props {
   /** The key stays the same if the user tries again. */
   send: (fields: Record<string, string>, key: string) => Promise<unknown>;
   done?: () => void;
+  /** A box that appears once the server has refused with this code, and must be ticked to go on. */
+  consent?: { code: string; name: string; label: string };
 }
 
 export function Order(props: Props) {
@@ -30,10 +32,12 @@ export function Order(props: Props) {
   return useMay(props.need) ? <button onClick={ask}>{props.verb}</button> : null;
 }
 
-function Dialog({ verb, title, children, send, done, closed }: Props & { closed: () => void }) {
+function Dialog(props: Props & { closed: () => void }) {
+  const { verb, title, children, send, done, consent, closed } = props;
   const dialog = useRef<HTMLDialogElement>(null);
   const [key] = useState(freshKey);
   const [state, setState] = useState<"open" | "sending" | Problem>("open");
+  const [needsConsent, setNeedsConsent] = useState(false);
   useLayoutEffect(() => {
     const [shown, gone] = [dialog.current!, new AbortController()];
     shown.showModal();
@@ -50,6 +54,7 @@ function Dialog({ verb, title, children, send, done, closed }: Props & { closed:
       done?.();
     } catch (problem) {
       setState(problem as Problem);
+      if ((problem as Problem).code === consent?.code) setNeedsConsent(true);
     }
   };
   return (
@@ -58,6 +63,12 @@ function Dialog({ verb, title, children, send, done, closed }: Props & { closed:
         <h2>{title}</h2>
         {children}
         {typeof state === "object" && <Trouble problem={state} />}
+        {consent && needsConsent && (
+          <label class="consent">
+            <input type="checkbox" name={consent.name} required />
+            <span>{consent.label}</span>
+          </label>
+        )}
         <div class="buttons">
           <button type="button" onClick={() => dialog.current!.close()}>
             Cancel

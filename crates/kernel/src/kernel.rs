@@ -96,6 +96,9 @@ impl Kernel {
             Query::DeadLetters { after } => {
                 Answer::DeadLetters(state.incidents.dead_letters(*after))
             }
+            Query::LostMessages(request) => {
+                Answer::Stalled(state.incidents.lost_messages(*request))
+            }
             Query::Stalled { after } => Answer::Stalled(state.incidents.stalled(*after)),
             Query::Recoveries => Answer::Recoveries(state.eras.recoveries.clone()),
             Query::Registry { after } => Answer::Registry {

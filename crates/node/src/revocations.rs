@@ -37,6 +37,7 @@ fn rests_on_a_token(operation: &Operation) -> bool {
                 | Query::Events(_)
                 | Query::DeadLetters { .. }
                 | Query::Stalled { .. }
+                | Query::LostMessages(_)
         ),
     }
 }

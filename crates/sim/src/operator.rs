@@ -194,7 +194,7 @@ impl Operator {
             _ => Remedy::Retry,
         };
         let key = self.chance.between(0..=u64::MAX);
-        Command::Resolve { incident: incident.number, key, remedy }
+        Command::Resolve { incident: incident.number, key, remedy, accept_repeat: true }
     }
 
     fn command(&mut self, time: Duration, kernel: KernelId, command: Command) {

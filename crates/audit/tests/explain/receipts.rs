@@ -28,7 +28,8 @@ fn decided(result: &[u8]) -> (Record, Finished) {
     cluster.perform(&a, &[Call(b, vec![Add(1)]), Panic]).stall();
     let Answer::Stalled(stalled) = cluster.query(0, &Query::Stalled { after: 0 }) else { panic!() };
     let remedy = Remedy::Decide(Outcome::Returned(result.to_vec().into()));
-    let decide = Command::Resolve { incident: stalled[0].number, key: 1, remedy };
+    let decide =
+        Command::Resolve { incident: stalled[0].number, key: 1, remedy, accept_repeat: false };
     cluster.submit_to(0, Input::Command(decide));
     cluster.drain();
     let ask = Query::Request(stalled[0].request.unwrap(), "exchange".into());

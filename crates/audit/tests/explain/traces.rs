@@ -144,7 +144,12 @@ fn a_trace_has_what_an_operator_sent_to_mend_its_dead_letters_and_stalled_tasks(
         // The first retry fails again.
         for key in 0..2 {
             (0..10 * SEGMENT).for_each(|_| cluster.step());
-            let retry = Command::Resolve { incident: open[0].number, key, remedy: Remedy::Retry };
+            let retry = Command::Resolve {
+                incident: open[0].number,
+                key,
+                remedy: Remedy::Retry,
+                accept_repeat: false,
+            };
             let ticket = cluster.submit_to(kernel, Input::Command(retry));
             assert_eq!(cluster.wait(ticket), Fate::Done);
             cluster.drain();
@@ -178,7 +183,7 @@ fn a_trace_has_the_repair_of_a_retry_that_stalled() {
             _ => panic!("not incidents"),
         };
         let before = trace_first(&cluster).deliveries.len();
-        let command = Command::Resolve { incident, key: 0, remedy };
+        let command = Command::Resolve { incident, key: 0, remedy, accept_repeat: false };
         let ticket = cluster.submit_to(1, Input::Command(command));
         assert_eq!(cluster.wait(ticket), Fate::Done);
         (0..SEGMENT).for_each(|_| cluster.step());
@@ -250,7 +255,7 @@ fn the_repair_of_what_lost_batches_sent_is_in_its_own_trace() {
         panic!("not incidents")
     };
     let remedy = Remedy::Call(open[0].invocation.clone().unwrap());
-    let repair = Command::Resolve { incident: open[0].number, key: 0, remedy };
+    let repair = Command::Resolve { incident: open[0].number, key: 0, remedy, accept_repeat: true };
     let ticket = cluster.submit_to(2, Input::Command(repair));
     assert_eq!(cluster.wait(ticket), Fate::Done);
     cluster.drain();

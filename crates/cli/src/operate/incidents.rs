@@ -19,11 +19,11 @@ pub enum Command {
     /// List the stalled tasks and the dead letters
     List(Kernels),
     /// Deliver a dead letter again, or make again a stalled task's undo calls that failed
-    Retry(Incident),
+    Retry(Repair),
     /// Make a call that a stalled task still owes, in the name of its actor
     Call {
         #[command(flatten)]
-        incident: Incident,
+        repair: Repair,
         #[arg(value_name = "TYPE/ID", value_parser = actor)]
         actor: ActorId,
         method: String,
@@ -64,23 +64,34 @@ pub struct Incident {
     remote: Remote,
 }
 
+#[derive(clap::Args)]
+pub struct Repair {
+    #[command(flatten)]
+    incident: Incident,
+    /// After a vouch or a restore: make the repair even if it may repeat what the lost batches did
+    #[arg(long)]
+    accept_repeat: bool,
+}
+
 impl Command {
     pub async fn run(self, report: Report) -> Result<()> {
         let (sent, closed) = ("is being repaired; the list shows how that ends", "is closed");
+        let accept_repeat = matches!(&self, Self::Retry(repair) | Self::Call { repair, .. } if repair.accept_repeat);
         let (incident, remedy, effect) = match self {
             Self::List(kernels) => return list(kernels, report).await,
-            Self::Retry(incident) => (incident, json!("retry"), sent),
-            Self::Call { incident, actor: ActorId { actor_type, id }, method, argument } => {
+            Self::Retry(repair) => (repair.incident, json!("retry"), sent),
+            Self::Call { repair, actor: ActorId { actor_type, id }, method, argument } => {
                 let call =
                     json!({"type": actor_type, "id": id, "method": method, "args": argument});
-                (incident, json!({"call": call}), sent)
+                (repair.incident, json!({"call": call}), sent)
             }
             Self::Succeed { incident, result } => (incident, json!({"succeed": result}), closed),
             Self::Fail { incident, reason } => (incident, json!({"fail": reason}), closed),
             Self::Discard(incident) => (incident, json!("discard"), closed),
         };
         let Incident { name: (kernel, number), key, why, remote } = incident;
-        let body = json!({"remedy": remedy, "key": key, "note": why.note});
+        let body =
+            json!({"remedy": remedy, "key": key, "accept_repeat": accept_repeat, "note": why.note});
         let path = format!("/v1/kernels/{kernel}/incidents/{number}/resolve");
         report.result(&remote.post(&path, &body).await?, format!("{kernel}:{number} {effect}"));
         Ok(())

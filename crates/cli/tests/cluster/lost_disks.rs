@@ -35,7 +35,7 @@ pub fn vouch(cluster: &mut Cluster, kernels: &str) -> Vec<Value> {
     report["kernels"].as_array().unwrap().iter().map(|it| it["recovery"].clone()).collect()
 }
 
-fn wait_until_shut(cluster: &mut Cluster, node: u64) {
+pub fn wait_until_shut(cluster: &mut Cluster, node: u64) {
     let is_shut =
         |cluster: &Cluster| replica(cluster, 0, node)?.reason?.starts_with("shut").then_some(());
     cluster.wait_for("the kernel to say that it is shut", is_shut).unwrap();

@@ -103,7 +103,16 @@ pub struct Incident {
     pub(crate) undos_written_for: Vec<ModuleTag>,
 }
 
+/// What the incidents of one request have in common, on every kernel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestTag(Account);
+
 impl Incident {
+    /// Names the request that has led to it.
+    pub fn request_tag(&self) -> RequestTag {
+        RequestTag(self.origin.account)
+    }
+
     /// About how much memory it takes.
     pub(crate) fn weight(&self) -> u64 {
         let repairs = self.repairs.iter().map(|repair| &repair.invocation);
@@ -261,6 +270,12 @@ impl Incidents {
         self.first_runs.range(keys).filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
     }
 
+    /// The first page of those incidents for all vats.
+    pub fn lost_messages(&self, RequestTag(account): RequestTag) -> Vec<Incident> {
+        let keys = self.first_runs.iter().filter(|key| key.0 == account);
+        page(keys.filter_map(|(.., number)| self.stalled.get(number)))
+    }
+
     /// The repairs that wait for their outcome, each with the vat that is to hear of it.
     pub fn open_repairs(&self) -> impl Iterator<Item = (Waiter, VatId)> {
         self.dead_letters.range(..).chain(self.stalled.range(..)).flat_map(|(&number, incident)| {
@@ -284,18 +299,17 @@ impl Incidents {
     }
 
     pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
-        page(&self.dead_letters, after)
+        page(self.dead_letters.range(after.saturating_add(1)..).map(|(_, letter)| letter))
     }
 
     pub fn stalled(&self, after: u64) -> Vec<Incident> {
-        page(&self.stalled, after)
+        page(self.stalled.range(after.saturating_add(1)..).map(|(_, task)| task))
     }
 }
 
-fn page(table: &Table<u64, Arc<Incident>>, after: u64) -> Vec<Incident> {
-    let incidents = table.range(after.saturating_add(1)..).take(LISTED_MAX);
+fn page<'a>(incidents: impl Iterator<Item = &'a Arc<Incident>>) -> Vec<Incident> {
     let (mut page, mut bytes) = (Vec::new(), 0);
-    for (_, incident) in incidents {
+    for incident in incidents.take(LISTED_MAX) {
         if bytes >= LISTED_BYTES_MAX {
             break;
         }

@@ -152,8 +152,9 @@ impl State {
                 self.mail.limit_vat(self.own(vat)?, *limit);
             }
             Command::Resolve { .. } if self.logbook.has(command) => return Ok(()),
-            Command::Resolve { incident, key, remedy } => {
-                decided = self.resolve(attempt, *incident, (*key, remedy), principal, work)?;
+            Command::Resolve { incident, key, remedy, accept_repeat } => {
+                let order = (*key, remedy, *accept_repeat);
+                decided = self.resolve(attempt, *incident, order, principal, work)?;
             }
             Command::AdoptRules { rules } if *rules <= self.head.version() => return Ok(()),
             Command::AdoptRules { rules } => {

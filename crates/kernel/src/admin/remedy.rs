@@ -5,7 +5,7 @@
 //! made in the name of the actor that failed to make it, and its outcome is noted on the incident. When
 //! the books balance, the operator closes the incident, and may tell its client how things ended.
 
-use crank_abi::Caller;
+use crank_abi::{Caller, FailureKind};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::incident::Kind;
@@ -57,7 +57,7 @@ impl State {
         &mut self,
         attempt: Attempt,
         number: u64,
-        (key, remedy): (u64, &Remedy),
+        (key, remedy, accept_repeat): (u64, &Remedy, bool),
         principal: &str,
         work: &mut Work,
     ) -> Result<Option<Decision>, Objection> {
@@ -104,6 +104,10 @@ impl State {
             target.map(|target| target.vat).map_err(Problem::unresolved)
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
+        let may_repeat = calls.iter().any(|call| self.may_repeat(kind, &incident, call));
+        let warning =
+            "this repair may do a second time what lost batches have done, such as a payment";
+        require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
 
         let stamp = Stamp::of_batch(work.seed);
         for (to, mut invocation) in vats.into_iter().zip(calls) {
@@ -140,6 +144,24 @@ impl State {
         }
         self.incidents.set(kind, number, Some(incident));
         Ok(None)
+    }
+
+    /// Whether a repair's call may repeat work of batches that a vouch or a restore has lost, without that being recognised.
+    fn may_repeat(&self, kind: Kind, incident: &Incident, call: &Invocation) -> bool {
+        let recovery = self.eras.recoveries.last();
+        // The lost batches may have held any number of repairs of an incident that was already open.
+        let was_open = recovery
+            .is_some_and(|it| incident.delivery.batch < it.batch && incident.time <= it.time);
+        // Whatever a loss cuts short ends as stalled.
+        let has_stalled = |it: &Repair| matches!(it.outcome, Some(Outcome::Stalled(_)));
+        let may_be_cut_short = (recovery.is_some() || !self.eras.peers.is_empty())
+            && (incident.failure.kind == FailureKind::Stalled
+                || incident.repairs.iter().any(has_stalled));
+        // What a run passes on is recognised only if that run has the lineage of the lost one.
+        let name = incident.name_of(kind, call);
+        let nth = incident.attempts.get(&name).map_or(1, |count| count + 1);
+        let is_recognised = incident.lost_run == Some(incident.lineage_of(name, nth));
+        was_open || (may_be_cut_short && !is_recognised)
     }
 
     /// The caller whose access to a message's method must be checked. A timer has none, and nor has its retry.

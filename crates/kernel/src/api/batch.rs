@@ -117,6 +117,8 @@ pub enum Command {
         key: u64,
         /// What to do.
         remedy: Remedy,
+        /// Whether to make a repair that would otherwise be refused as [`MayRepeat`](crate::Code::MayRepeat).
+        accept_repeat: bool,
     },
     /// Run under these rules, from this batch on. A replica that does not know them stops.
     AdoptRules {

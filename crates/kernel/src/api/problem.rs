@@ -57,6 +57,8 @@ pub enum Code {
     CursorExpired,
     /// A command was held up, and a later one about the same thing has taken effect.
     Overtaken,
+    /// A repair may do again what lost batches have done, and the operator has not accepted that.
+    MayRepeat,
 }
 
 impl Problem {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, BranchRead, BranchResults, Era, FeedPage, Fetch, Finished, Framing, Hash, Incident,
-    KernelId, LogbookEntry, Packet, Portrait, Problem, Recovery, RequestId, Revision, Since,
-    Standing, StreamPosition, Traffic, Version,
+    KernelId, LogbookEntry, Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision,
+    Since, Standing, StreamPosition, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -97,6 +97,8 @@ pub enum Query {
     },
     /// Nothing. A linearizable read of it proves that the leader still leads.
     Ping,
+    /// Which messages that lost batches sent for a request have left effects here? The answer is [`Answer::Stalled`].
+    LostMessages(RequestTag),
 }
 
 /// The answer to the [`Query`] of the same name.

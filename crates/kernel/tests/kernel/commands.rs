@@ -87,7 +87,8 @@ fn a_remedy_that_was_held_up_is_not_added_to_a_later_one() {
     let incident = cluster.incidents(0)[0].number;
     let (actor, argument) = (actor(&format!("puppet/{b}")), encode(&[Add(-1)]));
     let remedy = Remedy::Call(Invocation { actor, method: "perform".into(), argument });
-    let refund = |key| Command::Resolve { incident, key, remedy: remedy.clone() };
+    let refund =
+        |key| Command::Resolve { incident, key, remedy: remedy.clone(), accept_repeat: false };
     let early = given_now(&cluster, "early", refund(1));
     cluster.time.0 += 1_000;
     assert_eq!(cluster.direct(0, refund(2)), Fate::Done);

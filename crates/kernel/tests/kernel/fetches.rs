@@ -103,7 +103,7 @@ fn a_retry_that_is_given_again_after_a_kernel_went_back_calls_out_under_the_same
     let [first, again] = [1, 2].map(|others| {
         cluster.forget_after(0, saved);
         (0..others).for_each(|_| drop(cluster.tell("d", &[Step::Add(1)])));
-        cluster.resolve(&letter, crank_kernel::Remedy::Retry);
+        cluster.resolve_accepting_repeat(&letter, crank_kernel::Remedy::Retry);
         keys(&mut cluster, 1)
     });
     assert_eq!(first, again);
@@ -119,7 +119,10 @@ fn a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_
     cluster.drain();
     let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
     let retry = |cluster: &mut Cluster| {
-        assert_eq!(cluster.resolve(&letter, crank_kernel::Remedy::Retry), crate::fate::Fate::Done);
+        assert_eq!(
+            cluster.resolve_accepting_repeat(&letter, crank_kernel::Remedy::Retry),
+            crate::fate::Fate::Done
+        );
         cluster.drain();
     };
     let [first, again] = [0, 2].map(|too_early| {
@@ -242,7 +245,7 @@ fn a_call_may_be_a_repeat_if_lost_batches_may_have_retried_its_letter() {
     cluster.tell("a", &[Step::Add(-1)]);
     let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
     for is_repeat in [false, true] {
-        cluster.resolve(&letter, crank_kernel::Remedy::Retry);
+        cluster.resolve_accepting_repeat(&letter, crank_kernel::Remedy::Retry);
         cluster.run_until(|cluster| !open(cluster).is_empty());
         assert_eq!(open(&cluster)[0].may_be_repeat, is_repeat);
         cluster.lose(0, saved);

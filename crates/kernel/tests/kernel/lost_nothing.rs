@@ -208,7 +208,7 @@ fn a_message_is_listed_if_a_peer_has_another_under_its_number() {
         cluster.drain();
         assert_eq!(cluster.incidents(1).len(), sent);
         let [letter] = cluster.incidents(0).try_into().expect("the payment is gone unlisted");
-        cluster.resolve(&letter, Remedy::Retry);
+        cluster.resolve_accepting_repeat(&letter, Remedy::Retry);
         cluster.drain();
         assert_eq!(cluster.count(&b), 100 + sent as i64);
     }

@@ -58,11 +58,11 @@ fn a_repair_does_not_take_the_reply_to_a_lost_one() {
         Remedy::Call(Invocation { actor, method, argument: encode(&script) })
     };
     let survives = cluster.batch(0);
-    cluster.resolve(&incident, repair(&b, &[Sleep(1_000), Count]));
+    cluster.resolve_accepting_repeat(&incident, repair(&b, &[Sleep(1_000), Count]));
     cluster.drain();
     cluster.lose(0, survives);
     cluster.drain();
-    cluster.resolve(&incident, repair(&c, &[Sleep(5_000), Refuse]));
+    cluster.resolve_accepting_repeat(&incident, repair(&c, &[Sleep(5_000), Refuse]));
     cluster.drain();
     cluster.pass_time(1_000);
     assert_eq!(cluster.incidents(0)[0].repairs[0].outcome, None, "the repair is still under way");

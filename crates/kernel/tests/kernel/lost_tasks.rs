@@ -1,6 +1,6 @@
 //! A task that only waited while its kernel lost batches goes on, and one that may have gone on otherwise does not.
 
-use crank_kernel::{Command, Finished, Incident, KernelId, Outcome, Remedy};
+use crank_kernel::{Answer, Code, Command, Finished, Incident, KernelId, Outcome, Query, Remedy};
 use probe_actors::Step::{self, Add, Call, Count, Join, Refuse, Send, Sleep, Undo, Within};
 use rand::RngExt;
 
@@ -183,7 +183,6 @@ fn nor_does_one_whose_first_attempt_fails_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")]
 fn nor_does_one_whose_first_attempt_has_only_asked_another_actor() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     let guard = cluster.id_on(1, "puppet", "guard");
@@ -196,12 +195,67 @@ fn nor_does_one_whose_first_attempt_has_only_asked_another_actor() {
     cluster.lose(1, survives);
     cluster.drain();
     let incident = cluster.all_incidents().remove(0);
+    let again = Remedy::Call(incident.invocation.clone().unwrap());
     for _attempt in 0..2 {
-        cluster.resolve(&incident, Remedy::Call(incident.invocation.clone().unwrap()));
+        cluster.resolve(&incident, again.clone());
         cluster.drain();
         cluster.tell(&guard, &[Add(-1)]);
     }
     assert_eq!(cluster.count(&c), 5, "it was paid twice");
+    assert_needs_consent(cluster, &c, &incident, again);
+}
+
+/// The repair would pay `payee` a second time. It must be refused until the operator accepts that, and the first payment be found.
+#[track_caller]
+fn assert_needs_consent(mut cluster: Cluster, payee: &str, incident: &Incident, remedy: Remedy) {
+    let fate = cluster.resolve(incident, remedy.clone());
+    cluster.drain();
+    assert_eq!(cluster.count(payee), 5, "it was paid twice");
+    assert_eq!(fate.refusal().code, Code::MayRepeat);
+    let Answer::Stalled(stands) = cluster.query(2, &Query::LostMessages(incident.request_tag()))
+    else {
+        panic!()
+    };
+    assert!(stands.iter().map(|it| &it.invocation.as_ref().unwrap().actor.id).eq([payee]));
+
+    assert_eq!(cluster.resolve_accepting_repeat(incident, remedy), Fate::Done);
+    cluster.drain();
+    assert_eq!(cluster.count(payee), 10);
+    cluster.assert_replays(5);
+}
+
+#[test]
+fn nor_does_one_whose_first_two_retries_were_lost() {
+    let (mut cluster, [_, b, c]) = stage(Calm, 0);
+    let guard = cluster.id_on(1, "puppet", "guard");
+    cluster.tell(&guard, &[Add(1)]);
+    let ask = Call(guard.clone(), vec![Add(i64::MAX), Add(-i64::MAX)]);
+    cluster.tell(&b, &[Send(b.clone(), vec![ask, Call(c.clone(), vec![Add(5)])])]);
+    cluster.drain();
+    let ([letter], survives) = (cluster.incidents(1).try_into().unwrap(), cluster.batch(1));
+    for _attempt in 0..2 {
+        cluster.resolve(&letter, Remedy::Retry);
+        cluster.drain();
+        cluster.tell(&guard, &[Add(-1)]);
+    }
+    // This stands too, but belongs to another request.
+    cluster.tell(&b, &[Call(cluster.id_on(2, "puppet", "other"), vec![Add(1)])]);
+    cluster.lose(1, survives);
+    cluster.drain();
+    cluster.tell(&guard, &[Add(-1)]);
+    assert_needs_consent(cluster, &c, &letter, Remedy::Retry);
+}
+
+#[test]
+fn nor_does_one_who_makes_the_lost_calls_payment_by_hand() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let survives = cluster.batch(1);
+    cluster.tell(&a, &[Call(b, vec![Call(c.clone(), vec![Add(5)])])]);
+    cluster.drain();
+    cluster.lose(1, survives);
+    cluster.drain();
+    let [lost, payment] = cluster.all_incidents().try_into().unwrap();
+    assert_needs_consent(cluster, &c, &lost, Remedy::Call(payment.invocation.unwrap()));
 }
 
 #[test]

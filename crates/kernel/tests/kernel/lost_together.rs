@@ -187,7 +187,7 @@ fn the_undo_of_a_request_that_was_given_up_can_be_made_by_an_operator() {
     assert_eq!((scene.count(1), scene.count(2)), (130, 1));
     let incidents = scene.cluster.incidents(0);
     let incident = incidents.iter().find(|it| !it.undos.is_empty()).unwrap();
-    scene.cluster.resolve(incident, Remedy::Call(incident.undos[0].clone()));
+    scene.cluster.resolve_accepting_repeat(incident, Remedy::Call(incident.undos[0].clone()));
     scene.cluster.drain();
     assert_eq!(scene.count(1), 30);
 }

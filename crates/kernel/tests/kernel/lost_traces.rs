@@ -300,7 +300,7 @@ fn a_message_that_never_left_is_not_listed_again_when_its_peer_loses_batches() {
     for incident in cluster.incidents(0) {
         let is_gone = incident.failure.message.contains("what it did there is gone");
         let call = incident.invocation.clone().filter(|_| is_gone);
-        cluster.resolve(&incident, call.map_or(Remedy::Retry, Remedy::Call));
+        cluster.resolve_accepting_repeat(&incident, call.map_or(Remedy::Retry, Remedy::Call));
     }
     cluster.drain();
     assert_eq!((cluster.count(&a), cluster.count(&b)), (-100, 100));

@@ -41,8 +41,20 @@ impl Cluster {
     }
 
     pub fn resolve(&mut self, incident: &Incident, remedy: Remedy) -> Fate {
+        self.resolve_with(incident, remedy, false)
+    }
+
+    /// The same, for a repair that may repeat what lost batches did.
+    pub fn resolve_accepting_repeat(&mut self, incident: &Incident, remedy: Remedy) -> Fate {
+        self.resolve_with(incident, remedy, true)
+    }
+
+    fn resolve_with(&mut self, incident: &Incident, remedy: Remedy, accept_repeat: bool) -> Fate {
         let (kernel, key) = (incident.delivery.kernel.0 as usize, self.random.random());
-        self.direct(kernel, Command::Resolve { incident: incident.number, key, remedy })
+        self.direct(
+            kernel,
+            Command::Resolve { incident: incident.number, key, remedy, accept_repeat },
+        )
     }
 
     /// The stalled tasks and then the dead letters.
@@ -82,7 +94,12 @@ impl Cluster {
             }
             (choice @ 3..7, _, Some(incident)) => {
                 let remedy = if choice == 3 { Remedy::Discard } else { Remedy::Retry };
-                Command::Resolve { incident: incident.number, key: self.random.random(), remedy }
+                Command::Resolve {
+                    incident: incident.number,
+                    key: self.random.random(),
+                    remedy,
+                    accept_repeat: true,
+                }
             }
             _ => Command::AdoptRules { rules: 2 },
         };

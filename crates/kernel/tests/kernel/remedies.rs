@@ -49,7 +49,12 @@ fn a_dead_letter_is_retried_in_its_senders_name_until_it_is_delivered_once() {
     assert!(matches!(repair.outcome, Some(Outcome::Failed(_))) && repair.principal == "olga");
 
     cluster.tell(&b, &[Add(-1)]);
-    let retry = Command::Resolve { incident: letter.number, key: 7, remedy: Remedy::Retry };
+    let retry = Command::Resolve {
+        incident: letter.number,
+        key: 7,
+        remedy: Remedy::Retry,
+        accept_repeat: false,
+    };
     for _copy in 0..2 {
         assert_eq!(cluster.direct(1, retry.clone()), Fate::Done);
         cluster.drain();
@@ -90,7 +95,7 @@ fn a_repairs_key_outlasts_its_entry_in_the_logbook() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     cluster.perform(&a, &[Add(1), Sleep(1), Panic]).stall();
     let (incident, remedy) = (only(&mut cluster, 0).number, Remedy::Call(perform(&b, &[Add(100)])));
-    let refund = Command::Resolve { incident, key: 7, remedy };
+    let refund = Command::Resolve { incident, key: 7, remedy, accept_repeat: false };
     assert_eq!(cluster.direct(0, refund.clone()), Fate::Done);
     (0..1_000).for_each(|_| cluster.pull(&format!("puppet/{a}"), |it| Command::LimitVat(it, None)));
     assert_eq!(cluster.direct(0, refund), Fate::Done);

@@ -189,6 +189,7 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
         Code::CursorExpired => (StatusCode::GONE, "cursor_expired"),
         Code::Conflict => (StatusCode::CONFLICT, "conflict"),
         Code::Overtaken => (StatusCode::CONFLICT, "overtaken"),
+        Code::MayRepeat => (StatusCode::CONFLICT, "may_repeat"),
         Code::Timeout => (StatusCode::SERVICE_UNAVAILABLE, "timeout"),
     }
 }

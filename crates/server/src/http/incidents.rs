@@ -9,19 +9,26 @@ use axum::extract::{self, Path, State};
 use bytes::Bytes;
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    ActorId, Answer, Command, Hash, Incident, Invocation, OpenHold, Outcome, ParkedVat, Query,
-    Remedy, Repair, Vat,
+    ActorId, Answer, Code, Command, Hash, Incident, Invocation, KernelId, OpenHold, Outcome,
+    ParkedVat, Problem, Query, Remedy, Repair, Vat,
 };
+use crank_node::Reply;
 use crank_trust::Need;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
+use super::answer::turned_away;
 use super::directives::{Answered, InKernel, as_json, at_batch, describe_outcome, noted};
 use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object, text};
 use super::{Author, Door, Shared};
 use crank_json::{Argument, write_json};
+
+/// How many standing messages a refused repair names, and how much of each one's argument.
+const STANDING_SHOWN_MAX: usize = 10;
+const ARGUMENT_SHOWN_BYTES_MAX: usize = 200;
 
 /// An object whose members are kept as text. As trees of values, arguments would take thirty times their size.
 type Members = BTreeMap<&'static str, Box<RawValue>>;
@@ -41,6 +48,8 @@ struct Resolution {
     remedy: Wanted,
     /// The same key again changes nothing.
     key: Option<String>,
+    #[serde(default)]
+    accept_repeat: bool,
     #[serde(default)]
     note: String,
 }
@@ -72,6 +81,8 @@ pub fn routes() -> Vec<Route> {
         object(json!({"succeed": {}})),
         object(json!({"fail": text()})),
     ]);
+    let resolution =
+        json!({"remedy": {"anyOf": remedies}, "key": text(), "accept_repeat": {"type": "boolean"}});
     vec![
         Route::get("/v1/kernels/{kernel}/dead-letters", Need::Watch, dead_letters)
             .named("deadLetters", "Failures that had no caller to hear of them")
@@ -86,7 +97,7 @@ pub fn routes() -> Vec<Route> {
             .parameter(
                 json!({"name": "incident", "in": "path", "required": true, "schema": number()}),
             )
-            .takes(noted(json!({"remedy": {"anyOf": remedies}, "key": text()}), &["remedy"]))
+            .takes(noted(resolution, &["remedy"]))
             .answers("It is closed, or its repairs are on their way.", at_batch(json!({}))),
         Route::get("/v1/kernels/{kernel}/parked", Need::Watch, parked)
             .named("parked", "Vats that get no cranks, because they have sent far too much")
@@ -119,7 +130,7 @@ async fn resolve(
     target: Result<Path<(u32, u64)>, PathRejection>,
     body: Body,
 ) -> Answered {
-    let Resolution { remedy, key, note } = door.read_json(body).await?;
+    let Resolution { remedy, key, accept_repeat, note } = door.read_json(body).await?;
     let Path((kernel, incident)) = target?;
     if matches!(remedy, Wanted::Call { .. }) {
         // It may be any method of any actor, and passes the app's own checks: as good as deploying code.
@@ -130,8 +141,78 @@ async fn resolve(
     }
     let Hash(key) = Hash::of(key.unwrap_or_else(|| json!(by.key).to_string()).as_bytes());
     let key = u64::from_le_bytes(*key.first_chunk().expect("a hash has 32 bytes"));
-    let command = Command::Resolve { incident, key, remedy: remedy.try_into()? };
-    door.carry_out(door.kernel_numbered(kernel)?, (&by, &note), command).await
+    let command = Command::Resolve { incident, key, remedy: remedy.try_into()?, accept_repeat };
+    let kernel = door.kernel_numbered(kernel)?;
+    match door.direct(kernel, (&by, &note), command).await {
+        Ok(batch) => Ok(Json(json!({"kernel": kernel, "batch": batch}))),
+        Err(Reply::Refused(Problem { code: Code::MayRepeat, detail })) => {
+            let detail = format!(
+                "{detail}. {} Calls to the outside leave no trace here, so compare the outside's \
+                 records. To make the repair all the same, send it again with `accept_repeat` \
+                 (`--accept-repeat`)",
+                describe_what_stands(&door, kernel, incident).await?
+            );
+            Err(Problem::new(Code::MayRepeat, detail).into())
+        }
+        Err(other) => Err(turned_away(other)),
+    }
+}
+
+/// Asks every kernel which messages that lost batches sent for an incident's request have left effects.
+async fn describe_what_stands(
+    door: &Door,
+    kernel: KernelId,
+    number: u64,
+) -> Result<String, ApiError> {
+    let request = find_incident(door, kernel, number).await?.request_tag();
+    let kernels = 0..door.settings.kernel.kernels;
+    let ask = |kernel| door.ask(KernelId(kernel), Query::LostMessages(request));
+    let (mut found, mut silent) = (Vec::new(), Vec::new());
+    for (kernel, answer) in kernels.clone().zip(join_all(kernels.map(ask)).await) {
+        match answer {
+            Ok((Answer::Stalled(all), _)) => found.extend(all.iter().filter_map(summarise)),
+            _ => silent.push(kernel.to_string()),
+        }
+    }
+    let mut words = match found.len() {
+        0 => "No open incident lists a message that they sent for this request.".to_owned(),
+        count => {
+            found.truncate(STANDING_SHOWN_MAX);
+            found
+                .extend((count > found.len()).then(|| format!("and {} more", count - found.len())));
+            format!("What they sent for this request still stands: {}.", found.join("; "))
+        }
+    };
+    if !silent.is_empty() {
+        words +=
+            &format!(" These kernels did not answer, and may have more: {}.", silent.join(", "));
+    }
+    Ok(words)
+}
+
+async fn find_incident(door: &Door, kernel: KernelId, number: u64) -> Result<Incident, ApiError> {
+    let after = number.saturating_sub(1);
+    for query in [Query::Stalled { after }, Query::DeadLetters { after }] {
+        if let (Answer::Stalled(page) | Answer::DeadLetters(page), _) =
+            door.ask(kernel, query).await?
+            && let Some(incident) = page.into_iter().find(|it| it.number == number)
+        {
+            return Ok(incident);
+        }
+    }
+    let detail = format!("kernel {kernel} has no open incident {number}");
+    Err(Problem::new(Code::UnknownIncident, detail).into())
+}
+
+/// An incident's message and name, in one short line.
+fn summarise(incident: &Incident) -> Option<String> {
+    let Invocation { actor, method, argument } = incident.invocation.as_ref()?;
+    let mut args = as_json(argument).map(|args| args.to_string()).unwrap_or_default();
+    if args.len() > ARGUMENT_SHOWN_BYTES_MAX {
+        args.replace_range(args.floor_char_boundary(ARGUMENT_SHOWN_BYTES_MAX).., "...");
+    }
+    let (kernel, number) = (incident.delivery.kernel, incident.number);
+    Some(format!("{actor} {method} {args} (incident {kernel}:{number})"))
 }
 
 async fn list(door: &Door, kernel: u32, query: Query) -> Listed {

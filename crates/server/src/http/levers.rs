@@ -242,11 +242,15 @@ fn describe_entry(LogbookEntry { attempt, time, principal, note, command }: Logb
         }
         Command::LimitVat(vat, backlog) => ("limit", json!({"vat": vat.name, "backlog": backlog})),
         Command::AdoptRules { rules } => ("adopt_rules", json!({"rules": rules})),
-        Command::Resolve { incident, remedy, .. } => match remedy {
-            Remedy::Retry => ("retry", json!({"incident": incident})),
+        Command::Resolve { incident, remedy, accept_repeat, .. } => match remedy {
+            Remedy::Retry => {
+                ("retry", json!({"incident": incident, "accept_repeat": accept_repeat}))
+            }
             Remedy::Discard => ("discard", json!({"incident": incident})),
             Remedy::Call(call) => {
-                ("call", json!({"incident": incident, "invocation": describe_invocation(&call)}))
+                let call = describe_invocation(&call);
+                let of = json!({"incident": incident, "invocation": call, "accept_repeat": accept_repeat});
+                ("call", of)
             }
             Remedy::Decide(outcome) => {
                 ("decide", json!({"incident": incident, "ended": describe_outcome(&outcome)}))
