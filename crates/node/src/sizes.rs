@@ -61,8 +61,12 @@ const HEADROOM_BYTES: usize = 64 << 10;
 /// A call, or a message between actors: a sender, a key, a receiver, a method and a value.
 const CALL_BYTES_MAX: usize = VALUE_BYTES_MAX + 8 * NAME_BYTES_MAX;
 
+/// The undos that a reply or a forward carries.
+const UNDOS_BYTES_MAX: usize = VALUE_BYTES_MAX;
+
 /// The largest input that no client sends.
-pub const PACKET_INPUT_BYTES_MAX: usize = PACKET_BYTES_MAX + CALL_BYTES_MAX + HEADROOM_BYTES;
+pub const PACKET_INPUT_BYTES_MAX: usize =
+    PACKET_BYTES_MAX + CALL_BYTES_MAX + UNDOS_BYTES_MAX + HEADROOM_BYTES;
 
 /// The largest encoded batch. The packet that fills a batch may still be followed by one client's input.
 const ENTRY_BYTES_MAX: usize =

@@ -14,6 +14,7 @@ use crate::call::milliseconds;
 use crate::encoding::{check_parts, encode, with_untagged};
 use crate::question::{Question, Tag};
 use crate::task::Reply;
+use crate::undo::{self, RemovedUndo};
 use crate::{
     Actor, Call, Data, Escrow, Fetch, Result, Splits, crank, escrow, host, isolation, root,
 };
@@ -143,19 +144,33 @@ impl<A: Actor> Context<A> {
         }
         call
     }
+}
 
-    /// Registers a call to be made should this handler fail.
+/// # Undoing
+impl<A: Actor> Context<A> {
+    /// Names the method of this actor that takes back the current step's changes to its fields and rows:
+    /// `ctx.undo_by(ctx.me().refund(amount))`. It is called if this handler fails in a later crank, or one of its callers does.
     ///
-    /// Register it beside a change to our own state, or just after a call has succeeded. It is sent
-    /// whatever becomes of later calls, so for a call that is still to be made use [`Call::undo_with`].
-    pub fn undo<T>(self, undo: Call<T>) {
-        undo.into_message().tell(Tag::Undo);
+    /// A step is a method that has `&mut self`, a constructor, or the closure of [`with`](Self::with). Anywhere else this panics.
+    pub fn undo_by<T>(self, undo: Call<T>) {
+        undo::register(undo.into_message());
     }
 
-    /// Forgets every undo. Should the handler fail in a later crank, it stalls, for an operator.
-    pub fn point_of_no_return(self) {
-        Question::new(Tag::ClearUndo).tell();
+    /// Makes changes that may stay if the request fails, which is then `failed` and not `stalled`:
+    /// `ctx.keep_on_failure(|| ctx.emit("tried", &order))`.
+    ///
+    /// Fields are stored when their step ends, so to keep those, put a whole [`with`](Self::with) inside.
+    pub fn keep_on_failure<R>(self, change: impl FnOnce() -> R) -> R {
+        undo::waive(change)
     }
+
+    /// Drops this handler's undos, also those to come. Should it or a caller fail in a later crank, the request stalls.
+    pub fn point_of_no_return(self) {
+        Question::new(Tag::NoReturn).tell();
+    }
+
+    #[doc(hidden)]
+    pub fn undo(self, _: impl RemovedUndo) {}
 }
 
 /// # Time

@@ -53,6 +53,7 @@ pub fn begin(scene: &Scene<'static>, caller: Option<crank_abi::Caller<'static>>)
 
 /// Lets go of every reference into the entry.
 pub fn end() {
+    crate::undo::end_crank();
     with(|crank| {
         let kept = crank.kept.take().or_else(|| crank.stamped.map(Caller::from));
         *crank = Crank { kept, ..BETWEEN_CRANKS };

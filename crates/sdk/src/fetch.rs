@@ -10,7 +10,9 @@ use serde::de::DeserializeOwned;
 
 use crate::call::{Message, milliseconds};
 use crate::encoding::{decode, encode};
+use crate::question::Tag;
 use crate::task::Reply;
+use crate::undo::RemovedUndo;
 use crate::{Branch, Call, Error, FailureKind, Result, cbor};
 
 /// A request that is written but not yet sent. Await it for the [`Response`], whatever its status.
@@ -69,10 +71,15 @@ impl Fetch {
         self
     }
 
-    /// Names the call that takes this request back, as [`Call::undo_with`] does: usually one to a method of this
-    /// actor that makes the opposite request. It is sent only if this request may have been carried out.
-    pub fn undo_with<U>(self, undo: Call<U>) -> Self {
+    /// Names the method of this actor that takes the request back, should this handler or one of its callers fail.
+    /// It is called only if the request may have been carried out.
+    pub fn undo_by<U>(self, undo: Call<U>) -> Self {
         Self { undo: Some(undo.into_message()), ..self }
+    }
+
+    #[doc(hidden)]
+    pub fn undo_with(self, _: impl RemovedUndo) -> Self {
+        self
     }
 }
 
@@ -95,7 +102,7 @@ impl Future for Fetching {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         if let Some(fetch) = self.unsent.take() {
             self.reply = Some(Reply::to(&Ask::Fetch(&encode(&fetch.request))));
-            fetch.undo.into_iter().for_each(Message::attach_as_undo);
+            fetch.undo.into_iter().for_each(|undo| undo.tell(Tag::AttachUndo));
         }
         let reply = self.reply.as_mut().expect("the request was already answered");
         let answer = ready!(Pin::new(reply).poll(context));

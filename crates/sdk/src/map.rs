@@ -52,6 +52,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
             "this actor was destroyed: to begin it anew, use `ctx.with` after `ctx.destroy`"
         );
         Encoded::of(value).checked("row");
+        crate::undo::note_write();
         question::put(N::NAME, key, Some(value));
     }
 
@@ -60,6 +61,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
+        crate::undo::note_write();
         question::put::<V>(N::NAME, key, None);
     }
 

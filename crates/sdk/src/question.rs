@@ -37,13 +37,15 @@ pub enum Tag {
     Send = 5,
     Call = 6,
     Undo = 8,
-    ClearUndo = 9,
+    NoReturn = 9,
     Random = 12,
     Return = 15,
     Forward = 16,
     Together = 18,
     AttachUndo = 20,
     Locate = 23,
+    Step = 32,
+    Waive = 33,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.
@@ -257,7 +259,9 @@ mod tests {
                 (written(Tag::Call, call), Ask::Call { message, timeout_ms }),
                 (written(Tag::Call, plain_call), Ask::Call { message, timeout_ms: None }),
                 (written(Tag::Undo, envelope), Ask::Undo(message)),
-                (Question::new(Tag::ClearUndo), Ask::ClearUndo),
+                (Question::new(Tag::NoReturn), Ask::NoReturn),
+                (Question::new(Tag::Step), Ask::Step),
+                (written(Tag::Waive, |it| it.flag(true)), Ask::Waive(true)),
                 (Question::new(Tag::Random), Ask::Random),
                 (written(Tag::Return, |it| it.value(long)), Ask::Return(value)),
                 (written(Tag::Forward, envelope), Ask::Forward(message)),

@@ -1,7 +1,7 @@
 //! Workloads for an app whose requests fail midway, and whose next version changes what its messages mean.
 //!
-//! Tidewater writes no undo, and its versions send the same messages. So it cannot show an undo that is taken for
-//! another's, nor a message that runs on the wrong version after a rollback. The app is in `tests/sagas`.
+//! Tidewater writes no undo, and its versions send the same messages. So it cannot show an undo that is lost or sent
+//! wrongly, nor a message that runs on the wrong version after a rollback. The app is in `tests/sagas`.
 
 use std::collections::BTreeMap;
 
@@ -106,23 +106,20 @@ impl Workload for Spending {
 
 /// No two sets of a script's entries have the same sum, with or without their fees.
 fn step(chance: &mut Chance, place: u64, is_plain: bool) -> Value {
-    let crossed = json!({"Crossed": {"call_first": chance.one_in(2)}});
-    let forms =
-        [json!("Attached"), json!("UndoBefore"), json!("UndoAfter"), json!("OneWay"), crossed];
+    let forms = ["Call", "Nested", "Forwarded", "Joined", "OneWay"];
     let form = chance.pick(&forms[..if is_plain { 4 } else { 5 }]);
-    let mut time = |is_due| if is_due || chance.one_in(2) { chance.scale(1..=2_000) } else { 0 };
-    // The pause commits a plain step's undo, before the next step writes one that could be taken for it.
-    let (delay_ms, pause_ms) = (time(false), time(is_plain));
+    let mut time = || if chance.one_in(2) { chance.scale(1..=2_000) } else { 0 };
+    let (delay_ms, pause_ms) = (time(), time());
     json!({
         "account": chance.pick(&ACCOUNTS), "amount": 64u64 << (2 * place), "delay_ms": delay_ms, "pause_ms": pause_ms,
         "is_refused": form != "OneWay" && chance.one_in(6), "form": form,
     })
 }
 
-/// Whether no undo in a script can be taken for another's, so that it must not stall.
+/// Whether every entry of a script can be undone, so that it must not stall.
 fn is_plain(script: &Value) -> bool {
     let mut steps = script["steps"].as_array().into_iter().flatten();
-    steps.all(|step| step["form"].is_string() && step["pause_ms"] != 0)
+    steps.all(|step| step["form"] != "OneWay")
 }
 
 fn saga(chance: &mut Chance) -> String {

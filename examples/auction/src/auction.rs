@@ -119,11 +119,10 @@ impl Auction {
     }
 }
 
-/// Has a bid's money held. Should the handler then fail, the kernel has it released.
+/// Has a bid's money held. Should the handler then fail, the wallet's undo releases it.
 async fn back(ctx: Context<Auction>, bid: Bid) -> Result<Backed> {
     let hold = format!("{}-{:x}", ctx.id(), ctx.random());
     let wallet = ctx.actor::<Wallet>(&bid.bidder);
-    let release = wallet.release(hold.clone());
-    wallet.hold(Hold { name: hold.clone(), amount: bid.amount }).undo_with(release).await?;
+    wallet.hold(Hold { name: hold.clone(), amount: bid.amount }).await?;
     Ok(Backed { bid, hold })
 }

@@ -34,9 +34,11 @@ impl Order {
     #[public]
     #[overlapping]
     async fn place(ctx: Context<Self>, Purchase { sale, count }: Purchase) -> Result<Status> {
-        let before = ctx.with(|order| std::mem::replace(&mut order.status, Status::Waiting))?;
+        let before = ctx.with(|order| {
+            ctx.undo_by(ctx.me().reset());
+            std::mem::replace(&mut order.status, Status::Waiting)
+        })?;
         ensure!(before == Status::New, "order {} has been placed already", ctx.id());
-        ctx.undo(ctx.me().reset());
 
         let is_bought = ctx.nearest::<Sale>(&sale).take(count).await?;
         let status = if is_bought { Status::Bought } else { Status::SoldOut };

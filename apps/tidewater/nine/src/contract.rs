@@ -172,7 +172,7 @@ struct Side<'a> {
 
 impl Side<'_> {
     fn hold(&self, leg: Leg) -> Call<()> {
-        self.firm.hold(Hold { ticket: self.ticket, leg }).undo_with(self.release())
+        self.firm.hold(Hold { ticket: self.ticket, leg })
     }
 
     fn commit(&self) -> Call<()> {

@@ -51,8 +51,7 @@ pub struct Balance {
     pub notices_out_of_order: u64,
 }
 
-/// Names a hold among those of one contract. The contract picks it, so that it can write the
-/// hold's undo before it has heard back.
+/// Names a hold among those of one contract. The contract picks it.
 pub type Ticket = u64;
 
 /// One firm's side of a trade: how its cash and its shares of one symbol are to change.
@@ -117,8 +116,10 @@ impl Firm {
         shares.hold(leg.shares).map_err(|refusal| refuse(refusal, &leg.symbol))?;
         self.set_shares(&leg.symbol, shares);
 
-        self.holds.insert(&(ctx.caller().id_of::<Contract>()?, ticket), &leg);
+        let key = (ctx.caller().id_of::<Contract>()?, ticket);
+        self.holds.insert(&key, &leg);
         self.open_holds += 1;
+        ctx.undo_by(ctx.me().cancel(key));
         Ok(())
     }
 
@@ -130,12 +131,17 @@ impl Firm {
         Ok(())
     }
 
-    /// Frees what a hold set aside. It is the hold's undo, and may follow a release that has already
-    /// succeeded, so it does nothing if there is no hold.
+    /// Frees what a hold set aside.
     #[internal(Contract)]
     fn release(&mut self, ctx: Context<Self>, ticket: Ticket) -> Result<()> {
         self.close_hold(&(ctx.caller().id_of::<Contract>()?, ticket), Account::release);
         Ok(())
+    }
+
+    /// A hold's undo. It may follow a release that has already succeeded, so it does nothing if there is no hold.
+    #[internal(Firm)]
+    fn cancel(&mut self, key: (String, Ticket)) {
+        self.close_hold(&key, Account::release);
     }
 
     /// Counts a notice, after working for as long as it asks.

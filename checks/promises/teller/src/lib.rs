@@ -61,12 +61,12 @@ impl Teller {
     #[public]
     #[overlapping]
     async fn run(ctx: Context<Self>, plan: Plan) -> Result<()> {
-        ctx.with(|teller| teller.count(&plan.tag, 1, 0))?;
-        ctx.undo(ctx.me().revert(Plan { parts: Vec::new(), ..plan.clone() }));
+        ctx.with(|teller| {
+            teller.count(&plan.tag, 1, 0);
+            ctx.undo_by(ctx.me().revert(plan.tag));
+        })?;
         let calls = plan.parts.into_iter().map(|Part { to, timeout_ms, plan }| {
-            let other = ctx.actor::<Teller>(&to);
-            let call = other.run(plan.clone()).timeout(Duration::from_millis(timeout_ms));
-            call.undo_with(other.revert(plan))
+            ctx.actor::<Teller>(&to).run(plan).timeout(Duration::from_millis(timeout_ms))
         });
         for reply in join_all(calls).await {
             reply?;
@@ -78,15 +78,10 @@ impl Teller {
         Ok(())
     }
 
-    /// Undoes a plan that has succeeded.
+    /// Undoes one step.
     #[internal(Teller)]
-    #[overlapping]
-    async fn revert(ctx: Context<Self>, plan: Plan) -> Result<()> {
-        ctx.with(|teller| teller.count(&plan.tag, 0, 1))?;
-        for part in plan.parts {
-            ctx.actor::<Teller>(&part.to).revert(part.plan).await?;
-        }
-        Ok(())
+    fn revert(&mut self, tag: String) {
+        self.count(&tag, 0, 1);
     }
 
     /// Sleeps, and then runs a plan.

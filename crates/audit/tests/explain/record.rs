@@ -165,7 +165,7 @@ fn script(cluster: &mut Cluster, depth: u32) -> Vec<Step> {
             14 => Join(vec![(id.clone(), vec![Add(1)]), (id, vec![Add(1)])]),
             15 | 16 => After(ms, inner()),
             17 => Forward(id, inner()),
-            18 => Undo(id, vec![Add(-1)]),
+            18 => Call(id, vec![Book(1)]),
             _ => Refuse,
         }
     };

@@ -8,7 +8,7 @@ use crank_kernel::{
     Answer, BatchIndex, Command, DeliveryId, Input, KernelId, Notice, Outcome, Query, Remedy,
     Settings, Source,
 };
-use probe_actors::Step::{Add, After, Call, Cancel, Join, Panic, Send, Sleep, Undo, Within};
+use probe_actors::Step::{Add, After, Call, Cancel, Join, Panic, Send, Sleep, Undoable, Within};
 
 use crate::cluster::{Cluster, cramped};
 use crate::fate::Fate;
@@ -127,7 +127,7 @@ fn a_trace_has_what_an_operator_sent_to_mend_its_dead_letters_and_stalled_tasks(
     for stalls in [false, true] {
         let (mut cluster, [a, b, _]) = stage(Weather::Calm, 0);
         let script = match stalls {
-            true => [Undo(b.clone(), fragile()), Sleep(1), Panic].to_vec(),
+            true => [Call(b.clone(), vec![Undoable(0, fragile())]), Sleep(1), Panic].to_vec(),
             false => [Send(b.clone(), fragile())].to_vec(),
         };
         cluster.perform(&a, &[vec![Call(b.clone(), vec![Add(1)])], script].concat());

@@ -157,7 +157,7 @@ fn a_candidate_differs_where_it_fails_alike_but_leaves_out_an_undo() {
     let mut cluster = booked("note");
     cluster.call("purse/p", "regret", &()).failure();
     assert_eq!(differences(&cluster, b'p'), [""; 0]);
-    assert!(differences(&cluster, b'q').iter().any(|it| it.contains("no, after all")));
+    assert!(differences(&cluster, b'q').iter().any(|it| it.contains("linger")));
 }
 
 #[test]

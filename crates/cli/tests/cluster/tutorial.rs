@@ -17,8 +17,8 @@ const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 fn the_tutorial_holds_in_rust() {
     let mut reader = Reader::follow("rust", "rust");
     let source = "src/lib.rs";
-    let (sound, held) =
-        ("ctx.undo(", "let _held = ctx.with(|counter| &mut counter.count)?; ctx.undo(");
+    let sound = "ctx.actor::<Counter>(&pour.into)";
+    let held = &format!("let _held = ctx.with(|counter| &mut counter.count)?; {sound}");
     let said = reader.edit(source, sound, held);
     assert!(said.contains("finish the change inside the closure"), "{said}");
     reader.edit(source, held, sound);

@@ -67,9 +67,9 @@ pub struct Incident {
     pub invocation: Option<Invocation>,
     /// How.
     pub failure: Failure,
-    /// The undo calls of a stalled task. One that is attached to a call that stalled was not sent.
+    /// The undo calls of a stalled task, with those that its callees handed to it.
     pub undos: Vec<Invocation>,
-    /// Those of them that failed and left no effect each time that they were made, or that were withheld for a dead letter.
+    /// Those of them that failed and left no effect each time that they were made.
     pub failed_undos: Vec<Invocation>,
     /// The actor that sent what failed, unless a client did.
     pub sender: Option<ActorId>,

@@ -96,9 +96,13 @@ impl State {
             "only the escrow may send that; to end a stalled task's holds, close its incident";
         require(!is_escrows, Code::Forbidden, advice)?;
         let (sender, calls) = calls_for(kind, &incident, remedy)?;
-        let caller = Caller::Actor(sender.address());
-        let checked = (kind == Kind::Stalled || !incident.is_timer).then_some(caller);
-        let vats = calls.iter().map(|call| {
+        // An undo is a call from an actor to itself, whoever has sent it.
+        let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.undos.contains(call);
+        let senders = calls.iter().map(|it| if is_undo(it) { &it.actor } else { &sender });
+        let senders: Vec<_> = senders.cloned().collect();
+        let vats = calls.iter().zip(&senders).map(|(call, sender)| {
+            let caller = Caller::Actor(sender.address());
+            let checked = (kind == Kind::Stalled || !incident.is_timer).then_some(caller);
             let (module, to) = (incident.module_for(kind, call), call.actor.address());
             let target = self.apps.resolve_for(module, checked, to, &call.method);
             target.map(|target| target.vat).map_err(Problem::unresolved)
@@ -110,10 +114,10 @@ impl State {
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
 
         let stamp = Stamp::of_batch(work.seed);
-        for (to, mut invocation) in vats.into_iter().zip(calls) {
+        for ((to, mut invocation), sender) in vats.into_iter().zip(calls).zip(senders) {
             let waiter = Waiter::Repair(number, incident.repairs.len() as u32, stamp);
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
-            let start = Start::new(caller, invocation.envelope(), manner);
+            let start = Start::new(Caller::Actor(sender.address()), invocation.envelope(), manner);
             let written_for = incident.module_for(kind, &invocation);
             let name = incident.name_of(kind, &invocation);
             let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);

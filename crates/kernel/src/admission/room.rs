@@ -87,7 +87,7 @@ impl Crank<'_> {
         let fetches = effects.fetches.iter().map(|(fetch, _)| fetch.request.len() as u64);
         let new = timers + fetches.sum::<u64>();
         let grows = new > 0 || image.is_some_and(|image| task.grows_to(image, effects));
-        let may_leave_letters = timers > 0 || !effects.fallible.is_empty();
+        let may_leave_letters = timers > 0 || effects.has_fallible_send;
         let own = image.filter(|_| grows).map_or(0, |image| task.weight_with(image, effects));
 
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();

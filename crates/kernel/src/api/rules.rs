@@ -85,7 +85,7 @@ pub(crate) const PAGED_VALUE_BYTES_MAX: usize = 1024;
 pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
 /// A range scan stops once it has gathered this much.
 pub(crate) const RANGE_BYTES_MAX: usize = 64 << 10;
-/// How many calls and sleeps a task may have open, and how many undo calls it may register.
+/// How many calls and sleeps a task may have open, and how many undo calls it may keep.
 pub(crate) const TASK_CALLS_MAX: usize = 4096;
 /// How large a task's undo calls may be together. A task is one record, which must fit a checkpoint's piece.
 pub(crate) const UNDO_BYTES_MAX: usize = 16 << 20;

@@ -2,12 +2,12 @@
 
 use std::mem;
 
-use crank_abi::{Address, Ask, CallId, Caller, Cause, Failure, FailureKind};
+use crank_abi::{Address, Ask, Caller, Cause, Failure, FailureKind};
 use crank_sandbox::Image;
 
 use crate::actors::ActorName;
 use crate::admission::room::Prospect;
-use crate::api::rules::TASK_CALLS_MAX;
+use crate::api::rules::BYTE_FUEL;
 use crate::apps::Program;
 use crate::apps::shape::Lens;
 use crate::checkpoint::chain::Link;
@@ -15,13 +15,9 @@ use crate::collections::encoding::{Word, decode_own};
 use crate::crank::Crank;
 use crate::crank::effects::Effects;
 use crate::crank::reader::{Halt, run_guest};
-use crate::crank::task::{Due, OpenCall, Phase, Task, Wait};
-use crate::crank::undo::Undo;
-use crate::crank::work::Work;
+use crate::crank::task::{Due, Phase, Task, Wait};
 use crate::crank::writer::Writer;
-use crate::queue::message::{
-    Body, CallName, Handle, Manner, Message, Stamp, Start, Verdict, Waiter,
-};
+use crate::queue::message::{Manner, Start, Verdict, Waiter};
 use crate::{Alarm, Code, Fault, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.
@@ -57,9 +53,6 @@ impl Crank<'_> {
             }
             None => None,
         };
-        if let Cause::Resume { call, .. } = cause {
-            self.work.effects.resumed_by = Some(call);
-        }
         let end = Writer { crank: self, task, program, actor, name }.run(cause, image)?;
         if let Some(rehearsal) = rehearsal {
             self.compare(task, *rehearsal, &end)?;
@@ -120,15 +113,11 @@ impl Crank<'_> {
         let image = match end {
             Ok(image) => image,
             Err(failure) => {
-                task.undos.keep_after_failure(&mut self.work.effects);
                 self.roll_back();
                 return self.fail(task, failure);
             }
         };
-        let earlier_undos = self.account(task);
-        if image.is_some() && !self.work.effects.fallible.is_empty() {
-            self.ask_for_receipts(task, earlier_undos)?;
-        }
+        self.account(task);
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
@@ -157,9 +146,9 @@ impl Crank<'_> {
             }
             let module = run.program.hash;
             task.phase = Phase::Waiting { module, image, actor: run.name.clone() };
-        } else if task.undos.list().iter().any(Undo::is_release) {
+        } else if task.has_unheard_hold() {
             // It has answered, and stays only to see that hold released.
-            task.undos.clear();
+            task.undos.mark();
             let words = "the handler ended without waiting for a hold that it had asked for";
             self.fail(task, Failure::new(FailureKind::Stalled, words))?;
         } else {
@@ -211,43 +200,14 @@ impl Crank<'_> {
         }
     }
 
-    /// Adds this crank's calls and undo calls to its task, and notes what can no longer be undone. Returns how
-    /// many of the task's undos are from earlier cranks.
-    fn account(&mut self, task: &mut Task) -> usize {
+    /// Adds this crank's calls and undos to its task.
+    fn account(&mut self, task: &mut Task) {
         let effects = &mut self.work.effects;
-        let writes = effects.count_writes(self.state.actors.writes());
-        task.effects |= writes > 0 || !effects.sent_one_way.is_empty();
         task.has_named |= effects.has_named;
-        if effects.clear_undo {
-            task.undos.clear();
-            task.calls.retain(|call| call.wait != Wait::Receipt);
-        }
-        let earlier_undos = task.undos.commit(effects, writes, &task.calls);
+        task.undos.commit(&mut effects.undos);
         task.offspring.add(effects.offspring);
         task.next_call += effects.calls.len() as u32;
         task.calls.append(&mut effects.calls);
-        earlier_undos
-    }
-
-    /// Has the task hear what comes of each one-way message that one of the crank's undos may be for.
-    fn ask_for_receipts(&mut self, task: &mut Task, earlier_undos: usize) -> Result<(), Fault> {
-        let open = task.calls.iter().filter(|call| call.wait == Wait::Receipt).count();
-        let room = if task.has_ids_for(TASK_CALLS_MAX) { TASK_CALLS_MAX - open } else { 0 };
-        let stamp = Stamp::of_batch(self.work.seed);
-        let Work { effects, scratch, .. } = &mut *self.work;
-        for place in task.undos.watch_sends(effects, earlier_undos, task.next_call, room) {
-            let name = CallName { id: CallId(task.next_call), stamp };
-            let message = &mut effects.messages[place];
-            task.next_call += 1;
-            task.calls.push(OpenCall::plain(name, Wait::Receipt));
-            let handle = Handle { vat: self.vat, waiter: Waiter::Receipt(task.id, name) };
-            let mut letter = message.open()?;
-            if let Body::Start(start) = &mut letter.body {
-                start.manner = Manner::Call(handle);
-            }
-            *message = Message::new(message.lane, &letter, scratch);
-        }
-        Ok(())
     }
 
     fn commit_writes(&mut self) -> Result<(), Fault> {
@@ -276,9 +236,6 @@ impl Crank<'_> {
         answer: Ask<'_>,
         runs_on: bool,
     ) -> Result<(), Fault> {
-        // What has not ended yet must be assumed to have effects.
-        let effects =
-            task.effects || runs_on || task.calls.iter().any(|call| call.wait != Wait::Sleep);
         task.answered = true;
         if let Ask::Undone(message) = answer {
             task.undos.forget();
@@ -289,18 +246,30 @@ impl Crank<'_> {
             task.handle = None;
             return Ok(());
         }
-        if effects || matches!(answer, Ask::Forward(_)) {
+        // What has not ended yet may still have effects, and their undos would come too late.
+        if !task.undos.is_marked() || !task.undos.has_effects() {
+            let has_open_call = task.calls.iter().any(|call| call.wait.is_for_call());
+            if runs_on || has_open_call || !self.state.holds_of(task)?.is_empty() {
+                task.undos.mark();
+            }
+        }
+        let is_forward = matches!(answer, Ask::Forward(_));
+        if task.undos.has_effects() || is_forward {
             self.list_answer_in_doubt(task)?;
         }
-        let handle = task.handle.take();
+        let (handle, mut buffer) = (task.handle.take(), Vec::new());
+        // A one-way message that fails becomes a dead letter, whose retry would not repeat what its forwarder did.
+        let has_heir = handle.is_some_and(|it| is_forward || matches!(it.waiter, Waiter::Task(..)));
+        let handover = task.undos.hand_over(has_heir.then_some(&mut buffer));
+        self.fuel += BYTE_FUEL * handover.undos.len() as u64;
         match answer {
             Ask::Return(result) => {
                 let account = task.origin.account;
-                self.reply(handle, Verdict::Returned { result, effects, account })
+                self.reply(handle, Verdict::Returned { result, handover, account })
             }
             Ask::Forward(envelope) => {
                 let manner = handle.map_or(Manner::OneWay, Manner::Call);
-                let (caller, after_effects) = (Caller::Actor(actor), effects);
+                let caller = Caller::Actor(actor);
                 let written_for = self.state.apps.written_for(program, envelope.to);
                 let lineage = task.lineage.forward(task.offspring, runs_on);
                 let message = self.address(Start {
@@ -309,7 +278,7 @@ impl Crank<'_> {
                     manner,
                     lineage,
                     origin: task.origin,
-                    after_effects,
+                    handover,
                     written_for,
                 });
                 self.post(message)

@@ -134,7 +134,7 @@ pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Ha
 fn writes_state(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
     match ask {
         // An SDK also stores fields that have not changed: a new actor's, and those in an older encoding.
-        Ask::SetRoot(_) => !writer.crank.work.effects.bookkeeping.is_on(),
+        Ask::SetRoot(_) => !writer.crank.work.effects.undos.is_bookkeeping(),
         Ask::Put { map, .. } => !(ESCROW_MAPS.contains(map) && has_escrow(writer)),
         Ask::Destroy => true,
         _ => false,

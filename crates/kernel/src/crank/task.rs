@@ -13,9 +13,9 @@ use crate::collections::prefetch::{prefetch, prefetch_shared};
 use crate::collections::stored::Stored;
 use crate::crank::effects::Effects;
 use crate::crank::isolation::Isolation;
-use crate::crank::undo::{Receiver, Undos};
+use crate::crank::undo::{Status, Undos};
 use crate::outside::lineage::{Lineage, Offspring};
-use crate::queue::message::{Body, CallName, Handle, Message, Stamp, Start, Verdict, Waiter};
+use crate::queue::message::{Body, CallName, Handle, Message, Stamp, Start, Waiter};
 use crate::recovery::doubt::Past;
 use crate::{Fault, Hash, Time};
 
@@ -42,8 +42,6 @@ pub(crate) struct Task {
     /// with its call's id.
     pub early: Vec<Stored>,
     pub undos: Undos,
-    /// Whether it has changed anything, here or through its calls.
-    pub effects: bool,
     /// Whether it has asked for a name, and so may have [holds](crate::escrow::holds).
     pub has_named: bool,
     /// Says only what to fetch ahead, so a restored task does without.
@@ -63,9 +61,9 @@ pub(crate) enum Phase {
         /// The start names it too, but would have to be checked and decoded for every reply.
         actor: ActorName,
     },
-    /// It has failed, and waits for its open calls: an undo must not overtake what it undoes.
+    /// It has failed, and waits for its open calls: their replies may bring undos.
     Draining(Failure),
-    /// It waits for its undo calls. Those that were withheld or have failed cleanly are listed by their place in `undos`.
+    /// It waits for its undo calls. Those that have failed cleanly are listed by their place in `undos`.
     Undoing(Failure, Vec<u32>),
     /// Its handler has returned.
     Done,
@@ -77,10 +75,7 @@ pub(crate) struct OpenCall {
     pub stamp: Stamp,
     pub wait: Wait,
     pub alarm: Option<Due>,
-    /// A sleep is to the task's own actor if a change waits in it for the actor's other parts.
-    pub to: Receiver,
-    /// Whether an undo covers it, or it needs none.
-    pub covered: bool,
+    pub purpose: Purpose,
     /// The first of the calls that are awaited together with it, or itself.
     pub party: CallId,
     pub past: Past,
@@ -92,8 +87,19 @@ pub(crate) enum Wait {
     Reply,
     /// The handler was told that the call timed out, but it may still take effect.
     LateReply,
-    /// It was sent one way, but an undo must know what has come of it. The handler never hears.
-    Receipt,
+}
+
+/// What a call or sleep is for, as far as that matters to [undo](crate::crank::undo).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    #[default]
+    Plain,
+    /// A request to the outside that has an undo.
+    UndoableFetch,
+    /// The escrow library waits for the actor's other parts, before it can make a change.
+    EscrowChange,
+    /// It asks the home for a hold.
+    EscrowHold,
 }
 
 impl Wait {
@@ -109,10 +115,10 @@ impl Wait {
 }
 
 impl OpenCall {
-    /// A call that is awaited alone, and has no timeout and no need of an undo.
+    /// A call that is awaited alone, and has no timeout.
     pub fn plain(CallName { id, stamp }: CallName, wait: Wait) -> Self {
-        let to = Receiver::Outside;
-        Self { id, stamp, wait, alarm: None, to, covered: true, party: id, past: Past::default() }
+        let (purpose, past) = Default::default();
+        Self { id, stamp, wait, alarm: None, purpose, party: id, past }
     }
 
     pub fn name(&self) -> CallName {
@@ -122,11 +128,9 @@ impl OpenCall {
 
 impl Task {
     pub fn new(id: TaskId, message: Message, start: &Start<'_>, handle: Option<Handle>) -> Self {
-        let Start { after_effects, origin, .. } = *start;
+        let Start { handover, origin, .. } = *start;
         let mut undos = Undos::default();
-        if after_effects {
-            undos.add_uncovered();
-        }
+        undos.receive(handover, Status::Due);
         Self {
             id,
             start: message,
@@ -142,7 +146,6 @@ impl Task {
             early: Vec::new(),
             actor: Tag::default(),
             undos,
-            effects: after_effects,
             has_named: false,
         }
     }
@@ -158,7 +161,14 @@ impl Task {
 
     /// Whether it sleeps until a change to its actor's escrow can be decided.
     pub fn awaits_escrow(&self) -> bool {
-        self.calls.last().is_some_and(|call| (call.wait, call.to) == (Wait::Sleep, Receiver::Own))
+        let last = self.calls.last();
+        last.is_some_and(|call| (call.wait, call.purpose) == (Wait::Sleep, Purpose::EscrowChange))
+    }
+
+    /// Whether it has asked its actor's home for a hold, and has not heard what came of that.
+    pub fn has_unheard_hold(&self) -> bool {
+        self.undos.has_unheard_hold()
+            || self.calls.iter().any(|call| call.purpose == Purpose::EscrowHold)
     }
 
     /// About how much memory it takes.
@@ -172,14 +182,17 @@ impl Task {
 
     /// The same, after a crank that leaves this image.
     pub fn weight_with(&self, image: &Image, crank: &Effects) -> u64 {
-        let undos = crank.undos.iter().map(|undo| ALARM_ENTRY_BYTES + undo.message.len() as u64);
+        let undos =
+            crank.undos.list().iter().map(|undo| ALARM_ENTRY_BYTES + undo.message.len() as u64);
         let added = image.0.len() as u64 + ALARM_ENTRY_BYTES * crank.calls.len() as u64;
         self.weight() - self.image_bytes() as u64 + added + undos.sum::<u64>()
     }
 
     /// Whether a crank that leaves this image makes it larger. The call that resumed it leaves room for one more.
     pub fn grows_to(&self, image: &Image, crank: &Effects) -> bool {
-        image.0.len() > self.image_bytes() || crank.calls.len() > 1 || !crank.undos.is_empty()
+        image.0.len() > self.image_bytes()
+            || crank.calls.len() > 1
+            || !crank.undos.list().is_empty()
     }
 
     fn image_bytes(&self) -> usize {
@@ -193,11 +206,8 @@ impl Task {
 
     /// Who waits for each of its open calls.
     pub fn waiters(&self) -> impl Iterator<Item = Waiter> {
-        self.calls.iter().filter_map(|call| match call.wait {
-            Wait::Sleep => None,
-            Wait::Reply | Wait::LateReply => Some(Waiter::Task(self.id, call.name())),
-            Wait::Receipt => Some(Waiter::Receipt(self.id, call.name())),
-        })
+        let calls = self.calls.iter().filter(|call| call.wait.is_for_call());
+        calls.map(|call| Waiter::Task(self.id, call.name()))
     }
 
     /// The place of an open call in `calls`.
@@ -222,16 +232,6 @@ impl Task {
         self.undos.prefetch();
         prefetch(&self.early[..]);
         self.actor
-    }
-
-    /// Takes note of what a call that has ended did.
-    pub fn account_for(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
-        self.effects |=
-            matches!(verdict, Verdict::Returned { effects: true, .. } | Verdict::Stalled(_));
-        match call.wait {
-            Wait::Receipt => self.undos.end_send(call.id, verdict),
-            wait => self.undos.end_call(call, verdict, wait == Wait::LateReply),
-        }
     }
 
     pub fn check(&self) -> Result<(), Fault> {

@@ -1,7 +1,7 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
-//! The task first waits for its open calls, timed-out ones too, and for its receipts, since their replies say which
-//! [undo calls](crate::crank::undo) are needed. Those then go out, last registered first.
+//! The task first waits for its open calls, timed-out ones too, since their replies may bring
+//! [undos](crate::crank::undo). All its undos then go out, newest first.
 //! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
 //! meanwhile. A handler that fails in its first crank passes through all of this at once.
@@ -14,7 +14,7 @@ use crate::api::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::crank::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::crank::undo::Condition;
+use crate::crank::undo::Status;
 use crate::outside::lineage::Lineage;
 use crate::queue::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
 use crate::recovery::write_off::written_off;
@@ -28,8 +28,7 @@ impl Crank<'_> {
         for call in mem::take(&mut task.calls) {
             self.cancel_alarm(call.alarm);
             if call.wait != Wait::Sleep {
-                let wait = if call.wait.is_for_call() { Wait::LateReply } else { call.wait };
-                task.calls.push(OpenCall { wait, alarm: None, ..call });
+                task.calls.push(OpenCall { wait: Wait::LateReply, alarm: None, ..call });
             }
         }
         task.early.clear();
@@ -47,7 +46,7 @@ impl Crank<'_> {
         if let Phase::Undoing(failure, failed) = &mut task.phase
             && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
         {
-            task.undos.add_uncovered();
+            task.undos.mark();
             // One that stalled has partly happened, so it must not be made again. It has its own incident.
             if let Verdict::Failed(_) = verdict {
                 // The last call that the task made is its first undo.
@@ -64,14 +63,7 @@ impl Crank<'_> {
         if task.calls.is_empty()
             && let Phase::Draining(failure) = &task.phase
         {
-            let (mut failure, undos) = (failure.clone(), (0..).zip(task.undos.list()));
-            let withheld = undos.filter(|(_, undo)| undo.condition == Condition::Retry);
-            let withheld: Vec<_> = withheld.map(|(place, _)| place).collect();
-            if !withheld.is_empty() {
-                failure.message += "; an undo was withheld, since it may be for a message that is a \
-                                    dead letter: retry that and then this, or discard both";
-            }
-            task.phase = Phase::Undoing(failure, withheld);
+            task.phase = Phase::Undoing(failure.clone(), Vec::new());
             self.send_undos(task)?;
         }
         match &task.phase {
@@ -83,20 +75,21 @@ impl Crank<'_> {
     }
 
     fn send_undos(&mut self, task: &mut Task) -> Result<(), Fault> {
-        let actor = open_start(&task.start)?.envelope.to;
-        for (place, undo) in task.undos.list().iter().enumerate().rev() {
+        for undo in task.undos.list().iter().rev() {
             // One that is not sent takes an id too, so that an id gives an undo's place.
             let id = CallId(task.next_call);
             task.next_call += 1;
-            if undo.condition != Condition::None {
+            if let Status::AwaitsFetch(_) = undo.status {
                 continue;
             }
             let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
             task.calls.push(OpenCall::plain(name, Wait::LateReply));
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
-            let start = Start::new(Caller::Actor(actor), undo.envelope()?, Manner::Call(handle));
-            let (written_for, origin) = (undo.written_for, task.origin.undoing());
-            let lineage = task.lineage.undo(place);
+            // It is made in the name of the actor that wrote it, so a caller needs no right to its method.
+            let envelope = undo.envelope()?;
+            let start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
+            let (written_for, lineage) = (undo.written_for, undo.lineage);
+            let origin = task.origin.undoing();
             let message = self.address(Start { lineage, written_for, origin, ..start });
             self.fuel += EFFECT_FUEL;
             self.post(message)?;
@@ -106,15 +99,15 @@ impl Crank<'_> {
 
     /// Ends a task that has failed.
     pub fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
-        if !task.undos.cover_all() || !self.state.holds_of(task)?.is_empty() {
+        if task.undos.is_marked() || !self.state.holds_of(task)?.is_empty() {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
         }
-        if task.handle.is_none_or(Handle::is_for_receipt) {
+        if task.handle.is_none() {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_dead_letter(incident);
-        } else if task.effects {
+        } else if task.undos.has_effects() {
             self.list_answer_in_doubt(task)?;
         }
         let is_repair = matches!(task.handle, Some(Handle { waiter: Waiter::Repair(..), .. }));

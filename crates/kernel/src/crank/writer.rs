@@ -15,11 +15,10 @@ use crate::collections::stored::Stored;
 use crate::crank::Crank;
 use crate::crank::isolation::{self, Isolation};
 use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
-use crate::crank::rewrite::is_same_row;
-use crate::crank::task::{OpenCall, Task, Wait, open_start};
-use crate::crank::undo::{Condition, OwnUndos, Receiver, Undo};
+use crate::crank::task::{OpenCall, Purpose, Task, Wait, open_start};
+use crate::crank::undo::{Status, Undo};
+use crate::escrow::books::ACCOUNTS;
 use crate::escrow::branches::{ESCROW, outlives_its_actor, refuse_branch};
-use crate::escrow::holds::HOLDS;
 use crate::queue::message::{Body, CallName, Handle, Manner, Stamp, Start, Waiter};
 use crate::{ActorId, Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -41,6 +40,7 @@ impl Answers for Writer<'_, '_> {
         converted: &mut u64,
     ) -> Result<u64, Halt> {
         isolation::check(self, &ask)?;
+        let writes = self.crank.state.actors.writes();
         match ask {
             Ask::Get { .. }
             | Ask::Range { .. }
@@ -53,42 +53,40 @@ impl Answers for Writer<'_, '_> {
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
                 return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
-            Ask::SetRoot(value) => self.store(None, value)?,
+            Ask::SetRoot(value) => {
+                self.store(None, value)?;
+                self.note_writes(writes, None);
+            }
             Ask::Put { map, key, value } => {
                 check_row(map, key)?;
-                self.crank.work.effects.own_undos.has_hold |= map == HOLDS;
                 match value {
                     Some(value) => self.store(Some((map, key)), value)?,
                     None => self.remove(Place::Row(RowName::new(map, key))),
                 }
+                self.note_writes(writes, Some(map));
             }
-            Ask::Destroy => return self.destroy(),
+            Ask::Destroy => {
+                let fuel = self.destroy()?;
+                self.note_writes(writes, None);
+                return Ok(fuel);
+            }
             Ask::Send(envelope) => {
                 let effects = &mut self.crank.work.effects;
-                if !effects.bookkeeping.is_on() {
-                    let to = Receiver::new(self.actor, envelope.to);
-                    effects.sent_one_way.push(to);
-                    effects.own_undos.note_send(to);
-                    // The escrow's messages are held back if they fail.
-                    if envelope.method != ESCROW || !self.crank.state.has_escrow(envelope.to) {
-                        effects.fallible.push((to, effects.messages.len()));
-                    }
-                }
+                effects.undos.note_effect();
+                // The escrow's messages are held back if they fail.
+                effects.has_fallible_send |= !effects.undos.is_bookkeeping()
+                    && (envelope.method != ESCROW || !self.crank.state.has_escrow(envelope.to));
                 self.send(envelope, Manner::OneWay)?;
             }
             Ask::Call { message, timeout_ms } => {
-                let to = Receiver::new(self.actor, message.to);
                 let stamp = Stamp::of_batch(self.crank.work.seed);
-                let call = self.open_call(Wait::Reply, (to, stamp), timeout_ms)?;
+                let call = self.open_call(Wait::Reply, stamp, timeout_ms)?;
                 let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
                 self.send(message, Manner::Call(Handle { vat: self.crank.vat, waiter }))?;
                 append(answer, &call);
             }
             Ask::Sleep { duration_ms } => {
-                let is_interlude = self.crank.work.effects.is_interlude;
-                let to = if is_interlude { Receiver::Own } else { Receiver::Outside };
-                let call =
-                    self.open_call(Wait::Sleep, (to, Stamp::default()), Some(duration_ms))?;
+                let call = self.open_call(Wait::Sleep, Stamp::default(), Some(duration_ms))?;
                 append(answer, &call);
             }
             Ask::Fetch(request) => append(answer, &self.fetch(request)?),
@@ -97,25 +95,28 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
-            Ask::Undo(envelope) => self.register_undo(envelope, Condition::None)?,
+            Ask::Undo(envelope) => self.register_undo(envelope, Status::Due)?,
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
-            Ask::Revert(envelope) => {
-                let revert = self.write_undo(envelope, Condition::None)?;
+            Ask::Heard(call) => self.crank.work.effects.undos.hear(call),
+            Ask::AwaitEscrow { is_hold } => {
                 let effects = &mut self.crank.work.effects;
-                effects.heard.extend(revert.is_release().then(|| revert.message.checksum()));
-                effects.revert = Some(revert);
+                effects.next_purpose =
+                    if is_hold { Purpose::EscrowHold } else { Purpose::EscrowChange };
+                append(answer, &CallId(self.task.next_call + effects.calls.len() as u32));
             }
-            Ask::Interlude => self.crank.work.effects.is_interlude = true,
+            Ask::Step => {
+                self.crank.work.effects.undos.end_step();
+                return Ok(0);
+            }
+            Ask::Waive(begins) => {
+                self.crank.work.effects.undos.waive(begins);
+                return Ok(0);
+            }
             Ask::Name => {
                 self.crank.work.effects.has_named = true;
                 append(answer, &self.crank.state.new_name(self.task.id));
             }
-            Ask::ClearUndo => {
-                let effects = &mut self.crank.work.effects;
-                effects.undos.retain(Undo::is_release);
-                effects.clear_undo = true;
-                OwnUndos::forget(effects, effects.count_writes(self.crank.state.actors.writes()));
-            }
+            Ask::NoReturn => self.crank.work.effects.undos.make_final(),
             Ask::SetTimer { at_ms, method, argument } => {
                 let envelope = Envelope { to: self.actor, method, argument };
                 append(answer, &self.set_timer(Time(at_ms), envelope)?);
@@ -136,6 +137,7 @@ impl Answers for Writer<'_, '_> {
                 // Readers and their tokens know a split actor only by its own name.
                 let actor = ActorId::new(self.actor.actor_type, home_id(self.actor.id));
                 let (topic, data) = (topic.into(), Bytes::copy_from_slice(data));
+                self.crank.work.effects.undos.note_event();
                 self.crank.work.effects.events.push(Event { actor, topic, data });
             }
             Ask::Return(result) => {
@@ -144,7 +146,7 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::Undone(message) => self.declare_undone(message, question)?,
             Ask::Bookkeeping(is_on) => {
-                self.crank.work.effects.bookkeeping.switch(is_on, self.crank.state.actors.writes());
+                self.crank.work.effects.undos.set_bookkeeping(is_on);
                 return Ok(0);
             }
             Ask::Locate(actor) => append(answer, &self.locate(actor)?),
@@ -171,27 +173,19 @@ impl<'a> Writer<'a, '_> {
         let map = row.map(|(map, _)| map);
         let value = lens.mark(map, value);
         let place = row.map_or(Place::Root, |(map, key)| Place::Row(RowName::new(map, key)));
-        let has_replaced = self.crank.state.actors.write(self.name, place, Some(&value)).is_some();
-        if let Some(map) = map.filter(|_| has_replaced) {
-            self.excuse_rewrite(map, &value)?;
-        }
+        self.crank.state.actors.write(self.name, place, Some(&value));
         Ok(())
     }
 
-    /// Takes the row that has just been written for bookkeeping, if it says what it said before.
-    fn excuse_rewrite(&mut self, map: &str, after: &[u8]) -> Result<(), Fault> {
-        let Self { program, actor, name, .. } = *self;
-        let lens = Lens { state: self.crank.state, program, actor, name };
-        let bookkeeping = &mut self.crank.work.effects.bookkeeping;
-        let before = lens.state.actors.written().next_back().and_then(|it| it.before);
-        if let Some(before) = before.filter(|_| !bookkeeping.is_on()) {
-            let spent = bookkeeping.fuel;
-            if is_same_row(lens, map, (before.read()?, after), &mut bookkeeping.fuel)? {
-                bookkeeping.add_write();
-            }
-            self.crank.fuel += bookkeeping.fuel - spent;
+    /// Notes for undo what an ask has written, if the crank has made more writes than `before`.
+    #[inline]
+    fn note_writes(&mut self, before: usize, map: Option<&str>) {
+        let undos = &mut self.crank.work.effects.undos;
+        match map {
+            _ if self.crank.state.actors.writes() == before => {}
+            Some(ACCOUNTS) if self.program.has_escrow(self.actor.actor_type) => undos.note_effect(),
+            _ => undos.note_write(),
         }
-        Ok(())
     }
 
     /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
@@ -201,12 +195,9 @@ impl<'a> Writer<'a, '_> {
         let (lens, mut fuel) = (Lens { state: self.crank.state, program, actor, name }, 0);
         let merged = check_old_writes(lens, &mut fuel);
         self.crank.fuel += fuel;
-        let (actors, bookkeeping) =
-            (&mut self.crank.state.actors, &mut self.crank.work.effects.bookkeeping);
         // A merge only completes a write of the handler's, so it is no effect of its own.
-        bookkeeping.switch(true, actors.writes());
         for (place, value) in merged? {
-            actors.write(name, place, Some(&value));
+            self.crank.state.actors.write(name, place, Some(&value));
         }
         Ok(())
     }
@@ -219,6 +210,8 @@ impl<'a> Writer<'a, '_> {
         let has_escrow = self.crank.state.has_escrow(self.actor);
         if has_escrow {
             self.crank.state.check_destroy(self.program, self.actor)?;
+            // Its amounts go with it, and a step's undo does not cover those.
+            self.crank.work.effects.undos.note_effect();
         }
         let places = self.crank.state.actors.places(self.name);
         let places = places.filter(|place| !(has_escrow && outlives_its_actor(place)));
@@ -265,14 +258,11 @@ impl<'a> Writer<'a, '_> {
     fn open_call(
         &mut self,
         wait: Wait,
-        (to, stamp): (Receiver, Stamp),
+        stamp: Stamp,
         wake_after_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
         let made = self.crank.work.effects.calls.len();
-        let open = &self.task.calls;
-        let receipts = || open.iter().filter(|call| call.wait == Wait::Receipt).count();
-        let is_full = |receipts| open.len() - receipts + made >= TASK_CALLS_MAX;
-        if is_full(0) && is_full(receipts()) || !self.task.has_ids_for(made) {
+        if self.task.calls.len() + made >= TASK_CALLS_MAX || !self.task.has_ids_for(made) {
             let message = format!("a task may have at most {TASK_CALLS_MAX} calls and sleeps open");
             return Err(Halt::violation(message));
         }
@@ -286,16 +276,15 @@ impl<'a> Writer<'a, '_> {
         });
         let party = &self.crank.work.effects.party;
         let party = if party.contains(&id.0) { CallId(party.start) } else { id };
-        let covered = wait == Wait::Sleep;
-        let call =
-            OpenCall { stamp, alarm, to, covered, party, ..OpenCall::plain(id.into(), wait) };
+        let purpose = std::mem::take(&mut self.crank.work.effects.next_purpose);
+        let call = OpenCall { stamp, alarm, purpose, party, ..OpenCall::plain(id.into(), wait) };
         self.crank.work.effects.calls.push(call);
         Ok(id)
     }
 
     fn fetch(&mut self, request: &[u8]) -> Result<CallId, Halt> {
         check_size("a request to the outside", request, FETCH_BYTES_MAX)?;
-        let call = self.open_call(Wait::Reply, (Receiver::Outside, Stamp::default()), None)?;
+        let call = self.open_call(Wait::Reply, Stamp::default(), None)?;
         let waiter = Waiter::Task(self.task.id, call.into());
         let (Task { lineage, offspring, .. }, now) =
             (self.task, &mut self.crank.work.effects.offspring);
@@ -308,46 +297,57 @@ impl<'a> Writer<'a, '_> {
     }
 
     fn attach_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {
-        let Some(call) = self.crank.work.effects.calls.last_mut().filter(|call| !call.covered)
-        else {
-            return Err(Halt::violation("an undo was attached, but to no call that lacks one"));
+        let effects = &mut self.crank.work.effects;
+        let fetch = effects.fetches.last().map(|(_, waiter)| *waiter);
+        let Some(call) = effects.calls.last_mut().filter(|call| {
+            call.purpose == Purpose::Plain && fetch == Some(Waiter::Task(self.task.id, call.name()))
+        }) else {
+            let message = "an undo was attached, but to no request to the outside that lacks one";
+            return Err(Halt::violation(message));
         };
-        call.covered = true;
-        let call = call.id;
-        self.register_undo(envelope, Condition::EffectOf(call))
+        call.purpose = Purpose::UndoableFetch;
+        let status = Status::AwaitsFetch(call.id);
+        self.register_undo(envelope, status)
     }
 
-    fn register_undo(&mut self, envelope: Envelope<'_>, condition: Condition) -> Result<(), Halt> {
-        let undo = self.write_undo(envelope, condition)?;
-        let effects = &mut self.crank.work.effects;
-        let writes = effects.count_writes(self.crank.state.actors.writes());
-        OwnUndos::register(effects, &undo, writes);
-        effects.undos.push(undo);
+    fn register_undo(&mut self, envelope: Envelope<'_>, status: Status) -> Result<(), Halt> {
+        check_envelope(envelope)?;
+        self.check_undo(envelope)?;
+        let Start { written_for, lineage, .. } = self.start(envelope, Manner::OneWay);
+        let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
+        let undos = &mut self.crank.work.effects.undos;
+        undos.register(Undo { message, written_for, lineage, status });
+        if !self.task.undos.has_room_for(undos.list()) {
+            return Err(Halt::violation(format!(
+                "a task may have at most {TASK_CALLS_MAX} undo calls, and at most \
+                 {UNDO_BYTES_MAX} bytes of undo calls"
+            )));
+        }
         Ok(())
     }
 
-    /// Fails if the task has no room for another undo.
-    fn write_undo(&mut self, envelope: Envelope<'_>, condition: Condition) -> Result<Undo, Halt> {
-        check_envelope(envelope)?;
-        let kept = if self.crank.work.effects.clear_undo { &[] } else { self.task.undos.list() };
-        if kept.len() + self.crank.work.effects.undos.len() >= TASK_CALLS_MAX {
-            let message = format!("a task may register at most {TASK_CALLS_MAX} undo calls");
-            return Err(Halt::violation(message));
+    /// Refuses an undo that could never be delivered, so that its author learns of that before any request fails.
+    fn check_undo(&self, Envelope { to, method, .. }: Envelope<'_>) -> Result<(), Halt> {
+        if (to.actor_type, home_id(to.id)) != (self.actor.actor_type, home_id(self.actor.id)) {
+            return Err(Halt::violation(format!(
+                "an undo must go to the actor that registers it: have {}/{} register its own",
+                to.actor_type, to.id
+            )));
         }
-        let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
-        let others = kept.iter().chain(&self.crank.work.effects.undos);
-        if others.map(|undo| undo.message.len()).sum::<usize>() + message.len() > UNDO_BYTES_MAX {
-            let message =
-                format!("a task may register at most {UNDO_BYTES_MAX} bytes of undo calls");
-            return Err(Halt::violation(message));
-        }
-        let written_for = self.crank.state.apps.written_for(self.program, envelope.to);
-        let to = Receiver::new(self.actor, envelope.to);
-        Ok(Undo { message, written_for, to, condition, sends: 0..0 })
+        let manifest = &self.program.manifest;
+        let Some(method) = manifest.actor_type(to.actor_type).and_then(|it| it.method(method))
+        else {
+            return Err(Halt::violation(format!("an undo names no method: `{method}`")));
+        };
+        let apps = &self.crank.state.apps;
+        apps.check_access(Caller::Actor(to), &manifest.name, to, method).map_err(|refusal| {
+            Halt::violation(format!("an undo is a call from an actor to itself, but {refusal}"))
+        })
     }
 
     fn set_timer(&mut self, at: Time, envelope: Envelope<'_>) -> Result<TimerId, Halt> {
         check_envelope(envelope)?;
+        self.crank.work.effects.undos.note_effect();
         let timer = self.crank.new_timer(self.actor);
         let due = (at, timer.0);
         let start = self.start(envelope, Manner::Timer(timer, self.crank.split_of(self.actor)?));
@@ -364,6 +364,7 @@ impl<'a> Writer<'a, '_> {
             return Ok(false);
         };
         self.crank.work.effects.alarms.push((decode_own(due.read()?)?, None));
+        self.crank.work.effects.undos.note_effect();
         Ok(true)
     }
 
@@ -386,7 +387,8 @@ impl<'a> Writer<'a, '_> {
     fn declare_undone(&mut self, message: &str, question: &[u8]) -> Result<(), Halt> {
         check_size("an error's message", message, VALUE_BYTES_MAX)?;
         let mut calls = self.task.calls.iter().chain(&self.crank.work.effects.calls);
-        if calls.any(|call| call.wait.is_for_call()) || open_start(&self.task.start)?.after_effects
+        if calls.any(|call| call.wait.is_for_call())
+            || open_start(&self.task.start)?.handover.has_effects
         {
             return Err(Halt::violation(format!(
                 "{message}; the handler says that all is undone, but it has a call open, or was forwarded to after effects"

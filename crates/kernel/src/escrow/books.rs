@@ -18,7 +18,7 @@ use crate::escrow::holds::HOLDS;
 use crate::escrow::sums::{Page, Part, Sums};
 use crate::state::State;
 
-const ACCOUNTS: &str = "escrow";
+pub(crate) const ACCOUNTS: &str = "escrow";
 const PAGES: &str = "escrow_pages";
 
 /// The rows of one part, and the fuel that may yet be spent on them.

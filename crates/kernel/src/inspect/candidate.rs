@@ -67,7 +67,7 @@ pub struct Conduct {
     pub events: Vec<Event>,
     /// Its requests to the world outside.
     pub fetches: Vec<Bytes>,
-    /// The undo calls that it registered. If it failed, only those that may be sent all the same.
+    /// The undo calls that it registered.
     pub undos: Vec<Invocation>,
     /// Whether it passed the point of no return.
     pub no_return: bool,
@@ -155,7 +155,7 @@ impl Crank<'_> {
             Some(failure) => Err(failure),
             None => writer.run(cause, image.as_ref())?,
         };
-        let conduct = self.conduct(task, &end)?;
+        let conduct = self.conduct(&end)?;
         self.roll_back();
         (self.trace, self.fuel, self.state.head.number) = before;
         Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten() })))
@@ -169,7 +169,7 @@ impl Crank<'_> {
         Rehearsal { conduct, image }: Rehearsal,
         end: &Result<Option<Image>, Failure>,
     ) -> Result<(), Fault> {
-        let trial = Trial::of(self.conduct(task, end)?, conduct);
+        let trial = Trial::of(self.conduct(end)?, conduct);
         if let (Trial::Same, Some(image), Some(it)) = (&trial, image, &mut self.state.candidate) {
             it.images.insert(task.id, image);
         }
@@ -211,14 +211,11 @@ impl Crank<'_> {
         self.state.apps.check_access(caller, app, to, method).err()
     }
 
-    fn conduct(&self, task: &Task, end: &Result<Option<Image>, Failure>) -> Result<Conduct, Fault> {
+    fn conduct(&self, end: &Result<Option<Image>, Failure>) -> Result<Conduct, Fault> {
         let (mut conduct, effects) = (Conduct::default(), &self.work.effects);
         match end {
             Ok(image) => conduct.waits = image.is_some(),
             Err(failure) => {
-                for undo in effects.undos.iter().filter(|it| task.undos.may_outlast_failure(it)) {
-                    conduct.undos.push(undo.envelope()?.into());
-                }
                 return Ok(Conduct { ending: Some(Ending::Failed(failure.clone())), ..conduct });
             }
         }
@@ -235,7 +232,7 @@ impl Crank<'_> {
         }
         conduct.cancelled.sort_unstable();
         conduct.fetches.extend(effects.fetches.iter().map(|(fetch, _)| fetch.request.clone()));
-        for undo in &effects.undos {
+        for undo in effects.undos.list() {
             conduct.undos.push(undo.envelope()?.into());
         }
         conduct.ending = match decode(&effects.answer) {
@@ -244,7 +241,11 @@ impl Crank<'_> {
             Some(Ask::Forward(envelope)) => Some(Ending::Forwarded(envelope.into())),
             _ => None,
         };
-        Ok(Conduct { events: effects.events.clone(), no_return: effects.clear_undo, ..conduct })
+        Ok(Conduct {
+            events: effects.events.clone(),
+            no_return: effects.undos.is_final(),
+            ..conduct
+        })
     }
 }
 
@@ -253,7 +254,7 @@ impl Trial {
         // A panic's words name a line of the source, which any edit above it moves.
         let panicked = |conduct: &Conduct| matches!(&conduct.ending, Some(Ending::Failed(it)) if it.kind == FailureKind::Panic);
         let both_panicked = panicked(&recorded) && panicked(&candidate);
-        match recorded == candidate || (both_panicked && recorded.undos == candidate.undos) {
+        match recorded == candidate || both_panicked {
             true => Self::Same,
             false => Self::Differs { recorded: recorded.into(), candidate: candidate.into() },
         }

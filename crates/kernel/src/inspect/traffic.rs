@@ -102,8 +102,7 @@ impl State {
     fn lane(&self, first: &Message, messages: u64) -> Result<LongLane, Fault> {
         let (caller, receiver) = match first.open()?.body {
             Body::Start(start) => (Some(start.caller), Some(start.envelope.to)),
-            Body::Reply(Waiter::Task(task, _) | Waiter::Receipt(task, _), _)
-            | Body::Wake(task, _) => {
+            Body::Reply(Waiter::Task(task, _), _) | Body::Wake(task, _) => {
                 let task = self.tasks.get(&task).filter(|task| task.start.lane.to == first.lane.to);
                 let start = task.map(|task| open_start(&task.start)).transpose()?;
                 (None, start.map(|start| start.envelope.to))

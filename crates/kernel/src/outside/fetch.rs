@@ -21,7 +21,9 @@ use crate::collections::table::Table;
 use crate::crank::Crank;
 use crate::crank::task::{Phase, Task};
 use crate::crank::work::Work;
-use crate::queue::message::{Body, Handle, Lane, Letter, Message, Sender, Verdict, Waiter};
+use crate::queue::message::{
+    Body, Handle, Handover, Lane, Letter, Message, Sender, Verdict, Waiter,
+};
 use crate::state::State;
 use crate::{BatchIndex, DeliveryId, Fault, Source};
 
@@ -175,7 +177,7 @@ impl Crank<'_> {
             return Ok(());
         }
         let is_new = matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)));
-        if is_new && !fetch.may_be_repeat && !task.effects && task.calls.len() == 1 {
+        if is_new && !fetch.may_be_repeat && !task.undos.has_effects() && task.calls.len() == 1 {
             let words = "not sent: this kernel has too many calls to the outside under way";
             let failure = Failure::new(FailureKind::Unsent, words);
             let refusal = self.alarm(Body::Reply(waiter, Verdict::Failed(failure)));
@@ -197,8 +199,9 @@ impl State {
         let Some(call) = self.fetches.open.remove(&fetched.key) else { return Ok(()) };
         self.fetches.weight -= weight(&call);
         let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
-        let (effects, account) = (fetched.effects, Account::default());
-        let verdict = Verdict::Returned { result: &fetched.answer, effects, account };
+        let handover = if fetched.effects { Handover::MARKED } else { Handover::default() };
+        let account = Account::default();
+        let verdict = Verdict::Returned { result: &fetched.answer, handover, account };
         let letter =
             Letter { source: Source::Delivery(fetch.delivery), body: Body::Reply(waiter, verdict) };
         let lane = Lane { to: vat, from: Sender::Clock };

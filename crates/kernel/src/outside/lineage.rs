@@ -24,7 +24,6 @@ enum Kind {
     Message,
     Escrow,
     Fetch,
-    Undo,
     Forward,
     Repair,
 }
@@ -49,7 +48,7 @@ impl Lineage {
         if self == Self::default() { other() } else { self }
     }
 
-    /// Of the next message or timer, after those of earlier cranks and of this one.
+    /// Of the next message, undo or timer, after those of earlier cranks and of this one.
     pub fn next_message(self, method: &str, earlier: Offspring, now: &mut Offspring) -> Self {
         let kind = if method == ESCROW { Kind::Escrow } else { Kind::Message };
         self.child(kind, now.count(kind, earlier))
@@ -59,11 +58,6 @@ impl Lineage {
     pub fn next_fetch(self, request: &[u8], earlier: Offspring, now: &mut Offspring) -> FetchKey {
         let Self(call) = self.child(Kind::Fetch, now.count(Kind::Fetch, earlier));
         FetchKey::of(&[&call.to_le_bytes(), request])
-    }
-
-    /// Of the undo at a place in its task's list.
-    pub fn undo(self, place: usize) -> Self {
-        self.child(Kind::Undo, place as u64)
     }
 
     /// Of something that operators do about this task's incident.

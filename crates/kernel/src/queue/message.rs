@@ -95,8 +95,9 @@ pub(crate) struct Start<'a> {
     pub envelope: Envelope<'a>,
     pub manner: Manner,
     pub lineage: Lineage,
-    /// It was forwarded by a handler that left effects, so it can no longer fail cleanly.
-    pub after_effects: bool,
+    /// What the handler that forwarded it has left.
+    #[serde(borrow)]
+    pub handover: Handover<'a>,
     /// The module whose method its sender had in mind.
     pub written_for: ModuleTag,
     pub origin: Origin,
@@ -105,8 +106,8 @@ pub(crate) struct Start<'a> {
 impl<'a> Start<'a> {
     /// A message for the active module, which comes after no effects and from no request.
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
-        let (lineage, written_for, origin) = Default::default();
-        Self { caller, envelope, manner, after_effects: false, lineage, written_for, origin }
+        let (lineage, handover, written_for, origin) = Default::default();
+        Self { caller, envelope, manner, handover, lineage, written_for, origin }
     }
 }
 
@@ -144,8 +145,6 @@ pub(crate) enum Waiter {
     Task(TaskId, CallName),
     /// An incident, by its number, and which of its repairs.
     Repair(u64, u32, Stamp),
-    /// A task that has an undo for a one-way message. Only its kernel hears how that has ended.
-    Receipt(TaskId, CallName),
 }
 
 /// Which of a task's calls a reply is for.
@@ -174,10 +173,21 @@ impl From<CallId> for CallName {
     }
 }
 
-impl Handle {
-    pub fn is_for_receipt(self) -> bool {
-        matches!(self.waiter, Waiter::Receipt(..))
-    }
+/// What a handler that has succeeded leaves to whoever goes on with its request, for [undo](crate::crank::undo).
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Handover<'a> {
+    /// Whether anything may have changed, with or without an undo.
+    pub has_effects: bool,
+    /// Whether something may have changed that has no undo.
+    pub is_marked: bool,
+    /// The encoded undos, or no bytes.
+    #[serde(with = "serde_bytes")]
+    pub undos: &'a [u8],
+}
+
+impl Handover<'_> {
+    /// Effects that cannot be taken back.
+    pub const MARKED: Self = Self { has_effects: true, is_marked: true, undos: &[] };
 }
 
 /// How a method ended.
@@ -186,8 +196,8 @@ pub(crate) enum Verdict<'a> {
     Returned {
         #[serde(with = "serde_bytes")]
         result: &'a [u8],
-        /// Whether anything changed. A caller that fails after calls without effects fails cleanly.
-        effects: bool,
+        #[serde(borrow)]
+        handover: Handover<'a>,
         /// Whom it counts against while it waits.
         account: Account,
     },
@@ -195,4 +205,11 @@ pub(crate) enum Verdict<'a> {
     Stalled(Failure),
     /// A repair has failed before it sent anything, so its lineage can be used again.
     FailedAtOnce(Failure, Lineage),
+}
+
+impl Verdict<'_> {
+    /// Whether the method has succeeded, and may have changed something.
+    pub fn tells_of_effects(&self) -> bool {
+        matches!(self, Self::Returned { handover, .. } if handover.has_effects)
+    }
 }

@@ -160,7 +160,7 @@ impl State {
         }
 
         while let Some((Handle { vat, waiter }, more)) = events.pop() {
-            let (Waiter::Task(id, call) | Waiter::Receipt(id, call)) = waiter else { continue };
+            let Waiter::Task(id, call) = waiter else { continue };
             let call = call.id;
             // A task on another kernel may have the same number.
             let task = self.tasks.get(&id).filter(|task| task.start.lane.to == vat);
@@ -221,11 +221,7 @@ impl Task {
 
     /// Whether lost batches may have had another end of a call that has just ended, or events in an order that matters.
     pub fn may_have_gone_on_otherwise(&self, ended: OpenCall, verdict: &Verdict<'_>) -> bool {
-        // A message that is written off has the second for its receipt.
-        let has_stalled = matches!(
-            verdict,
-            Verdict::Stalled(_) | Verdict::Failed(Failure { kind: FailureKind::Stalled, .. })
-        );
+        let has_stalled = matches!(verdict, Verdict::Stalled(_));
         if ended.past.may_have_timed_out || (ended.past.may_have_ended && has_stalled) {
             return true;
         }

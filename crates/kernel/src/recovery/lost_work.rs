@@ -22,7 +22,7 @@ use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::escrow::branches::ESCROW;
 use crate::outside::lineage::Lineage;
-use crate::queue::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
+use crate::queue::message::{Body, Handle, Handover, Manner, Message, Start, Verdict, Waiter};
 use crate::recovery::recent::Way;
 use crate::state::State;
 use crate::{BatchIndex, Content, Fault, Incident, KernelId, Repeated, Source};
@@ -184,7 +184,7 @@ impl State {
         }
         for ((vat, waiter), (_, verdict)) in replies {
             // One that tells of effects and still waits is delivered as stalled.
-            let has_effects = matches!(verdict, Verdict::Returned { effects: true, .. });
+            let has_effects = verdict.tells_of_effects();
             if matches!(verdict, Verdict::Stalled(_))
                 || (has_effects && self.waits_for(Handle { vat, waiter }))
             {
@@ -227,7 +227,7 @@ impl State {
             }
             // A later call of the same task may have undone this one.
             let is_last = match handle_of(&start).map(|handle| handle.waiter) {
-                Some(Waiter::Task(task, _) | Waiter::Receipt(task, _)) => callers.insert(task),
+                Some(Waiter::Task(task, _)) => callers.insert(task),
                 _ => true,
             };
             let result = match (start.manner, reply) {
@@ -275,7 +275,7 @@ impl State {
     fn waits_for(&self, Handle { vat, waiter }: Handle) -> bool {
         self.mail.slots.owner(vat) == self.id
             && match waiter {
-                Waiter::Task(task, call) | Waiter::Receipt(task, call) => {
+                Waiter::Task(task, call) => {
                     let open =
                         self.tasks.get(&task).and_then(|it| Some(it.calls[it.find_call(call.id)?]));
                     open.is_some_and(|open| open.stamp == call.stamp)
@@ -336,8 +336,11 @@ impl Crank<'_> {
                 self.state.incidents.set(Kind::Stalled, number, Some(first));
             }
             Some(result) if is_same => {
-                let verdict =
-                    Verdict::Returned { result, effects: true, account: start.origin.account };
+                let verdict = Verdict::Returned {
+                    result,
+                    handover: Handover::MARKED,
+                    account: start.origin.account,
+                };
                 self.reply(handle_of(start), verdict)?;
                 self.state.incidents.set(Kind::Stalled, number, None);
             }
@@ -368,13 +371,5 @@ fn replies_in(messages: &[Message]) -> Result<Replies<'_>, Fault> {
 }
 
 fn did_nothing(reply: Option<&(Source, Verdict<'_>)>) -> bool {
-    matches!(
-        reply,
-        Some((
-            _,
-            Verdict::Failed(_)
-                | Verdict::FailedAtOnce(..)
-                | Verdict::Returned { effects: false, .. }
-        ))
-    )
+    reply.is_some_and(|(_, it)| !it.tells_of_effects() && !matches!(it, Verdict::Stalled(_)))
 }

@@ -82,8 +82,9 @@ impl State {
     ) -> Result<(), Fault> {
         for message in messages {
             let is_orphan = match message.open()?.body {
-                Body::Start(Start { manner: Manner::Call(handle), .. }) => !handle.is_for_receipt(),
-                body => matches!(body, Body::Reply(_, Verdict::Returned { effects: true, .. })),
+                Body::Start(start) => matches!(start.manner, Manner::Call(_)),
+                Body::Reply(_, verdict) => verdict.tells_of_effects(),
+                Body::Wake(..) => false,
             };
             if is_orphan {
                 *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
@@ -135,7 +136,7 @@ impl State {
                 None
             }
             Body::Start(start) => Some(start.origin.account),
-            Body::Reply(Waiter::Task(task, call) | Waiter::Receipt(task, call), _) => {
+            Body::Reply(Waiter::Task(task, call), _) => {
                 let task = self.tasks.get(&task).filter(|it| it.may_have_had_the_end_of(call.id));
                 task.map(|task| task.origin.account)
             }
@@ -187,7 +188,7 @@ impl Crank<'_> {
     #[cold]
     pub fn give_up(&mut self, task: &mut Task) -> Result<(), Fault> {
         task.calls.iter().for_each(|call| self.cancel_alarm(call.alarm));
-        task.undos.add_uncovered();
+        task.undos.mark();
         self.report(task, written_off())?;
         task.phase = Phase::Done;
         Ok(())
@@ -248,8 +249,8 @@ impl Crank<'_> {
             Manner::Timer(..) => return Ok(false),
         };
         let mut task = self.new_task(message, &start, handle);
-        if handle.is_some_and(|handle| !handle.is_for_receipt()) {
-            task.undos.add_uncovered();
+        if handle.is_some() {
+            task.undos.mark();
         }
         // Its hold is still open, and must be listed again.
         if let Some(id) = self.state.abandoned_task(start) {

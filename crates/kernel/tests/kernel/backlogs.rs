@@ -56,8 +56,8 @@ fn senders_wait_while_another_kernel_has_too_many_of_their_messages_and_then_all
     let add = || Call(far.clone(), vec![Add(1)]);
     let wait = Call(near.clone(), vec![Sleep(2 * DAY_MS)]);
     let at_a_reply = cluster.begin(&near, &[add(), wait, add()]);
-    let undo = Undo(far.clone(), vec![Sleep(1), Call(near.clone(), vec![]), Add(-1)]);
-    let undone = cluster.begin(&near, &[undo, add(), Sleep(2 * DAY_MS), Refuse]);
+    let undo = Undoable(1, vec![Sleep(1), Call(near.clone(), vec![]), Add(-1)]);
+    let undone = cluster.begin(&near, &[Call(far.clone(), vec![undo]), Sleep(2 * DAY_MS), Refuse]);
     // This one needs nothing of kernel 1, which may have died since it told of the flood.
     let elsewhere = cluster.begin(&near, &[Sleep(2 * DAY_MS), LargeSend(near.clone(), MB)]);
     let Flood { tickets, receivers } = Flood::begin(&mut cluster);

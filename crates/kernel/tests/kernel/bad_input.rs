@@ -1,7 +1,7 @@
 //! Bad input gets a clear error and changes nothing. None of it may panic or fault the host.
 
 mod garbled;
-mod interludes;
+mod steps;
 
 use bytes::Bytes;
 use crank_abi::{Address, Ask, Envelope, Failure, FailureKind, WAITING};

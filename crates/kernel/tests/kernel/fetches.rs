@@ -113,8 +113,8 @@ fn a_retry_that_is_given_again_after_a_kernel_went_back_calls_out_under_the_same
 fn a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_called_out_does() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     let pay = Step::Post("http://outside/".into(), vec![]);
-    let undo = || Step::Undo("a".into(), vec![]);
-    let script = vec![Step::Add(i64::MAX), undo(), Step::Add(-i64::MAX), undo(), pay, Step::Refuse];
+    let add = |amount| Step::Undoable(amount, vec![]);
+    let script = vec![add(i64::MAX), add(-i64::MAX), pay, Step::Refuse];
     cluster.tell("a", &[Step::Add(1), Step::Send("a".into(), script)]);
     cluster.drain();
     let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
@@ -139,9 +139,9 @@ fn a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_
 }
 
 #[test]
-fn an_undo_that_may_be_for_an_idle_write_does_not_cover_a_call_out() {
+fn the_undo_of_an_idle_write_does_not_cover_a_call_out() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
-    let undo = || Step::Undo("a".into(), vec![]);
+    let undo = || Step::Undoable(0, vec![]);
     let ends =
         [vec![], vec![Step::Sleep(1)], vec![undo()], vec![undo(), Step::Sleep(1)]].map(|rest| {
             let ticket =

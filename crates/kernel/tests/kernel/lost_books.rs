@@ -233,13 +233,13 @@ fn a_hold_is_listed_again_if_its_end_is_written_off() {
 
 #[test]
 fn a_handler_that_fails_with_a_hold_open_has_it_ended_with_its_incident() {
-    // Its undo would cover the crank that took the hold, but it does not end that.
-    for steps in [&["hold", "wait"][..], &["hold", "undo", "wait"]] {
+    // An undo in the crank that took the hold does not end that.
+    for steps in [&["hold", "wait"][..], &["hold", "one_undoable", "wait"]] {
         for (mut cluster, ..) in shops(&[("seats".into(), 100)]) {
             cluster.call(SHOP, "regret", &(order("seats", -10, 0), steps)).stall();
             cluster.resolve(&cluster.holding_incident(), Remedy::Discard);
             cluster.drain();
-            assert_free(&mut cluster, if steps.len() == 2 { 100 } else { 110 });
+            assert_free(&mut cluster, 100);
         }
     }
 }

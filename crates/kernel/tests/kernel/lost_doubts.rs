@@ -1,7 +1,7 @@
 //! An incident that says `this goes on` has no part in how its request ends.
 
 use crank_kernel::{Code, Outcome, Remedy};
-use probe_actors::Step::{self, Add, Call, LargeTimers, Put, Refuse, Sleep, Undo, Within};
+use probe_actors::Step::{self, Add, Book, Call, LargeTimers, Put, Refuse, Sleep, Within};
 
 use crate::cluster::{Cluster, Ticket, encode};
 use crate::network::Weather::Calm;
@@ -24,7 +24,7 @@ fn race(cluster: &mut Cluster, id: &str, is_reopened: bool, [first, then]: [&[St
 #[test]
 fn no_remedy_repeats_a_leg_or_ends_a_request_that_goes_on() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let leg = [Undo(b.clone(), vec![Add(-5)]), Call(b.clone(), vec![Add(5)])];
+    let leg = [Call(b.clone(), vec![Book(5)])];
     let ticket = race(&mut cluster, &a, true, [&leg, &[Sleep(5_000), Refuse]]);
     let [incident] = cluster.incidents(0).try_into().unwrap();
     for remedy in [Remedy::Retry, Remedy::Decide(Outcome::Returned(encode(&0)))] {

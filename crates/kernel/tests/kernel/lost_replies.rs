@@ -1,7 +1,7 @@
 //! A reply to a call of lost batches is never taken for that of another call with the same numbers.
 
 use crank_kernel::{Invocation, KernelId, Outcome, Remedy};
-use probe_actors::Step::{self, Add, Call, Count, Forward, Refuse, Send, Sleep, Undo};
+use probe_actors::Step::{self, Add, Book, Call, Count, Forward, Refuse, Send, Sleep};
 
 use crate::cluster::{actor, encode};
 use crate::network::Weather::Calm;
@@ -80,10 +80,10 @@ fn a_call_that_is_made_again_is_answered() {
         let third = cluster.id_on(2, "puppet", "third");
         let mut script = vec![
             Call(b, vec![Sleep(1_000)]),
-            Undo(c.clone(), vec![Add(-10)]),
-            Send(c.clone(), vec![Add(10)]),
-            Undo(c.clone(), vec![Add(-1)]),
-            Call(third, vec![Forward(c.clone(), vec![Add(1)])]),
+            Step::Saga(vec![
+                (c.clone(), vec![Book(10)]),
+                (third, vec![Forward(c.clone(), vec![Book(1)])]),
+            ]),
         ];
         script.extend(fails.then_some(Refuse));
         let request = cluster.request(&format!("puppet/{a}"), "perform", encode(&script));

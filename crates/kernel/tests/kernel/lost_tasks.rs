@@ -1,7 +1,9 @@
 //! A task that only waited while its kernel lost batches goes on, and one that may have gone on otherwise does not.
 
 use crank_kernel::{Answer, Code, Command, Finished, Incident, KernelId, Outcome, Query, Remedy};
-use probe_actors::Step::{self, Add, Call, Count, Join, Refuse, Send, Sleep, Undo, Within};
+use probe_actors::Step::{
+    self, Add, Book, Call, Count, Join, Refuse, Send, Sleep, Undoable, Within,
+};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, Ticket};
@@ -62,11 +64,11 @@ fn a_task_that_has_timed_out_before_outlives_a_loss() {
 }
 
 #[test]
-fn a_failed_task_that_waits_for_a_receipt_or_an_undo_outlives_a_loss() {
-    for (send_ms, undo_ms) in [(MINUTE_MS, 0), (0, MINUTE_MS)] {
+fn a_failed_task_that_waits_for_a_late_reply_or_an_undo_outlives_a_loss() {
+    for (reply_ms, undo_ms) in [(MINUTE_MS, 0), (0, MINUTE_MS)] {
         let (fate, counts) = outlive_a_loss(0, |[_, b, _]| {
-            let undo = Undo(b.clone(), vec![Sleep(undo_ms), Add(-5)]);
-            vec![Send(b, vec![Sleep(send_ms), Add(5)]), undo, Sleep(1), Refuse]
+            let undo = Undoable(5, vec![Sleep(undo_ms), Add(-5)]);
+            vec![Within(1, b, vec![Sleep(reply_ms), undo]), Refuse]
         });
         fate.failure();
         assert_eq!(counts, [0; 3]);
@@ -315,11 +317,11 @@ fn no_leg_of_any_kind_of_task_is_made_twice_or_belies_its_answer() {
             let (mut script, mut joined) = (Vec::new(), Vec::new());
             for id in legs.clone() {
                 let add =
-                    vec![Sleep([1, 40, 150, 5_000][cluster.random.random_range(0..4)]), Add(1)];
+                    vec![Sleep([1, 40, 150, 5_000][cluster.random.random_range(0..4)]), Book(1)];
                 match cluster.random.random_range(0..3) {
-                    0 => script.extend([Send(id.clone(), add), Undo(id, vec![Add(-1)]), Sleep(0)]),
-                    1 => script.extend([Call(id.clone(), add), Undo(id, vec![Add(-1)])]),
-                    _ => joined.push((id, add, vec![Add(-1)])),
+                    0 => script.push(Within(0, id, add)),
+                    1 => script.push(Call(id, add)),
+                    _ => joined.push((id, add)),
                 }
             }
             script.insert(0, Step::Saga(joined));

@@ -1,7 +1,7 @@
 //! Kernels 0 and 1 both lose batches, in which kernel 1 had sent kernel 2 more than that keeps.
 
 use crank_kernel::{Command, Era, KernelId, Remedy};
-use probe_actors::Step::{self, Add, Call, Count, Put, Send, Undo};
+use probe_actors::Step::{self, Add, Book, Call, Count, Put, Send};
 
 use crate::cluster::{Cluster, Ticket};
 use crate::network::Weather::{self, Calm, Stormy};
@@ -176,10 +176,10 @@ fn a_call_that_a_healthy_kernel_sends_again_repeats_no_step_two_kernels_further_
 fn the_undo_of_a_request_that_was_given_up_can_be_made_by_an_operator() {
     let mut scene = Scene::new(Calm, 0);
     let [a, b, c] = scene.ids.clone();
-    let [add, undo] = [Call(b.clone(), vec![Add(100)]), Undo(b.clone(), vec![Add(-100)])];
+    let add = Call(b.clone(), vec![Book(100)]);
     let wait = Call(scene.gates[0].clone(), vec![Count]);
     let leg = Call(b, vec![Call(c, vec![Add(1)])]);
-    scene.cluster.begin(&a, &[undo, add, wait, leg, Step::Refuse]);
+    scene.cluster.begin(&a, &[add, wait, leg, Step::Refuse]);
     scene.run_what_is_lost();
     scene.lose_both();
     scene.notify(30);

@@ -2,7 +2,7 @@
 
 use crank_kernel::{Command, Era, Input, KernelId, QuotaChanges, Remedy};
 use probe_actors::Step::{
-    self, Add, After, Call, Count, Fetch, Forward, Put, Refuse, Send, Sleep, Undo,
+    self, Add, After, Book, Call, Count, Fetch, Forward, Put, Refuse, Send, Sleep,
 };
 
 use crate::cluster::Cluster;
@@ -80,7 +80,7 @@ fn a_reopening_of_every_kernel_that_loses_nothing_stalls_nothing() {
 #[test]
 fn only_a_request_that_lost_batches_may_have_answered_and_that_has_effects_is_listed_for_that() {
     let (_, [_, b, _]) = stage(Calm, 0);
-    let undone = vec![Call(b.clone(), vec![Add(1)]), Undo(b.clone(), vec![Add(-1)])];
+    let undone = vec![Call(b.clone(), vec![Book(1)])];
     for (script, listed) in [
         (vec![Sleep(1_000), Forward(b, vec![Add(1)])], 1),
         ([undone, vec![Sleep(1_000), Refuse]].concat(), 1),

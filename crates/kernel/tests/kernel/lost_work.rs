@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crank_kernel::{Command, Era, Incident, Input, KernelId, Outcome, Remedy};
-use probe_actors::Step::{self, Add, Call, Count, Forward, Put, Refuse, Send, Sleep, Undo};
+use probe_actors::Step::{self, Add, Book, Call, Count, Forward, Put, Refuse, Send, Sleep};
 use rand::RngExt;
 use serde_json::{Value, json};
 
@@ -56,7 +56,7 @@ fn a_call_that_is_sent_again_stalls_if_its_first_run_goes_on_or_was_undone() {
         let (mut cluster, ids) = stage(Calm, 0);
         let (c, call) = (&ids[2], |script| Call(ids[2].clone(), script));
         let script = match is_undone {
-            true => vec![call(vec![Add(5)]), Undo(c.clone(), vec![Add(-5)]), Sleep(1), Refuse],
+            true => vec![call(vec![Book(5)]), Sleep(1), Refuse],
             false => vec![call(vec![Add(5), Sleep(60_000)])],
         };
         let ticket = run_twice(&mut cluster, &ids, script);

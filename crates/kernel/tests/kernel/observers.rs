@@ -13,7 +13,7 @@ fn eventful() -> Cluster {
     let scripts: [Vec<Step>; 4] = [
         vec![Add(1), Put(1, "one".into()), Random, Call(b.clone(), vec![Add(2), Sleep(5)])],
         vec![After(50, vec![Add(1)]), Cancel, After(9, vec![Emit("late".into())]), Remove(1)],
-        vec![Undo(c.clone(), vec![Add(-1)]), Within(3, c.clone(), vec![Add(1), Sleep(90)]), Panic],
+        vec![Within(3, c.clone(), vec![Book(1), Sleep(90)]), Panic],
         vec![Send(b, vec![Refuse]), Forward(c, vec![Count, Destroy])],
     ];
     for script in scripts {

@@ -103,12 +103,17 @@ fn a_repairs_key_outlasts_its_entry_in_the_logbook() {
     assert_eq!(cluster.count(&b), 100);
 }
 
+/// A call that brings this undo back.
+fn undo_at(id: &str, undo: Vec<Step>) -> Step {
+    Call(id.into(), vec![Undoable(0, undo)])
+}
+
 #[test]
 fn an_undo_that_was_made_by_hand_is_not_made_again_by_a_retry() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     cluster.tell(&b, &[Add(1)]);
     let undo = [fragile(), vec![Remark { words: 1, by: 2 }]].concat();
-    cluster.perform(&a, &[Undo(b.clone(), undo), Sleep(1), Panic]).stall();
+    cluster.perform(&a, &[undo_at(&b, undo), Sleep(1), Panic]).stall();
     let task = only(&mut cluster, 0);
     cluster.tell(&b, &[Add(-1)]);
     assert_eq!(cluster.resolve(&task, copied(&task.failed_undos[0])), Fate::Done);
@@ -119,7 +124,7 @@ fn an_undo_that_was_made_by_hand_is_not_made_again_by_a_retry() {
 fn a_retry_that_came_too_early_does_not_end_the_repair_of_many_undos() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     cluster.tell(&b, &[Add(1)]);
-    let script = [vec![Undo(b.clone(), fragile()); 120], vec![Sleep(1), Panic]].concat();
+    let script = [vec![undo_at(&b, fragile()); 120], vec![Sleep(1), Panic]].concat();
     cluster.perform(&a, &script).stall();
     let task = only(&mut cluster, 0);
     assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);
@@ -135,13 +140,13 @@ fn the_undo_of_a_call_that_stalled_or_failed_is_sent_neither_at_once_nor_by_a_re
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     cluster.tell(&b, &[Add(1)]);
     let saga = Saga(vec![
-        (b.clone(), vec![Emit("done".into())], fragile()),
-        (c.clone(), vec![Emit("half done".into()), Sleep(1), Panic], vec![Add(-1)]),
-        (c.clone(), vec![Refuse], vec![Add(-10)]),
+        (b.clone(), vec![Undoable(0, fragile())]),
+        (c.clone(), vec![Emit("half done".into()), Sleep(1), Book(1), Panic]),
+        (c.clone(), vec![Book(10), Refuse]),
     ]);
     cluster.perform(&a, &[saga]).stall();
     let task = only(&mut cluster, 0);
-    assert_eq!(task.undos, [perform(&b, &fragile()), perform(&c, &[Add(-1)])]);
+    assert_eq!(task.undos, [perform(&b, &fragile())]);
     assert_eq!(task.failed_undos, [perform(&b, &fragile())]);
 
     cluster.tell(&b, &[Add(-1)]);
@@ -154,7 +159,7 @@ fn the_undo_of_a_call_that_stalled_or_failed_is_sent_neither_at_once_nor_by_a_re
 fn a_retry_makes_only_the_undo_calls_that_failed_and_one_repair_runs_at_a_time() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     cluster.tell(&b, &[Add(1)]);
-    let undos = [Undo(b.clone(), fragile()), Undo(c.clone(), vec![Add(-1)]), Sleep(1), Panic];
+    let undos = [undo_at(&b, fragile()), undo_at(&c, vec![Add(-1)]), Sleep(1), Panic];
     cluster.perform(&a, &undos).stall();
     let task = only(&mut cluster, 0);
     assert_eq!(task.failed_undos, [perform(&b, &fragile())]);
@@ -185,7 +190,7 @@ fn an_undo_that_stalled_is_not_made_again() {
         cluster.tell(&bank, &[Add(1)]);
         cluster.tell(&b, &[Add((!stalls_at_once).into())]);
         let undo = [vec![Add(i64::MAX), Add(-i64::MAX)], refund(&bank)].concat();
-        cluster.perform(&a, &[Undo(b.clone(), undo), Sleep(1), Refuse]).stall();
+        cluster.perform(&a, &[undo_at(&b, undo), Sleep(1), Refuse]).stall();
         let task = only(&mut cluster, 0);
         if !stalls_at_once {
             cluster.tell(&b, &[Add(-1)]);
@@ -263,7 +268,7 @@ fn only_a_task_that_a_request_heard_of_can_be_given_an_outcome() {
 fn retry_for_a_parked_vat() -> (Cluster, Fate) {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     let bystander = cluster.id_on(0, "puppet", "bystander");
-    cluster.perform(&a, &[Undo(b.clone(), vec![Refuse]), Sleep(1), Panic]).stall();
+    cluster.perform(&a, &[undo_at(&b, vec![Refuse]), Sleep(1), Panic]).stall();
     cluster.drain();
     let [task] = cluster.incidents(0).try_into().unwrap();
     let mut quotas = cluster.standing(0).quotas;

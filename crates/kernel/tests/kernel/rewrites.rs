@@ -1,4 +1,4 @@
-//! To write a row back unchanged is no effect, even if an earlier version has stored it.
+//! To write a row back in the way of another version is a write like any other. The kernel compares no rows.
 
 use std::sync::LazyLock;
 
@@ -20,30 +20,8 @@ fn touch(table: &str, change: u32) -> Fate {
 }
 
 #[test]
-fn a_row_that_is_only_migrated_or_has_its_members_reordered_is_no_effect() {
-    for table in ["migrated", "reordered"] {
-        touch(table, 0).failure();
-        touch(table, 1).stall();
+fn a_row_that_is_stored_anew_without_an_undo_makes_a_failure_stall() {
+    for (table, change) in [("migrated", 0), ("migrated", 1), ("reordered", 1), ("queues", 1)] {
+        touch(table, change).stall();
     }
-}
-
-#[test]
-fn to_reorder_the_keys_of_a_record_is_an_effect() {
-    touch("queues", 0).failure();
-    touch("queues", 1).stall();
-}
-
-#[test]
-fn nor_is_a_row_that_is_written_back_after_a_rollback() {
-    let [same, changed] = [0, 1].map(|change| {
-        let mut cluster = Cluster::new(1, &[], Calm, 0);
-        cluster.deploy(&VERSIONS[0]).unwrap();
-        cluster.call("till/t", "fill", &()).bytes();
-        cluster.deploy(&VERSIONS[1]).unwrap();
-        cluster.call("till/t", "touch", &("migrated", 1)).bytes();
-        let module = crank_kernel::Hash::of(&VERSIONS[0]);
-        cluster.command(&crank_kernel::Command::Activate { module }).unwrap();
-        cluster.call("till/shop", "rewriteAndFail", &change)
-    });
-    let _ = (same.failure(), changed.stall());
 }

@@ -89,7 +89,7 @@ fn a_hold_is_released_if_its_handler_fails_while_the_home_decides() {
 
 #[test]
 fn a_hold_is_released_if_the_crank_that_hears_of_it_fails_whatever_undo_came_before() {
-    regret_at_a_branch(&["apply", "undo", "wait", "hold"], |fate, _| _ = fate.failure());
+    regret_at_a_branch(&["apply_undoable", "wait", "hold"], |fate, _| _ = fate.failure());
 }
 
 #[test]

@@ -204,7 +204,7 @@ fn random_step(random: &mut StdRng, depth: u32) -> Step {
         4..6 => Step::Join(vec![(id, script()), ("p0".into(), script())]),
         6..8 => Step::Within(ms, id, script()),
         8 => Step::Forward(id, script()),
-        9..11 => Step::Undo(id, script()),
+        9..11 => Step::Undoable(1, script()),
         11..14 => Step::After(ms, script()),
         14..17 => Step::Sleep(ms),
         17..20 => Step::Add(ms as i64),

@@ -238,13 +238,12 @@ fn a_hold_lasts_through_a_recall_and_a_merge_and_a_refusal_needs_no_undo() {
 fn a_handler_that_fails_cleanly_while_its_actor_is_whole_does_so_at_a_branch() {
     let plans = [
         "apply",
-        "apply undo",
-        "undo apply",
+        "apply_undoable",
         "hold",
-        "apply undo wait",
-        "undo apply wait",
-        "apply undo apply undo",
-        "apply undo apply undo wait",
+        "apply_undoable wait",
+        "apply_undoable apply",
+        "apply_undoable apply_undoable",
+        "apply_undoable apply_undoable wait",
     ];
     for module in [crank_forge::app("shops"), typescript()] {
         let mut shops = Shops::new(Weather::Calm, 1, 600);
@@ -272,11 +271,7 @@ fn the_undo_of_a_change_that_is_refused_is_never_sent() {
     for module in [crank_forge::app("shops"), typescript()] {
         let mut shops = Shops::new(Weather::Calm, 1, 600);
         shops.cluster.deploy(&module).unwrap();
-        for (plan, is_clean) in [
-            ("apply undo apply", true),
-            ("undo apply undo apply", false),
-            ("apply undo undo apply", false),
-        ] {
+        for plan in ["apply_undoable apply", "apply_undoable apply_undoable"] {
             for kernel in 0..3 {
                 for change in ["merge", "split"] {
                     shops.cluster.call("shop/a", change, &());
@@ -284,17 +279,9 @@ fn the_undo_of_a_change_that_is_refused_is_never_sent() {
                 }
                 let plan = (order(&[("stock", -400)]), plan.split(' ').collect::<Vec<_>>());
                 println!("{plan:?} on kernel {kernel}");
-                let fate = shops.call_at(kernel, "regret", &plan);
+                shops.call_at(kernel, "regret", &plan).failure();
                 shops.cluster.drain();
-                let left = stock(&shops.cluster)["amounts"]["stock"].clone();
-                if is_clean || left == 600 {
-                    fate.failure();
-                    assert_eq!(left, 600);
-                } else {
-                    assert_eq!(left, 200);
-                    fate.stall();
-                    shops.cluster.call("shop/a", "change", &order(&[("stock", 400)])).bytes();
-                }
+                assert_eq!(stock(&shops.cluster)["amounts"]["stock"], 600);
             }
         }
     }
@@ -310,11 +297,14 @@ fn a_deposit_that_has_failed_is_not_taken_for_the_change_that_an_undo_is_for() {
             shops.split();
             // So the branches draw rights from the home.
             (0..3).for_each(|at| _ = shops.call_at(at, "change", &order(&[("stock", -1)])).bytes());
-            let steps = ["apply", "undo", "overflow", "undo", "apply"];
-            shops.cluster.call("shop/a", "regret", &(order(&[("stock", -amount)]), steps));
+            let steps = ["apply_undoable", "overflow", "apply_undoable"];
+            shops
+                .cluster
+                .call("shop/a", "regret", &(order(&[("stock", -amount)]), steps))
+                .failure();
             shops.cluster.drain();
             let left = stock(&shops.cluster)["amounts"]["stock"].as_i64().unwrap();
-            assert!(left <= 597, "there are {left}, after changes of {amount}");
+            assert_eq!(left, 597, "after changes of {amount}");
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Failure is never half: it leaves nothing, or is undone before it is reported, or is a stall.
 
 use crank_abi::FailureKind;
-use crank_kernel::{Finished, KernelId, Outcome, Remedy};
+use crank_kernel::{KernelId, Remedy};
 use probe_actors::Script;
 use probe_actors::Step::{self, *};
 
@@ -11,12 +11,18 @@ use crate::puppets::stage;
 
 /// Takes a hold, which is a count of one, at each of two puppets.
 fn holds(first: &str, second: &str) -> Script {
-    let hold = |id: &str| (id.to_owned(), vec![Add(1), Emit("held".into())]);
-    vec![release(first), release(second), Join(vec![hold(first), hold(second)])]
+    let hold = |id: &str| (id.to_owned(), vec![Book(1), Kept(vec![Emit("held".into())])]);
+    vec![Join(vec![hold(first), hold(second)])]
 }
 
-fn release(id: &str) -> Step {
-    Undo(id.into(), vec![Add(-1)])
+/// A call that adds one, with an undo.
+fn book(id: &str) -> Step {
+    Call(id.into(), vec![Book(1)])
+}
+
+/// A call that adds one, with no undo.
+fn add(id: &str) -> Step {
+    Call(id.into(), vec![Add(1)])
 }
 
 #[test]
@@ -60,9 +66,9 @@ fn failed_waits_for_as_long_as_an_undo_cannot_be_delivered() {
 #[test]
 fn an_undo_never_overtakes_a_call_that_timed_out() {
     let (mut cluster, [a, b, _]) = stage(Stormy, 0);
-    let slow_hold = vec![Sleep(2000), Emit("held".into())];
-    let undo = Undo(b.clone(), vec![Emit("released".into())]);
-    cluster.perform(&a, &[undo, Within(10, b, slow_hold), Panic]).failure();
+    let hold = Undoable(0, vec![Emit("released".into())]);
+    let slow_hold = vec![hold, Sleep(2000), Kept(vec![Emit("held".into())])];
+    cluster.perform(&a, &[Within(10, b, slow_hold), Panic]).failure();
     assert_eq!(cluster.topics(), ["held", "released"]);
 }
 
@@ -70,7 +76,7 @@ fn an_undo_never_overtakes_a_call_that_timed_out() {
 fn a_caller_hears_of_a_failure_only_after_the_callee_has_undone_it() {
     for seed in 0..10 {
         let (mut cluster, [a, b, c]) = stage(Stormy, seed);
-        let inner = vec![release(&c), Call(c.clone(), vec![Add(1)]), Panic];
+        let inner = vec![book(&c), Panic];
         let told = cluster.tell(&a, &[Join(vec![(b, inner)]), Call(c, vec![Count])]);
         assert!(told[0].starts_with("Panic") && told[1] == "0", "{told:?}");
     }
@@ -79,13 +85,12 @@ fn a_caller_hears_of_a_failure_only_after_the_callee_has_undone_it() {
 #[test]
 fn an_undo_is_not_sent_by_a_crank_that_left_nothing_or_by_a_success() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
-    cluster.perform(&a, &[release(&b), Send(b.clone(), vec![Add(1)]), Panic]).failure();
+    cluster.perform(&a, &[Book(1), Send(b.clone(), vec![Add(1)]), Panic]).failure();
     cluster.drain();
-    assert_eq!(cluster.count(&b), 0);
+    assert_eq!([&a, &b].map(|id| cluster.count(id)), [0; 2]);
 
-    let late = vec![release(&b), Call(b.clone(), vec![Add(1)]), release(&c), Panic];
-    cluster.perform(&a, &late).failure();
-    assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2]);
+    cluster.perform(&a, &[book(&b), Book(1), Panic]).failure();
+    assert_eq!([&a, &b].map(|id| cluster.count(id)), [0; 2]);
 
     cluster.tell(&a, &holds(&b, &c));
     cluster.drain();
@@ -104,8 +109,8 @@ fn what_cannot_be_undone_is_stalled_not_failed() {
         vec![After(60_000, vec![Add(1)]), Sleep(1), Panic],
         vec![Send(b.clone(), vec![Add(1)]), Sleep(1), Panic],
         vec![hold.clone(), Panic],
-        vec![Undo(b.clone(), vec![Refuse]), hold.clone(), Panic],
-        vec![release(&b), hold.clone(), NoReturn, Sleep(1), Panic],
+        vec![Call(b.clone(), vec![Undoable(1, vec![Refuse])]), Panic],
+        vec![book(&b), NoReturn, Sleep(1), Panic],
         vec![Call(c.clone(), stalls.clone())],
         vec![Forward(c.clone(), stalls.clone())],
         // The forwarder's write stays, so the whole cannot be said to have left no effect.
@@ -130,192 +135,105 @@ fn the_point_of_no_return_counts_only_if_its_crank_commits() {
     assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2]);
 }
 
-/// One step of a saga, whose undo is wrong unless the step has added one.
-fn step(id: &str, script: &[Step]) -> (String, Script, Script) {
-    (id.into(), script.to_vec(), vec![Add(-1)])
-}
-
-fn add(id: &str) -> Step {
-    Call(id.into(), vec![Add(1)])
+#[test]
+fn nothing_is_undone_after_the_point_of_no_return() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let script = vec![book(&c), NoReturn, Book(1), book(&c)];
+    cluster.perform(&b, &[script.clone(), vec![Panic]].concat()).stall();
+    cluster.perform(&a, &[Call(b.clone(), script), Panic]).stall();
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [2, 4]);
 }
 
 #[test]
-fn an_attached_undo_is_sent_only_if_its_call_had_an_effect() {
-    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+fn a_callees_undo_is_sent_exactly_if_its_change_was_committed() {
+    let (mut cluster, [a, b, c]) = stage(Stormy, 0);
     for call in [
-        vec![Add(1)],
-        vec![Add(1), Refuse],
+        vec![Book(1)],
+        vec![Book(1), Refuse],
+        vec![Book(1), Sleep(1), Book(2), Refuse],
         vec![Count],
-        vec![Forward(a.clone(), vec![Refuse])],
+        vec![Book(1), Call(c.clone(), vec![Book(2), book(&a)])],
+        vec![Book(1), Forward(a.clone(), vec![Book(2)])],
+        vec![Book(1), Forward(a.clone(), vec![Book(2), Refuse])],
         // These time out, so only their late replies can tell.
-        vec![Sleep(5000), Add(1)],
-        vec![Sleep(5000), Refuse],
+        vec![Sleep(5000), Book(1)],
+        vec![Sleep(5000), Book(1), Refuse],
     ] {
-        cluster.perform(&a, &[Saga(vec![step(&b, &call), step(&c, &[Add(1)])]), Panic]).failure();
-        assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2], "{call:?}");
+        let saga = Saga(vec![(b.clone(), call.clone()), (b.clone(), vec![Book(100)])]);
+        cluster.perform(&a, &[saga, Panic]).failure();
+        assert_eq!([&a, &b, &c].map(|id| cluster.count(id)), [0; 3], "{call:?}");
     }
 }
 
 #[test]
-fn an_attached_undo_covers_nothing_but_its_call() {
+fn undos_are_sent_newest_first() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    cluster.perform(&a, &[Add(1), Saga(vec![step(&b, &[Add(1)])]), Panic]).stall();
-    assert_eq!([&a, &b].map(|id| cluster.count(id)), [1, 0]);
+    let note = |topic: &str| Undoable(0, vec![Emit(topic.into())]);
+    let calls = [vec![note("1"), note("2")], vec![note("3")]].map(|it| Call(b.clone(), it));
+    cluster.perform(&a, &[&calls[..], &[Refuse]].concat()).failure();
+    assert_eq!(cluster.topics(), ["3", "2", "1"]);
 }
 
+/// Wherever the change without an undo stands, it stays and the request stalls. The others are taken back.
 #[test]
-fn an_undo_registered_just_after_a_call_covers_it() {
-    let (mut cluster, [a, b, c]) = stage(Stormy, 0);
-    let both = Join(vec![(b.clone(), vec![Add(1)]), (c.clone(), vec![Add(1)])]);
-    let by_way_of_a = Undo(a.clone(), vec![Call(b.clone(), vec![Add(-1)])]);
-    for script in [
-        vec![add(&b), release(&b), Call(c.clone(), vec![Refuse])],
-        vec![add(&b), by_way_of_a, Sleep(1), Panic],
-        vec![both.clone(), release(&b), release(&c), Sleep(1), Panic],
-        // In these, the crank that registers the last undo is the one that fails.
-        vec![add(&b), release(&b), Refuse],
-        vec![add(&b), release(&b), add(&c), release(&c), Recurse],
-        vec![add(&b), release(&b), add(&b), release(&b), Panic],
-        vec![both, release(&c), release(&b), Panic],
-        vec![Add(1), release(&a), add(&b), release(&b), Panic],
-        vec![add(&b), release(&b), Add(1), release(&a), release(&c), Panic],
-    ] {
-        println!("{script:?}");
-        cluster.perform(&a, &script).failure();
-        assert_eq!([&a, &b, &c].map(|id| cluster.count(id)), [0; 3]);
-    }
-}
-
-#[test]
-fn one_undo_does_not_cover_two_effects() {
-    let (mut cluster, [a, b, c]) = stage(Stormy, 0);
-    let both = Join(vec![(b.clone(), vec![Add(1)]), (c.clone(), vec![Add(1)])]);
-    for script in [
-        vec![Add(1), release(&a), add(&b), Panic],
-        vec![add(&b), release(&b), add(&c), Panic],
-        vec![add(&b), add(&c), release(&c), Sleep(1), Panic],
-        vec![add(&b), Add(1), release(&a), Sleep(1), Panic],
-        vec![both, release(&b), Sleep(1), Panic],
-    ] {
-        println!("{script:?}");
-        cluster.perform(&a, &script).stall();
-    }
-}
-
-#[test]
-fn the_undo_of_a_write_that_is_rolled_back_is_not_taken_for_a_calls() {
+fn an_undo_covers_no_change_but_its_own() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    cluster.perform(&a, &[add(&b), Add(1), release(&a), Panic]).stall();
-    assert_eq!([&a, &b].map(|id| cluster.count(id)), [0, 1]);
-}
-
-/// Whatever the order, and whichever effects have an undo, `failed` leaves nothing.
-#[test]
-fn an_undo_is_never_taken_for_another_effects() {
-    let (mut cluster, [a, b, c]) = stage(Calm, 0);
-    let undo = |id: &str, amount: i64| Undo(id.into(), vec![Add(-amount)]);
-    let send = |id: &str, amount| Send(id.into(), vec![Add(amount)]);
-    let read = |id: &str| Call(id.into(), vec![Count]);
-    for script in [
-        vec![add(&b), undo(&b, 5), send(&b, 5)],
-        vec![add(&b), send(&b, 5), undo(&b, 5)],
-        vec![add(&b), send(&b, 5), undo(&b, 5), undo(&b, 1)],
-        vec![add(&b), send(&b, 5), undo(&b, 1), undo(&b, 5)],
-        vec![add(&b), undo(&b, 5), undo(&b, 1), send(&b, 5)],
-        vec![add(&b), undo(&b, 5), send(&b, 5), undo(&b, 1)],
-        vec![add(&b), undo(&b, 5), undo(&b, 1), Refuse, send(&b, 5)],
-        vec![add(&b), Add(2), undo(&a, 2), send(&c, 5), undo(&c, 5)],
-        vec![add(&b), Add(2), undo(&a, 2), Add(3), undo(&a, 3)],
-        vec![send(&b, 5), send(&c, 5), undo(&b, 5)],
-        vec![send(&b, 5), send(&b, 7), undo(&b, 5)],
-        vec![Add(2), send(&b, 5), undo(&b, 5)],
-        vec![read(&b), undo(&b, 0), Add(2)],
-        vec![add(&c), undo(&b, 0)],
-    ] {
-        for end in [vec![Refuse], vec![Sleep(1), Refuse]] {
-            let script = [script.clone(), end].concat();
-            let before = [&a, &b, &c].map(|id| cluster.count(id));
-            let fate = cluster.perform(&a, &script);
-            cluster.drain();
-            if [&a, &b, &c].map(|id| cluster.count(id)) != before {
-                println!("{script:?}");
-                fate.stall();
-            }
-        }
-    }
-}
-
-/// It could as well stand before the next call and be for that, so nothing says whether that call has an undo.
-#[test]
-fn the_undo_of_a_step_that_changed_nothing_does_not_leave_the_next_call_behind_a_failed() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let idle_call = vec![Call(b.clone(), vec![Count]), Undo(b.clone(), vec![Add(0)])];
-    let idle_write = vec![Add(0), Undo(a.clone(), vec![Add(0)])];
-    for idle in [idle_call.clone(), idle_write, [idle_call.clone(), idle_call].concat()] {
-        for (rest, left) in [
-            (vec![add(&b), release(&b)], 1),
-            (vec![add(&b), release(&b), Sleep(1)], 0),
-            (vec![add(&b), release(&b), Call(b.clone(), vec![Refuse])], 1),
-            (vec![add(&b), release(&b), add(&b), release(&b), Sleep(1)], 0),
-            (vec![add(&b)], 1),
-        ] {
-            let (script, before) = ([idle.clone(), rest, vec![Refuse]].concat(), cluster.count(&b));
-            println!("{script:?}");
+    let idle = Undoable(0, vec![]);
+    let others = [Book(1), book(&b), idle.clone(), Call(b.clone(), vec![idle])];
+    for bare in [Add(1), add(&b), Send(b.clone(), vec![Add(1)]), Send(b.clone(), vec![Book(1)])] {
+        for (other, place) in others.iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            let mut script = vec![other.clone(), other.clone(), Sleep(1), Refuse];
+            script.insert(place, bare.clone());
+            let before = cluster.count(&a) + cluster.count(&b);
             cluster.perform(&a, &script).stall();
-            assert_eq!(cluster.count(&b) - before, left);
-        }
-        // Nothing is in doubt if that call names its undo, or fails.
-        let before = cluster.count(&b);
-        for call in [Saga(vec![step(&b, &[Add(1)])]), Call(b.clone(), vec![Refuse])] {
-            cluster.perform(&a, &[idle.clone(), vec![call, Refuse]].concat()).failure();
-            assert_eq!(cluster.count(&b), before);
+            cluster.drain();
+            assert_eq!(cluster.count(&a) + cluster.count(&b), before + 1, "{script:?}");
         }
     }
 }
 
 #[test]
-fn an_undo_that_may_stand_before_a_call_without_effect_is_listed_and_not_sent() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let charge = |amount| Call(b.clone(), vec![Add(amount)]);
-    let direct = |amount: i64| Undo(b.clone(), vec![Add(-amount)]);
-    let by_own = |amount: i64| Undo(a.clone(), vec![charge(-amount)]);
-    for undo in [&direct as &dyn Fn(i64) -> _, &by_own] {
-        for pairs in 1..=3 {
-            for last in [vec![Call(b.clone(), vec![Add(100), Refuse])], vec![], vec![charge(100)]] {
-                let mut script = vec![Call(b.clone(), vec![Count])];
-                (0..pairs).for_each(|_| script.extend([undo(1), charge(1)]));
-                script.extend([vec![undo(100)], last, vec![Refuse]].concat());
-                println!("{script:?}");
-                cluster.perform(&a, &script).stall();
-                assert_eq!(cluster.count(&b), 0);
-            }
-        }
-    }
-}
-
-#[test]
-fn a_message_is_not_paired_twice_across_the_point_of_no_return() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let send = Send(b.clone(), vec![Add(1)]);
-    for before in [[send.clone(), release(&b)], [release(&b), send]] {
-        let after = vec![NoReturn, release(&b), Add(1), release(&a), add(&b)];
-        cluster.perform(&a, &[before.to_vec(), after].concat()).bytes();
-    }
-    assert_eq!([&a, &b].map(|id| cluster.count(id)), [2, 4]);
-}
-
-#[test]
-fn a_one_way_message_is_covered_by_an_undo_to_its_receiver() {
+fn a_callee_that_answers_with_a_call_open_makes_a_later_failure_stall() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
-    let send = |id: &str| Send(id.into(), vec![Add(1)]);
-    for script in [
-        vec![send(&b), release(&b), release(&c), send(&c), Sleep(1), Panic],
-        vec![add(&b), release(&b), send(&b), release(&b), Add(1), release(&a), Sleep(1), Panic],
-        vec![add(&b), release(&b), send(&c), release(&c), Panic],
-    ] {
-        cluster.perform(&a, &script).failure();
-        assert_eq!([&a, &b, &c].map(|id| cluster.count(id)), [0; 3], "{script:?}");
-    }
+    let hasty = vec![Book(1), Within(10, c.clone(), vec![Sleep(1000), Book(1)])];
+    cluster.perform(&a, &[Call(b.clone(), hasty), Refuse]).stall();
+    cluster.pass_time(1000);
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [0, 1]);
+}
+
+#[test]
+fn what_is_kept_on_failure_stays_and_does_not_stall() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let effects =
+        vec![Add(1), Send(b.clone(), vec![Add(1)]), After(50, vec![Add(1)]), Emit("tried".into())];
+    cluster.perform(&a, &[Book(100), Kept(effects), Sleep(1), Refuse]).failure();
+    cluster.pass_time(100);
+    assert_eq!(([&a, &b].map(|id| cluster.count(id)), cluster.topics()), ([2, 1], vec!["tried"]));
+}
+
+#[test]
+fn a_one_way_message_that_fails_is_undone_before_it_becomes_a_dead_letter() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    cluster.tell(&a, &[Send(b.clone(), vec![book(&c), Add(i64::MAX), Add(-i64::MAX)])]);
+    cluster.drain();
+    assert_eq!(cluster.count(&c), 0);
+    cluster.tell(&b, &[Add(-1)]);
+    let [letter] = cluster.incidents(1).try_into().unwrap();
+    assert_eq!(cluster.resolve(&letter, Remedy::Retry), Fate::Done);
+    cluster.drain();
+    assert_eq!((cluster.count(&c), cluster.incidents(1)), (1, vec![]));
+}
+
+/// A retry would make the second half again, and not the first.
+#[test]
+fn the_forwarder_of_a_one_way_message_is_not_undone_behind_a_dead_letter() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.tell(&a, &[Send(b.clone(), vec![Book(-1), Forward(c, vec![Book(1), Refuse])])]);
+    cluster.drain();
+    let [task] = cluster.incidents(2).try_into().unwrap();
+    cluster.resolve(&task, Remedy::Retry).refusal();
+    assert_eq!(cluster.count(&b), -1);
 }
 
 /// A task is one record of a checkpoint, so it must stay far below the size of a piece.
@@ -329,130 +247,14 @@ fn a_tasks_undo_calls_have_a_limit_in_bytes_over_all_its_cranks() {
 }
 
 #[test]
-fn an_undo_that_stands_before_its_call_is_not_sent_for_a_call_that_did_nothing() {
+fn undos_that_do_not_fit_a_reply_or_its_receiver_fail_no_request_but_make_a_failure_stall() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    for call in [vec![Refuse], vec![Count]] {
-        cluster.perform(&a, &[release(&b), Call(b.clone(), call), Panic]).failure();
-        assert_eq!(cluster.count(&b), 0);
+    let too_large = vec![Call(b.clone(), vec![Book(1), LargeUndos(2, 600_000)])];
+    let too_many = vec![LargeUndos(4096, 0), book(&b)];
+    for script in [too_large, too_many] {
+        let before = cluster.count(&b);
+        cluster.tell(&a, &script);
+        cluster.perform(&a, &[script, vec![Refuse]].concat()).stall();
+        assert_eq!(cluster.count(&b), before + 2);
     }
-    // Nothing says which undo is for the call that failed.
-    let both = Join(vec![(b.clone(), vec![Add(1)]), (b.clone(), vec![Refuse])]);
-    cluster.perform(&a, &[release(&b), release(&b), both, Panic]).stall();
-}
-
-#[test]
-fn an_undo_before_two_calls_is_not_taken_for_the_first() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let both = Join(vec![(b.clone(), vec![Add(4)]), (b.clone(), vec![Add(1), Refuse])]);
-    cluster.perform(&a, &[release(&b), both, Undo(b.clone(), vec![Add(-4)]), Panic]).stall();
-}
-
-#[test]
-fn the_undo_of_a_message_that_is_a_dead_letter_waits_for_an_operator() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    cluster.tell(&b, &[Add(1)]);
-    let payment = Send(b.clone(), vec![Add(i64::MAX), Add(-i64::MAX), Add(5)]);
-    cluster.perform(&a, &[payment, Undo(b.clone(), vec![Add(-5)]), Sleep(1), Refuse]).stall();
-    assert_eq!(cluster.count(&b), 1);
-
-    cluster.tell(&b, &[Add(-1)]);
-    for incident in [cluster.incidents(1), cluster.incidents(0)].concat() {
-        assert_eq!(cluster.resolve(&incident, Remedy::Retry), Fate::Done);
-        cluster.drain();
-    }
-    assert_eq!((cluster.count(&b), cluster.incidents(1)), (0, vec![]));
-
-    // A call's undo does not wait for some other message. The task's own may be for that message, so it does.
-    let notice = Send(b.clone(), vec![Refuse]);
-    let script = [notice, Undo(a.clone(), vec![]), add(&b), release(&b), Sleep(1), Refuse];
-    cluster.perform(&a, &script).stall();
-    assert_eq!(cluster.count(&b), 0);
-    let withheld = cluster.incidents(0).pop().unwrap().failed_undos;
-    assert_eq!(withheld.iter().map(|undo| &undo.actor.id).collect::<Vec<_>>(), [&a]);
-}
-
-#[test]
-fn the_undo_of_a_message_that_fails_only_later_leaves_nothing() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let payment = Send(b.clone(), vec![Sleep(1000), Add(5), Refuse]);
-    cluster.perform(&a, &[payment, Undo(b.clone(), vec![Add(-5)]), Sleep(1), Refuse]);
-    cluster.pass_time(1000);
-    assert_eq!(cluster.count(&b), 0, "an effect is left");
-}
-
-#[test]
-fn an_undo_never_overtakes_a_one_way_message() {
-    for seed in 0..10 {
-        let (mut cluster, [a, b, c]) = stage(Stormy, seed);
-        let slow = vec![Sleep(300), Add(1), Emit("held".into())];
-        let released = vec![Add(-1), Emit("released".into())];
-        let by_way_of_a = Undo(a.clone(), vec![Call(b.clone(), released.clone())]);
-        for start in [
-            [Send(b.clone(), slow.clone()), Undo(b.clone(), released)],
-            [Send(b.clone(), slow.clone()), by_way_of_a.clone()],
-            [Send(c.clone(), vec![Forward(b.clone(), slow)]), by_way_of_a],
-        ] {
-            cluster.perform(&a, &[&start[..], &[Sleep(1), Refuse]].concat()).failure();
-            assert_eq!(cluster.count(&b), 0);
-        }
-        assert_eq!(cluster.topics(), ["held", "released"].repeat(3));
-    }
-}
-
-#[test]
-fn failed_leaves_nothing_whatever_comes_of_a_message_that_has_an_undo() {
-    let (mut cluster, [a, b, c]) = stage(Calm, 0);
-    let by_way_of_a = Undo(a.clone(), vec![Call(b.clone(), vec![Add(-1)])]);
-    let mut wrong = Vec::new();
-    for handler in [
-        vec![Refuse],
-        vec![Count],
-        vec![Sleep(50), Refuse],
-        vec![Forward(c.clone(), vec![Refuse])],
-        vec![Add(3), Sleep(1), Refuse],
-    ] {
-        let (send, call) = (Send(b.clone(), handler.clone()), Join(vec![(b.clone(), handler)]));
-        for start in [
-            vec![send.clone(), release(&b)],
-            vec![send.clone(), by_way_of_a.clone()],
-            vec![send.clone(), send, release(&b), release(&b)],
-            vec![by_way_of_a.clone(), call],
-        ] {
-            let before = cluster.count(&b);
-            let fate = cluster.perform(&a, &[&start[..], &[Sleep(1), Refuse]].concat());
-            cluster.pass_time(100);
-            let has_stalled =
-                matches!(fate, Fate::Finished(Finished { outcome: Outcome::Stalled(_), .. }));
-            wrong.extend((!has_stalled && cluster.count(&b) != before).then_some(start));
-        }
-    }
-    assert!(wrong.is_empty(), "{wrong:?}");
-}
-
-#[test]
-fn a_message_that_has_an_undo_holds_up_no_success_and_makes_one_dead_letter() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let job = Send(b.clone(), vec![Sleep(1_000_000), Refuse]);
-    cluster.tell(&a, &[job, release(&b), Sleep(1)]);
-    cluster.pass_time(1_000_000);
-    assert_eq!([0, 1].map(|kernel| cluster.incidents(kernel).len()), [0, 1]);
-}
-
-#[test]
-fn undos_before_several_calls_do_not_refund_one_that_was_declined() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let refund = |amount: i64| Undo(b.clone(), vec![Add(-amount)]);
-    let both = Join(vec![(b.clone(), vec![Add(1)]), (b.clone(), vec![Add(100), Refuse])]);
-    cluster.perform(&a, &[refund(1), refund(100), both, Refuse]).stall();
-    assert!(cluster.count(&b) >= 0, "a charge that was declined has been refunded");
-}
-
-#[test]
-#[should_panic(expected = "a charge that was declined has been refunded")]
-fn nor_do_undos_by_way_of_the_own_actor() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
-    let refund = |amount: i64| Undo(a.clone(), vec![Call(b.clone(), vec![Add(-amount)])]);
-    let both = Join(vec![(b.clone(), vec![Add(1)]), (b.clone(), vec![Add(100), Refuse])]);
-    cluster.perform(&a, &[refund(1), refund(100), both, Refuse]).stall();
-    assert!(cluster.count(&b) >= 0, "a charge that was declined has been refunded");
 }

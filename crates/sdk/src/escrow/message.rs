@@ -34,7 +34,7 @@ pub enum Refusal {
 /// What the home answers: the number of its last recovery, which a hold must remember, or why it refuses.
 pub type Verdict = Result<u64, Refusal>;
 
-/// The argument of a split type's method `escrow`. Only `Change`, `Revert` and `EndHold` are answered.
+/// The argument of a split type's method `escrow`. Only the first four are answered.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
@@ -45,11 +45,13 @@ pub enum Message {
     /// and one that was written off is given nothing.
     /// `split` is what the branch has last heard of, and the change fails if that actor was destroyed.
     Change { action: Action, changes: Changes, lacking: Option<usize>, recovery: u64, split: u64 },
-    /// To the home: make these changes, which take back those of a crank that has failed. A refusal is an error.
+    /// To the home: make these changes, which take back those of a request that has failed. A refusal is an error.
     /// Those were made under this recovery, so nothing is left to take back if that actor was destroyed.
     Revert { changes: Changes, recovery: u64 },
     /// To the home: end a hold that a branch may not.
     EndHold { changes: Changes, commits: bool, recovery: u64 },
+    /// To the home: commit such a hold, and register its undo.
+    CommitUndoable { changes: Changes, recovery: u64 },
     /// To any part, from its kernel: an operator has closed the incident of this hold's task.
     Abandon { name: String, commits: bool },
 

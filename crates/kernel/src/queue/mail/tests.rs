@@ -28,8 +28,11 @@ fn pair() -> [Mail; 2] {
 }
 
 fn sized(from: u64, to: u64, number: u64, bytes: usize) -> Message {
-    let verdict =
-        Verdict::Returned { result: &vec![0; bytes], effects: false, account: Account::default() };
+    let verdict = Verdict::Returned {
+        result: &vec![0; bytes],
+        handover: Default::default(),
+        account: Account::default(),
+    };
     let body = Body::Reply(Waiter::Task(TaskId(number), CallId(0).into()), verdict);
     let source = Source::Request(Attempt { batch: BatchIndex(1), position: 0 });
     let lane = Lane { to: VatId(to), from: Sender::Vat(VatId(from)) };

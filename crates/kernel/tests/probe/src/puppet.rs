@@ -57,15 +57,19 @@ pub enum Step {
     Blind(String, String),
     /// Leave the answer to another puppet.
     Forward(String, Script),
-    /// Register a call to be made on failure.
-    Undo(String, Script),
+    /// Add to the count, with an undo that subtracts as much.
+    Book(i64),
+    /// Add to the count, with this script as the undo.
+    Undoable(i64, Script),
+    /// Take steps that do not wait, and whose effects may stay after a failure.
+    Kept(Script),
     /// Register so many calls to be made on failure, each of about so many bytes.
     LargeUndos(usize, usize),
-    /// Call several side by side, each with a script that undoes it and a timeout of a second. Fail if any does.
-    Saga(Vec<(String, Script, Script)>),
+    /// Call several side by side, each with a timeout of a second. Fail if any does.
+    Saga(Vec<(String, Script)>),
     /// Post to this URL, with a script of our own that undoes it.
     Post(String, Script),
-    /// Forget those calls.
+    /// Pass the point of no return.
     NoReturn,
 
     /// Send a request with this method to this URL, for so many milliseconds, and tell what comes of it.
@@ -135,7 +139,6 @@ impl Puppet {
         let (mut told, mut hoard) = (Vec::new(), Vec::new());
         for step in script {
             match step {
-                Step::Send(id, script) => ask(&id, script).send(),
                 Step::Call(id, script) => told.extend(ask(&id, script).await?),
                 Step::Join(calls) => {
                     let calls = calls.into_iter().map(|(id, script)| ask(&id, script));
@@ -149,19 +152,14 @@ impl Puppet {
                     told.push(describe(call.await));
                 }
                 Step::Forward(id, script) => return Ok(ask(&id, script).forward()),
-                Step::Undo(id, script) => ctx.undo(ask(&id, script)),
-                Step::LargeUndos(count, bytes) => {
-                    let script = || vec![Step::Put(0, "x".repeat(bytes))];
-                    (0..count).for_each(|_| ctx.undo(ctx.me().perform(script())));
-                }
                 Step::Saga(steps) => {
-                    let calls = steps.into_iter().map(|(id, script, undo)| {
-                        ask(&id, script).timeout(Duration::from_secs(1)).undo_with(ask(&id, undo))
-                    });
+                    let calls = steps
+                        .into_iter()
+                        .map(|(id, script)| ask(&id, script).timeout(Duration::from_secs(1)));
                     join_all(calls).await.into_iter().try_for_each(|reply| reply.map(drop))?;
                 }
                 Step::Post(url, undo) => {
-                    ctx.fetch("POST", &url).undo_with(ctx.me().perform(undo)).await?;
+                    ctx.fetch("POST", &url).undo_by(ctx.me().perform(undo)).await?;
                 }
                 Step::Fetch(method, url, ms) => {
                     let response =
@@ -238,6 +236,17 @@ impl Puppet {
     fn act(ctx: Context<Self>, step: Step) -> Result<()> {
         match step {
             Step::Add(amount) => ctx.with(|me| me.count += amount)?,
+            Step::Book(amount) => Self::act(ctx, Step::Undoable(amount, vec![Step::Add(-amount)]))?,
+            Step::Undoable(amount, undo) => ctx.with(|me| {
+                me.count += amount;
+                ctx.undo_by(ctx.me().perform(undo));
+            })?,
+            Step::LargeUndos(count, bytes) => {
+                let undo = || Step::Undoable(0, vec![Step::Put(0, "x".repeat(bytes))]);
+                (0..count).try_for_each(|_| Self::act(ctx, undo()))?;
+            }
+            Step::Kept(script) => _ = ctx.keep_on_failure(|| Self::peek(ctx, script))?,
+            Step::Send(id, script) => ctx.actor::<Puppet>(&id).perform(script).send(),
             Step::ReplaceRows => ctx.with(|me| me.rows = Map::new())?,
             Step::Put(key, value) => ctx.with(|me| me.rows.insert(&key, &value))?,
             Step::Fill(from, until, bytes) => {

@@ -43,13 +43,14 @@ macro_rules! version {
                     bank.pay().await
                 }
 
-                /// Fails after a call, for which only the first version has an undo.
+                /// Fails after a step, for which only the first version has an undo.
                 #[public]
                 #[overlapping]
                 async fn regret(ctx: Context<Self>) -> Result<()> {
-                    let bank = ctx.actor::<Purse>("bank");
-                    bank.order().await?;
-                    ($cancelled == 0).then(|| ctx.undo(bank.linger(0)));
+                    ctx.with(|_| {
+                        ($cancelled == 0).then(|| ctx.undo_by(ctx.me().linger(0)));
+                    })?;
+                    ctx.yield_now().await;
                     crankworks::bail!("no, after all")
                 }
 

@@ -62,7 +62,8 @@ pub mod old {
                 "send" => other.receive(take()?).send(),
                 "return" => return take().map(Some),
                 "undo" => {
-                    ctx.undo(ctx.me().receive(take()?));
+                    let card = take()?;
+                    ctx.with(|_| ctx.undo_by(ctx.me().receive(card)))?;
                     ctx.yield_now().await;
                 }
                 "wait and call" => {

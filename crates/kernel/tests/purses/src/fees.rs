@@ -58,7 +58,10 @@ macro_rules! version {
                 #[overlapping]
                 async fn pay(ctx: Context<Self>, (way, to): (String, String)) -> Result<()> {
                     let (to, later) = (ctx.actor::<Purse>(&to), Duration::from_secs(100));
-                    ctx.with(|purse| purse.coins -= Self::worth($transfer))?;
+                    ctx.with(|purse| {
+                        purse.coins -= Self::worth($transfer);
+                        (way == "undo").then(|| ctx.undo_by(ctx.me().$take($transfer)));
+                    })?;
                     match &*way {
                         "call" => _ = to.$take($transfer).await?,
                         "forward" => _ = to.pass_on($transfer).await?,
@@ -66,7 +69,6 @@ macro_rules! version {
                         "timer" => _ = ctx.after(later, |me| me.$take($transfer)),
                         "ticks" => _ = ctx.after(later, |me| me.tick($transfer)),
                         _ => {
-                            ctx.undo(ctx.me().$take($transfer));
                             ctx.sleep(later).await;
                             bail!("no, after all");
                         }

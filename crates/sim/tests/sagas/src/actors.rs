@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crankworks::{Context, Map, Result, bail};
+use crankworks::{Answer, Context, Map, Result, bail, join};
 
 use crate::Entry;
 
@@ -26,17 +26,18 @@ pub struct Step {
     is_refused: bool,
 }
 
-/// How a step is paired with its undo.
+/// How a step reaches its account, which registers the entry's undo.
 #[crankworks::data]
 pub enum Form {
-    Attached,
-    UndoBefore,
-    UndoAfter,
+    Call,
+    /// By way of another saga, which awaits the account.
+    Nested,
+    /// By way of another saga, which leaves the answer to the account.
+    Forwarded,
+    /// Side by side with a second entry in the same account.
+    Joined,
+    /// Nobody gets its undo, so a failure must stall.
     OneWay,
-    /// A call and a one-way message to one account, and then both undos, in either order.
-    Crossed {
-        call_first: bool,
-    },
 }
 
 #[crankworks::state]
@@ -51,34 +52,22 @@ impl Saga {
     async fn run(ctx: Context<Self>, script: Script) -> Result<u64> {
         let mut sum = 0;
         for Step { form, account, amount, delay_ms, pause_ms, is_refused } in script.steps {
+            let (id, relay) = (account.clone(), ctx.actor::<Saga>("relay"));
             let account = ctx.actor::<Account>(&account);
             let entry = Entry::new(script.name.clone(), amount);
-            let enter = account.enter((entry.clone(), delay_ms, is_refused));
-            let reverse = account.reverse(entry.clone());
             sum += entry.total();
+            let order = (entry, delay_ms, is_refused);
             match form {
-                Form::Attached => enter.undo_with(reverse).await?,
-                Form::UndoBefore => {
-                    ctx.undo(reverse);
-                    enter.await?;
-                }
-                Form::UndoAfter => {
-                    enter.await?;
-                    ctx.undo(reverse);
-                }
-                Form::OneWay => {
-                    enter.send();
-                    ctx.undo(reverse);
-                }
-                Form::Crossed { call_first } => {
-                    enter.await?;
+                Form::Call => account.enter(order).await?,
+                Form::Nested => relay.ask((id, order)).await?,
+                Form::Forwarded => relay.pass_on((id, order)).await?,
+                Form::Joined => {
                     let second = Entry::new(script.name.clone(), amount / 2);
                     sum += second.total();
-                    account.enter((second.clone(), 0, false)).send();
-                    let mut undos = [account.reverse(second), reverse];
-                    undos.rotate_left(call_first.into());
-                    undos.into_iter().for_each(|undo| ctx.undo(undo));
+                    let both = join(account.enter(order), account.enter((second, 0, false))).await;
+                    both.0.and(both.1)?;
                 }
+                Form::OneWay => account.enter(order).send(),
             }
             if pause_ms > 0 {
                 ctx.sleep(Duration::from_millis(pause_ms)).await;
@@ -88,6 +77,17 @@ impl Saga {
             bail!("no, after all");
         }
         Ok(sum)
+    }
+
+    #[internal(Saga)]
+    #[overlapping]
+    async fn ask(ctx: Context<Self>, (id, order): (String, (Entry, u64, bool))) -> Result<()> {
+        ctx.actor::<Account>(&id).enter(order).await
+    }
+
+    #[internal(Saga)]
+    fn pass_on(ctx: Context<Self>, (id, order): (String, (Entry, u64, bool))) -> Answer<()> {
+        ctx.actor::<Account>(&id).enter(order).forward()
     }
 
     /// Spends at the nearest part of the pool.
@@ -119,11 +119,12 @@ impl Account {
         ctx.with(|account| {
             let sum = account.sum(entry.saga.clone()) + entry.total();
             account.entered.insert(&entry.saga, &sum);
+            ctx.undo_by(ctx.me().reverse(entry));
         })
     }
 
     /// Fails if it has overtaken its entry.
-    #[internal(Saga)]
+    #[internal(Account)]
     fn reverse(&mut self, entry: Entry) -> Result<()> {
         let Some(sum) = self.sum(entry.saga.clone()).checked_sub(entry.total()) else {
             bail!("there is no such entry");
@@ -152,18 +153,11 @@ impl Pool {
     #[internal(Saga)]
     #[overlapping]
     async fn spend(ctx: Context<Self>, (amount, fails): (i64, bool)) -> Result<()> {
-        ctx.escrow().apply([("cash".to_owned(), -amount)]).await?;
-        ctx.undo(ctx.me().refund(amount));
+        ctx.escrow().apply_undoable([("cash".to_owned(), -amount)]).await?;
         if fails {
             bail!("no, after all");
         }
         Ok(())
-    }
-
-    #[internal(Pool)]
-    #[overlapping]
-    async fn refund(ctx: Context<Self>, amount: i64) -> Result<()> {
-        Ok(ctx.escrow().apply([("cash".to_owned(), amount)]).await?)
     }
 
     #[public]

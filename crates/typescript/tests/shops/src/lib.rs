@@ -126,9 +126,10 @@ impl Shop {
                 }
                 "end" => return Ok(()),
                 "one" => ctx.escrow().apply([("stock", -1)]).await?,
-                "undo_one" => {
-                    let changes = vec![("stock".into(), 1)];
-                    ctx.undo(ctx.me().change(Order { changes, ..order.clone() }));
+                "apply_undoable" => ctx.escrow().apply_undoable(changes).await?,
+                "one_undoable" => ctx.escrow().apply_undoable([("stock", -1)]).await?,
+                "commit_undoable" => {
+                    ctx.escrow().hold([("stock", -1)]).await?.commit_undoable().await
                 }
                 "try" => _ = ctx.escrow().apply(changes).await,
                 "release" => ctx.escrow().hold([("stock", -1)]).await?.release().await,
@@ -141,19 +142,20 @@ impl Shop {
                 "read" => _ = ctx.actor::<Till>("mirror").caller().await?,
                 "join" => {
                     let beside = ctx.yield_now();
-                    crankworks::join(beside, ctx.escrow().apply(changes)).await.1?
+                    crankworks::join(beside, ctx.escrow().apply_undoable(changes)).await.1?
                 }
                 "send" => ctx.actor::<Till>("mirror").locate(ctx.id()).send(),
-                "undo_send" => ctx.undo(ctx.actor::<Till>("mirror").locate(ctx.id())),
+                "send_kept" => {
+                    ctx.keep_on_failure(|| ctx.actor::<Till>("mirror").locate(ctx.id()).send())
+                }
                 "visit" => ctx.with(|shop| shop.visits += 1)?,
-                "undo_visit" => ctx.undo(ctx.me().leave()),
+                "visit_undoable" => ctx.with(|shop| {
+                    shop.visits += 1;
+                    ctx.undo_by(ctx.me().leave());
+                })?,
                 "pause" => ctx.sleep(Duration::from_millis(order.pause_ms.into())).await,
                 "exists" => crankworks::ensure!(ctx.exists(), "there is no such shop"),
                 "overflow" => _ = ctx.escrow().deposit([("spare", 1), ("stock", u64::MAX / 2)]),
-                "undo" => {
-                    let changes = changes.into_iter().map(|(asset, it)| (asset, -it)).collect();
-                    ctx.undo(ctx.me().change(Order { changes, ..order.clone() }));
-                }
                 _ => ctx.yield_now().await,
             }
         }

@@ -1,0 +1,171 @@
+//! An actor that runs generated handlers. It keeps money in a field, in a row and in its escrow.
+
+use std::time::Duration;
+
+use crankworks::{Answer, Call, Context, Map, Result, bail, join_all};
+
+/// Two of its three balances.
+#[crankworks::state]
+#[derive(Default)]
+pub struct Ledger {
+    field: i64,
+    rows: Map<u8, i64>,
+}
+
+/// A ledger to call.
+#[crankworks::data]
+#[derive(Debug)]
+pub struct Target {
+    /// Its id.
+    pub id: String,
+    /// Whether to call its branch, if it has one.
+    pub is_nearest: bool,
+}
+
+/// How a hold ends.
+#[crankworks::data]
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs, reason = "each is the method of that name")]
+pub enum End {
+    Commit,
+    CommitUndoable,
+    Release,
+}
+
+/// One statement of a handler. A `bool` says whether the change has an undo.
+#[crankworks::data]
+#[derive(Debug)]
+pub enum Op {
+    /// Add to the field.
+    Field(i64, bool),
+    /// Add to the row, by taking it out and putting it back.
+    Row(i64, bool),
+    /// Add to the escrow.
+    Apply(i64, bool),
+    /// Hold such a change, run some statements, and end the hold.
+    Hold(i64, Vec<Op>, End),
+    /// Call with a timeout in milliseconds, and fail if the call does.
+    Call(Target, u64, Vec<Op>),
+    /// The same, but go on whatever comes of it.
+    Try(Target, u64, Vec<Op>),
+    /// Call a method that adds to the row with an undo, and forwards to the second target.
+    Forward(Target, i64, Target, Vec<Op>),
+    /// Send one way.
+    Send(Target, Vec<Op>),
+    /// Run several lists side by side in this task.
+    Join(Vec<Vec<Op>>),
+    /// Sleep for so many milliseconds.
+    Sleep(u64),
+    /// Emit an event that may stay after a failure.
+    Note,
+    /// Return an error.
+    Refuse,
+    /// Panic, which also ends the other parts of a join.
+    Panic,
+}
+
+#[crankworks::actor(split)]
+impl Ledger {
+    #[public]
+    fn fund(&mut self, ctx: Context<Self>, amount: u64) -> Result<()> {
+        ctx.escrow().deposit([("cash", amount)])
+    }
+
+    #[public]
+    fn split(&self, ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().split()
+    }
+
+    #[public]
+    #[overlapping]
+    async fn merge(ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().merge().await
+    }
+
+    #[public]
+    #[overlapping]
+    async fn run(ctx: Context<Self>, ops: Vec<Op>) -> Result<()> {
+        run_all(ctx, ops).await
+    }
+
+    #[internal]
+    fn relay(ctx: Context<Self>, (amount, to, ops): (i64, Target, Vec<Op>)) -> Result<Answer<()>> {
+        ctx.with(|ledger| ledger.add_to_row(ctx, (amount, true)))?;
+        Ok(to.call(ctx, ops).forward())
+    }
+
+    #[internal]
+    fn add_to_field(&mut self, ctx: Context<Self>, (amount, has_undo): (i64, bool)) {
+        self.field += amount;
+        if has_undo {
+            ctx.undo_by(ctx.me().add_to_field((-amount, false)));
+        }
+    }
+
+    /// Its undo has an undo too, which must never be sent.
+    #[internal]
+    fn add_to_row(&mut self, ctx: Context<Self>, (amount, has_undo): (i64, bool)) {
+        if has_undo {
+            ctx.undo_by(ctx.me().add_to_row((-amount, true)));
+        }
+        let before = self.rows.take(&0).unwrap_or(0);
+        self.rows.insert(&0, &(before + amount));
+    }
+
+    /// The field, the row and the escrow, and how many holds are open.
+    #[view]
+    fn books(&self, ctx: Context<Self>) -> ([i64; 3], u64) {
+        let totals = ctx.escrow().totals();
+        ([self.field, self.rows.get(&0).unwrap_or(0), totals.of("cash") as i64], totals.holds)
+    }
+}
+
+impl Target {
+    fn call(&self, ctx: Context<Ledger>, ops: Vec<Op>) -> Call<()> {
+        match self.is_nearest {
+            true => ctx.nearest::<Ledger>(&self.id).run(ops),
+            false => ctx.actor::<Ledger>(&self.id).run(ops),
+        }
+    }
+}
+
+async fn run_all(ctx: Context<Ledger>, ops: Vec<Op>) -> Result<()> {
+    for op in ops {
+        Box::pin(run_one(ctx, op)).await?;
+    }
+    Ok(())
+}
+
+async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
+    let (escrow, ms) = (ctx.escrow(), Duration::from_millis);
+    match op {
+        Op::Field(amount, has_undo) => ctx.with(|it| it.add_to_field(ctx, (amount, has_undo)))?,
+        Op::Row(amount, has_undo) => ctx.with(|it| it.add_to_row(ctx, (amount, has_undo)))?,
+        Op::Apply(amount, true) => escrow.apply_undoable([("cash", amount)]).await?,
+        Op::Apply(amount, false) => escrow.apply([("cash", amount)]).await?,
+        Op::Hold(amount, ops, end) => {
+            let hold = escrow.hold([("cash", amount)]).await?;
+            run_all(ctx, ops).await?;
+            match end {
+                End::Commit => hold.commit().await,
+                End::CommitUndoable => hold.commit_undoable().await,
+                End::Release => hold.release().await,
+            }
+        }
+        Op::Call(to, timeout_ms, ops) => to.call(ctx, ops).timeout(ms(timeout_ms)).await?,
+        Op::Try(to, timeout_ms, ops) => _ = to.call(ctx, ops).timeout(ms(timeout_ms)).await,
+        Op::Forward(by, amount, to, ops) => {
+            ctx.actor::<Ledger>(&by.id).relay((amount, to, ops)).await?;
+        }
+        Op::Send(to, ops) => to.call(ctx, ops).send(),
+        Op::Join(parts) => {
+            let ends = join_all(parts.into_iter().map(|ops| run_all(ctx, ops))).await;
+            ends.into_iter().collect::<Result<()>>()?;
+        }
+        Op::Sleep(duration_ms) => ctx.sleep(ms(duration_ms)).await,
+        Op::Note => ctx.keep_on_failure(|| ctx.emit("note", &())),
+        Op::Refuse => bail!("refused"),
+        Op::Panic => panic!("panicked"),
+    }
+    Ok(())
+}

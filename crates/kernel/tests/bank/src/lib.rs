@@ -1,0 +1,11 @@
+//! Actors that move money and then fail, for the kernel's tests of undo.
+
+mod ledger;
+mod shop;
+mod wallet;
+
+pub use ledger::{End, Ledger, Op, Target};
+use shop::Shop;
+use wallet::Wallet;
+
+crankworks::app!("bank": Ledger, Shop, Wallet);

@@ -1,0 +1,99 @@
+//! Handlers that fail after steps which a kernel could mistake for each other.
+
+use crankworks::{Context, Result, bail, join};
+
+use crate::Wallet;
+
+#[crankworks::state]
+#[derive(Default)]
+pub struct Shop {
+    is_open: bool,
+    orders: i64,
+}
+
+#[crankworks::actor(split)]
+impl Shop {
+    #[public]
+    fn stock(&mut self, ctx: Context<Self>, seats: u64) -> Result<()> {
+        ctx.escrow().deposit([("seats", seats)])
+    }
+
+    #[public]
+    fn split(&self, ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().split()
+    }
+
+    #[public]
+    fn set_open(&mut self, is_open: bool) {
+        self.is_open = is_open;
+    }
+
+    #[internal]
+    fn count(&mut self, ctx: Context<Self>, orders: i64) {
+        self.orders += orders;
+        ctx.undo_by(ctx.me().count(-orders));
+    }
+
+    /// The seats and the orders.
+    #[view]
+    fn books(&self, ctx: Context<Self>) -> (u64, i64) {
+        (ctx.escrow().total("seats"), self.orders)
+    }
+
+    /// Runs one case against `wallet/w`, and then fails.
+    #[public]
+    #[overlapping]
+    async fn attempt(ctx: Context<Self>, case: String) -> Result<()> {
+        let (wallet, escrow) = (ctx.actor::<Wallet>("w"), ctx.escrow());
+        let take_too_many = || escrow.apply_undoable([("seats", -500)]);
+        match &*case {
+            "pay_by_get" => wallet.pay_by_get().await?,
+            "pay_by_take" => wallet.pay_by_take().await?,
+            "pay_tagged" => wallet.pay_tagged().await?,
+            "pay_hastily" => wallet.pay_advised(100).await?,
+            "pay_patiently" => wallet.pay_advised(5000).await?,
+            "award_and_charge" => {
+                ctx.keep_on_failure(|| wallet.award().send());
+                wallet.charge(100).await?;
+            }
+            "sell" => {
+                take_too_many().await?;
+                wallet.charge(100).await?;
+            }
+            "charge_and_open" => {
+                wallet.charge_for_good(100).await?;
+                ctx.with(|shop| {
+                    ctx.undo_by(ctx.me().set_open(shop.is_open));
+                    shop.is_open = true;
+                })?;
+                ctx.yield_now().await;
+            }
+            "two_charges" => {
+                let (small, large) = join(wallet.charge(1), wallet.charge(100)).await;
+                small.and(large)?;
+            }
+            "no_fee_then_charge" => {
+                wallet.charge(0).await?;
+                wallet.charge(100).await?;
+            }
+            "hold_then_refusal" => {
+                escrow.hold([("seats", -10)]).await?.commit_undoable().await;
+                take_too_many().await?;
+            }
+            "count_then_refusal" => {
+                ctx.with(|shop| shop.count(ctx, 1))?;
+                take_too_many().await?;
+            }
+            "refusal_in_join" => join(wallet.advise(), take_too_many()).await.1?,
+            "count_and_deposit" => {
+                ctx.with(|shop| {
+                    shop.count(ctx, 1);
+                    shop.stock(ctx, 1)
+                })??;
+                ctx.yield_now().await;
+            }
+            _ => return Ok(()),
+        }
+        bail!("the next step failed")
+    }
+}

@@ -1,0 +1,183 @@
+//! Generated handlers, each run with a failure at each of its points.
+//!
+//! Every change of a handler adds a power of four that no other adds. So the sum of all balances says how often each
+//! change stands, and an undo that is sent twice, or for a change that was never made, cannot be hidden by another.
+
+use bank_actors::{End, Op, Target};
+use crank_kernel::{Finished, Outcome, Remedy};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::Cluster;
+use crate::fate::Fate;
+use crate::network::Weather::{Calm, Stormy};
+
+const SEEDS: u64 = 40;
+const LEDGERS: usize = 3;
+/// An escrow change also moves a multiple of this, which is above all the powers of four.
+const UNIT: i64 = 1 << 48;
+const FUNDS: i64 = 4000 * UNIT;
+/// A branch has the right to the first three, must ask its home for the next two, and is refused the last.
+const UNITS: [i64; 6] = [1, 0, -1, -700, -700, -5000];
+const NEVER_MS: u64 = 1_000_000;
+
+/// Draws one handler. The same seed draws the same statements, wherever the failure is put.
+struct Generator<'a> {
+    random: StdRng,
+    ledgers: &'a [String; LEDGERS],
+    /// A careful author gives each change an undo, answers with no call open, and does nothing while a hold is open.
+    is_careful: bool,
+    statements_left: u32,
+    /// The sum of the powers of four so far.
+    changes: i64,
+    points: usize,
+    fails_at: usize,
+}
+
+impl Generator<'_> {
+    fn block(&mut self, depth: u32, may_be_branch: bool) -> Vec<Op> {
+        let mut ops = Vec::new();
+        for _ in 0..self.random.random_range(if depth == 0 { 3..6 } else { 1..4 }) {
+            if self.statements_left == 0 {
+                break;
+            }
+            self.statements_left -= 1;
+            ops.push(self.statement(depth, may_be_branch));
+            let failure = if self.random.random() { Op::Refuse } else { Op::Panic };
+            ops.extend((self.points == self.fails_at).then_some(failure));
+            self.points += 1;
+        }
+        ops
+    }
+
+    fn statement(&mut self, depth: u32, may_be_branch: bool) -> Op {
+        let is_sound = self.is_careful || self.random.random_bool(0.7);
+        // A branch has no fields or rows.
+        let kinds = if may_be_branch { 2 } else { 0 }..if depth < 3 { 17 } else { 8 };
+        match self.random.random_range(kinds) {
+            0 => Op::Field(self.change_or_none(), is_sound),
+            1 => Op::Row(self.change_or_none(), is_sound),
+            2 | 3 => Op::Apply(self.escrow_change(), is_sound),
+            4 | 5 => {
+                let meanwhile = if is_sound { vec![] } else { self.block(3, may_be_branch) };
+                let ends = [End::Release, End::CommitUndoable, End::CommitUndoable, End::Commit];
+                let end = self.pick(&ends[..if is_sound { 3 } else { 4 }]);
+                Op::Hold(self.escrow_change(), meanwhile, end)
+            }
+            6 => Op::Sleep(self.pick(&[0, 5, 40])),
+            7 => Op::Note,
+            8..12 => {
+                let (to, ops) = self.callee(depth);
+                Op::Call(to, self.pick(&[2, 30, NEVER_MS, NEVER_MS, NEVER_MS, NEVER_MS]), ops)
+            }
+            12 => {
+                let (to, ops) = self.callee(depth);
+                Op::Try(to, if is_sound { NEVER_MS } else { 2 }, ops)
+            }
+            13 | 14 => match self.callee(depth) {
+                (to, ops) if is_sound => Op::Forward(self.target(), self.change(), to, ops),
+                (to, ops) => Op::Send(to, ops),
+            },
+            _ => Op::Join([(); 2].map(|()| self.block(depth + 1, may_be_branch)).into()),
+        }
+    }
+
+    fn callee(&mut self, depth: u32) -> (Target, Vec<Op>) {
+        let to = self.target();
+        let ops = self.block(depth + 1, to.is_nearest);
+        (to, ops)
+    }
+
+    fn target(&mut self) -> Target {
+        let id = self.ledgers[self.random.random_range(0..LEDGERS)].clone();
+        Target { id, is_nearest: self.random.random() }
+    }
+
+    fn change(&mut self) -> i64 {
+        let next = 3 * self.changes + 1;
+        self.changes += next;
+        next
+    }
+
+    fn change_or_none(&mut self) -> i64 {
+        if self.random.random_bool(0.2) { 0 } else { self.change() }
+    }
+
+    fn escrow_change(&mut self) -> i64 {
+        self.pick(&UNITS) * UNIT + self.change()
+    }
+
+    fn pick<T: Copy>(&mut self, all: &[T]) -> T {
+        all[self.random.random_range(0..all.len())]
+    }
+}
+
+/// Each ledger's balances, and its open holds.
+type Books = [([i64; 3], u64); LEDGERS];
+
+/// Runs a handler on new ledgers, checks what it leaves, and returns how it has ended.
+fn check(cluster: &mut Cluster, handler: &Generator<'_>, ops: &[Op]) -> Outcome {
+    let names = handler.ledgers.each_ref().map(|id| format!("ledger/{id}"));
+    for name in &names {
+        cluster.call(name, "fund", &FUNDS).bytes();
+        if cluster.random.random_bool(0.6) {
+            cluster.call(name, "split", &()).bytes();
+        }
+    }
+    cluster.drain();
+    let books = |it: &Cluster| -> Books { names.each_ref().map(|name| it.combined(name, "books")) };
+    let before = books(cluster);
+
+    let request = cluster.start(&names[0], "run", &ops);
+    if cluster.random.random_bool(0.2) {
+        cluster.start(&names[1], "merge", &());
+    }
+    let Fate::Finished(Finished { outcome, .. }) = cluster.wait(request) else { panic!("refused") };
+    // One-way messages, and calls that nobody awaits, may still sleep.
+    (0..20).for_each(|_| cluster.pass_time(50));
+    let (after, incidents) = (books(cluster), cluster.all_incidents());
+
+    let story = format!("at {}, {ops:?} came to {outcome:?}", names[0]);
+    let sum = |books: Books| books.iter().flat_map(|it| it.0).sum::<i64>();
+    let standing = (sum(after) - sum(before)).rem_euclid(UNIT);
+    assert_eq!(standing & !handler.changes, 0, "a change was undone wrongly: {story}");
+    match &outcome {
+        Outcome::Failed(_) => assert_eq!((after, incidents.len()), (before, 0), "{story}"),
+        Outcome::Stalled(_) => assert!(!handler.is_careful && !incidents.is_empty(), "{story}"),
+        Outcome::Returned(_) => assert!(!handler.is_careful || incidents.is_empty(), "{story}"),
+    }
+    incidents.iter().for_each(|incident| _ = cluster.resolve(incident, Remedy::Discard));
+    outcome
+}
+
+#[test]
+fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
+    let (mut failed, mut stalled) = (0, 0);
+    let mut clusters = [Calm, Stormy].map(|it| Cluster::new(LEDGERS as u32, &["bank"], it, 0));
+    for seed in 0..SEEDS {
+        let cluster = &mut clusters[usize::from(seed % 4 == 3)];
+        for fails_at in 0.. {
+            let stem = format!("seed{seed}-point{fails_at}-");
+            let ledgers = std::array::from_fn(|kernel| cluster.id_on(kernel, "ledger", &stem));
+            let mut handler = Generator {
+                random: StdRng::seed_from_u64(seed),
+                ledgers: &ledgers,
+                is_careful: seed % 3 == 0,
+                statements_left: 16,
+                changes: 0,
+                points: 0,
+                fails_at,
+            };
+            let ops = handler.block(0, false);
+            match check(cluster, &handler, &ops) {
+                Outcome::Failed(_) => failed += 1,
+                Outcome::Stalled(_) => stalled += 1,
+                Outcome::Returned(_) => {}
+            }
+            if fails_at == handler.points {
+                break;
+            }
+        }
+    }
+    assert!(failed > 4 * SEEDS && stalled > SEEDS, "{failed} failed, and {stalled} stalled");
+}
