@@ -1,7 +1,7 @@
 //! An incident that says `this goes on` has no part in how its request ends.
 
 use crank_kernel::{Code, Outcome, Remedy};
-use probe_actors::Step::{self, Add, Book, Call, LargeTimers, Put, Refuse, Sleep, Within};
+use probe_actors::Step::{self, Book, Call, LargeTimers, Put, Refuse, Sleep, Within};
 
 use crate::cluster::{Cluster, Ticket, encode};
 use crate::network::Weather::Calm;
