@@ -24,6 +24,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Old code and new rows](old-code-and-new-rows.md): the one rule that keeps old code from losing new fields.
 - [Levers](levers.md): what an operator may do to a kernel, and how heat is counted.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
+- [Undo](undo.md): why the callee registers it, and what the kernel used to guess.
 - [Keeping keys](keeping-keys.md): fifteen minutes of idempotency keys, in little memory.
 - [Late copies](late-copies.md): a request that outlasts the memory of its key.
 - [State outside the checkpoint](hidden-state.md): how we know that there is none.

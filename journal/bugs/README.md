@@ -98,6 +98,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [history-outruns-scrub](history-outruns-scrub.md): A history that grew fast outran the scrub.
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
+- [hold-stalls-later-refusal](hold-stalls-later-refusal.md): After any hold, a plain refusal at a split actor stalled.
 - [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md): A flood of costly messages made the neighbours wait for seconds.
 - [hundred-repairs](hundred-repairs.md): One retry that came too early ended all repair of a task with 100 failed undos.
 - [hung-copy-waits](hung-copy-waits.md): A dead replica was not replaced if its successor's copy hung.
@@ -236,6 +237,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [rollback-runs-on-branch](rollback-runs-on-branch.md): After a rollback of the version that added `split`, confirmed calls ran at a branch as if that were an actor, and vanished.
 - [rolled-back-type-cannot-be-paused](rolled-back-type-cannot-be-paused.md): After a rollback and a restart, actors of the new version's types could not be paused.
 - [rotten-entry-pins-log](rotten-entry-pins-log.md): One rotten entry kept all later log files from being freed.
+- [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.
 - [rules-refused-with-an-effect](rules-refused-with-an-effect.md): New rules were called refused after the map had taken them.
 - [rust-client-drops-result](rust-client-drops-result.md): The Rust client passed a real result off as null.
 - [rust-client-keeps-dead-stream](rust-client-keeps-dead-stream.md): The Rust client kept sending into a dead stream.
@@ -327,6 +329,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-sent-for-refused-change](undo-sent-for-refused-change.md): A write to a field got the undo of a refused change sent.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
+- [undos-before-join-refund](undos-before-join-refund.md): Undos that stood before several calls of one crank refunded a charge that was declined.
 - [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
 - [unknown-parameter-ignored](unknown-parameter-ignored.md): A read with `?before=2020` gave today's balance.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that could not be listed stopped its node at every start.
@@ -369,11 +372,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [hold-stalls-later-refusal](hold-stalls-later-refusal.md): After any hold, a plain refusal at a split actor stalled.
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
-- [row-shape-fakes-an-effect](row-shape-fakes-an-effect.md): A row that was written back unchanged after an upgrade counted as an effect, so its undo made money.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
-- [undos-before-join-refund](undos-before-join-refund.md): Undos that stood before several calls of one crank refunded a charge that was declined.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

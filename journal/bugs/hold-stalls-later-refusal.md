@@ -20,10 +20,7 @@ Only a crank that has itself written or removed a hold's row is doubted.
 
 `regrets::a_hold_of_an_earlier_crank_does_not_stall_a_refusal`, in both languages. `nor_is_the_release_of_an_earlier_cranks_hold` guards the other side.
 
-## Still open
+## The rest
 
-`hold; commit; undo; apply`, with no other wait before the refusal, still stalls at a split actor. The answer is true, and the undo is listed.
-`regrets::nor_does_a_hold_that_was_just_committed` shows it, and is expected to fail.
-
-To the kernel a commit and a release are the same writes. Two fixes were considered and not built, for lack of time: a new ask by which both libraries say which it was, and
-to mark a hold's and a release's writes as bookkeeping, which changes what counts as an effect in every handler that holds. To undo the earlier fix would be worse, since that bug made money.
+[An exact rule](../undo.md) has replaced this fix, and closed the cases that it left open.
+`commit_undoable` registers its own undo, and a released hold needs none. `regrets::a_hold_that_was_committed_with_an_undo_does_not_stall_a_later_refusal` shows it.

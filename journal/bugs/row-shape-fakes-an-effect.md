@@ -26,11 +26,10 @@ If the migration fails, or the crank's comparisons have used as much fuel as its
 
 A write over a row of an earlier shape runs its migrations once more, which changes the fuel and the hashes of such batches. A write over a row of the same length adds up the bytes of both, and pays fuel to sort them if the sums are equal. Format 5 was not yet released.
 
-## Still open
+## The rest
 
-A Rust row with a `#[serde(flatten)]` hash map has another order each time that it is written, which counts as an effect. Neither serde nor the schema tells it from a map whose order matters, so to sort either would lose a real change. An SDK that encoded each row again as it read it could tell, and that was not tried.
-`quirks::a_row_with_a_flattened_hash_map_is_no_effect_if_it_is_written_back_unchanged` is expected to fail.
-
+[An exact rule](../undo.md) has replaced this fix, and closed the cases that it left open.
+Rows are no longer compared. Such a write can make a failure stall, but never has an undo sent. `undo_cases::a_flattened_hash_map_that_is_written_back_gets_nothing_refunded` shows it.
 ## A cost that was removed
 
 At first the escrow's own rows were sorted too, which could double a trade's fuel. `settlement::a_large_busy_firm_costs_what_an_empty_one_does` found that, and is unchanged.

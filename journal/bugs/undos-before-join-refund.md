@@ -25,7 +25,7 @@ It was seen to fail without the fix.
 
 Undos to that receiver which were due are withheld too, and left to the operator.
 
-## Still open
+## The rest
 
-An independent check saw by reading that undos by way of the task's own actor are still sent, since their receiver is not the call's. `undo::nor_do_undos_by_way_of_the_own_actor` shows it, and is expected to fail.
-To withhold every undo to the own actor would also withhold those of its own changes. A fix must remember which of them were paired with calls, and was not tried.
+[An exact rule](../undo.md) has replaced this fix, and closed the cases that it left open.
+A charge that is declined registers no undo. `undo_cases::a_charge_that_is_declined_in_a_join_is_not_refunded` shows it.

@@ -319,7 +319,6 @@ pub struct Wallet {
     paid: HashSet<u64>,
     rates: Map<u64, HashMap<u64, u64>>,
     notes: Notes,
-    books: Map<u64, Notes>,
 }
 
 /// Serde does not say that this is a hash map, so it is not sorted.
@@ -347,20 +346,6 @@ impl Wallet {
     #[overlapping]
     async fn pay_and_fail(ctx: Context<Self>, count: u64) -> crankworks::Result<()> {
         ctx.me().pay(count).await?;
-        crankworks::bail!("it was meant to fail")
-    }
-
-    #[public]
-    fn open_book(&mut self) {
-        let mut book = self.books.get(&0).unwrap_or_default();
-        book.all.extend((0..20).map(|it| (it.to_string(), it)));
-        self.books.insert(&0, &book);
-    }
-
-    #[public]
-    #[overlapping]
-    async fn open_book_and_fail(ctx: Context<Self>) -> crankworks::Result<()> {
-        ctx.me().open_book().await?;
         crankworks::bail!("it was meant to fail")
     }
 

@@ -121,16 +121,6 @@ fn to_store_the_same_values_with_other_bytes_is_no_effect() {
 }
 
 #[test]
-#[should_panic(expected = "the same row counted as an effect")]
-fn a_row_with_a_flattened_hash_map_is_no_effect_if_it_is_written_back_unchanged() {
-    Simulation::new().seeds(2).run(|cluster| {
-        cluster.call("wallet/w/open_book", ()).unwrap();
-        let outcome = cluster.call("wallet/w/open_book_and_fail", ()).unwrap_err().outcome;
-        assert!(outcome == Outcome::Failed, "the same row counted as an effect");
-    });
-}
-
-#[test]
 fn a_row_is_not_written_for_an_actor_that_its_handler_has_destroyed() {
     Simulation::new().seeds(2).run(|cluster| {
         assert_eq!(cluster.call("wallet/w/begin_again", ()).unwrap_err().outcome, Outcome::Failed);
