@@ -1,5 +1,7 @@
 //! Money in a field. Each method that takes some registers the refund.
 
+#![allow(clippy::disallowed_types, reason = "one case is about the order of a hash map")]
+
 use std::collections::HashMap;
 use std::time::Duration;
 
