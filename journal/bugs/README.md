@@ -315,6 +315,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
 - [ts-stale-list-refilled](ts-stale-list-refilled.md): In TypeScript, a list could be emptied and filled again from a stale copy.
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
+- [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [ts-walk-refuses-ordinary-code](ts-walk-refuses-ordinary-code.md): In TypeScript, the search for stale copies refused ordinary code.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [tunnel-calls-another-cluster](tunnel-calls-another-cluster.md): A call to a forwarded port moved money in another cluster.
@@ -374,6 +375,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
-- [ts-undo-runs-out-of-fuel](ts-undo-runs-out-of-fuel.md): In TypeScript, a handler with several undos ran out of fuel once its actor split.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -14,18 +14,16 @@ Since [an earlier fix](undo-sent-for-refused-change.md), each `ctx.undo` at a sp
 
 ## Fix
 
-The fields are stored only for an undo to an actor of the handler's own type, and only if they may have changed: one was set since they were last stored, or the crank has had an object of theirs in hand.
-If they turn out to be as they were last stored, they are encoded once and not stored.
+A first fix stored the fields only if they might have changed. That left every handler that had read a field which holds an object, since it can change that object with no further use of `this`.
+
+Undos are no longer paired with changes by their order. An escrow change has its own undo, `applyUndoable`, which never looks at the fields. `ctx.undoBy` takes its changes as a callback, and the fields are
+stored once, as the crank ends. A split actor does the same work for both as a whole one.
 
 ## Test
 
-`deliveries::an_undo_at_a_split_actor_stores_the_fields_only_if_it_may_be_for_a_change_to_them`.
+`deliveries::an_undo_at_a_split_actor_does_not_encode_the_fields` has the order of 60 lines, with a catalog of 1,000 items.
 
 ## Cost
 
-None.
-
-## Still open
-
-A crank at a split home that has read a field which holds an object still encodes all fields once for each undo to its own actor, and twice if they have changed. With large fields it can still run out of fuel.
-Nothing more was tried, since such an object can be changed with no further use of `this`. `deliveries::an_undo_at_a_split_actor_does_not_encode_fields_that_were_only_read` is expected to fail.
+In a crank that has an object of the fields in hand, the engine compares the fields before and after each callback, to find changes that have no undo. For 1,000 strings that is 2 million fuel for each `undoBy`, where
+an undo took 7 to 14 million at a split actor, and none at a whole one. To compare only at the crank's end would be free. But it would miss a change with no undo that cancels one with an undo, and answer `failed` with money lost.

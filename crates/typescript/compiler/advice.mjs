@@ -15,7 +15,15 @@ const OLD_WRITES = `A migration has \`up(before)\`, \`down(after)\` and \`oldWri
   To let it overwrite one, add \`merge: (stored, written) => ..\` there, which replaces the second parameter of \`up\`.
   To let it remove one, add \`allowRemoval: true\`, which replaces \`mayDrop\`. Delete \`isMove\`.`;
 
+const REMOVED_UNDO = /Property 'undoWith' does not exist on type 'Call<|Property 'undo' does not exist on type '\{ readonly id: string;|Type 'Call<.*>' is not assignable to type 'undefined'/;
+const UNDO_BY = `\`ctx.undo\`, \`undoWith\` and a request's \`undo\` have been replaced by \`undoBy\`: whoever makes a change now registers its undo.
+    For fields and rows, write \`ctx.undoBy(ctx.me(Wallet).refund(amount), () => { ..the changes.. })\`.
+    For a call to another actor, write nothing here: have that actor's method register its undo, which is sent if this handler fails.
+    For the escrow, use \`applyUndoable\` or \`commitUndoable\`; for a request to the outside, \`ctx.fetch(url, { undoBy: .. })\`.
+    A one-way message, a timer or an event has no undo: await a call instead, or wrap it in \`ctx.keepOnFailure(() => ..)\`.`;
+
 export function advise(words) {
+  if (REMOVED_UNDO.test(words)) return UNDO_BY;
   if (/'(oldWrites|isMove|mayDrop)'|to type '\(before: .*too few arguments/s.test(words)) return `${words}\n  ${OLD_WRITES}`;
   const missing = /^Cannot find (?:name|module) '(?:node:)?([^']+)'/.exec(words)?.[1];
   const instead = missing && MISSING.find(([pattern]) => pattern.test(missing));

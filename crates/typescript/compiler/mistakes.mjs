@@ -27,6 +27,7 @@ export function findMistakes(program, files, actors, complaints) {
   for (const call of files.flatMap((file) => within(file, ts.isCallExpression, true))) {
     findUnmarked(checker, call, marked, complaints);
     findUnsentByName(checker, call, complaints);
+    findWaitingStep(checker, call, complaints);
   }
   const waiting = files.flatMap((file) => within(file, (it) => it.body && within(it.body, ts.isAwaitExpression).length > 0, true));
   for (const actor of actors) {
@@ -117,6 +118,15 @@ function findUnsent(checker, expression, complaints) {
   } else if (isOurs(symbol, "Undone")) {
     complaints.add(expression, "`ctx.undone` does nothing until it is returned");
   }
+}
+
+/** What such a callback did after its first wait would have neither an undo nor a waiver. */
+function findWaitingStep(checker, call, complaints) {
+  const name = call.expression.name?.text;
+  if (!["undoBy", "keepOnFailure"].includes(name) || !isOurs(checker.getSymbolAtLocation(call.expression), name)) return;
+  const result = checker.getTypeAtLocation(call);
+  if (checker.getAwaitedType(result) === result) return;
+  complaints.add(call.expression, "this callback cannot wait: await before it or after it. Another actor registers its own undo, and the escrow has `applyUndoable`");
 }
 
 /** A reference's type has every method of its class, since a type cannot see marks. */

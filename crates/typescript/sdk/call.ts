@@ -72,7 +72,6 @@ export class Call<T> implements PromiseLike<T> {
   /** Encoded at once, so that a later change to the value does not reach it. Gone once it is sent. */
   private argument: Uint8Array | undefined;
   private timeoutMs: number | undefined;
-  private undo: Call<unknown> | undefined;
   private reply: Promise<T> | undefined;
 
   constructor(private readonly target: Target, private readonly id: string, argument: unknown) {
@@ -83,9 +82,7 @@ export class Call<T> implements PromiseLike<T> {
 
   /** Sends the message and forgets it. If its delivery fails it becomes a dead letter. */
   send(): void {
-    if (this.timeoutMs !== undefined || this.undo !== undefined) {
-      throw new TypeError("only a call that is awaited can have a timeout or an undo");
-    }
+    if (this.timeoutMs !== undefined) throw new TypeError("only a call that is awaited can have a timeout");
     tell(this.dispatch(Ask.Send));
   }
 
@@ -98,17 +95,6 @@ export class Call<T> implements PromiseLike<T> {
   timeout(limitMs: number): this {
     this.checkUnsent();
     this.timeoutMs = milliseconds(limitMs);
-    return this;
-  }
-
-  /**
-   * Names the call that takes this one back, should the handler fail in a later crank. The undo is sent only
-   * if this call had an effect: not if it failed, stalled or changed nothing. If the call timed out, the kernel
-   * first waits for its reply.
-   */
-  undoWith(undo: Call<unknown>): this {
-    this.checkUnsent();
-    this.undo = undo;
     return this;
   }
 
@@ -156,14 +142,8 @@ export class Call<T> implements PromiseLike<T> {
   }
 
   private static writeMethod(call: Call<unknown>): void {
-    if (call.timeoutMs !== undefined || call.undo !== undefined) {
-      throw new TypeError("a forward, an undo or a timer takes a new call, with no timeout or undo");
-    }
+    if (call.timeoutMs !== undefined) throw new TypeError("a forward, an undo or a timer takes a new call, with no timeout");
     call.spend();
-  }
-
-  static isToType(call: Call<unknown>, actorType: string): boolean {
-    return call.target.actorType === actorType;
   }
 
   private sendForReply(): void {
@@ -171,8 +151,6 @@ export class Call<T> implements PromiseLike<T> {
     writeByte(this.timeoutMs === undefined ? 0 : 1);
     if (this.timeoutMs !== undefined) writeVarint(this.timeoutMs);
     this.reply = awaitReply(start, this.target.result);
-    if (this.undo !== undefined) registerUndo(Ask.AttachUndo, this.undo);
-    this.undo = undefined;
   }
 
   /** Begins the ask that sends this. */
@@ -196,7 +174,7 @@ export class Call<T> implements PromiseLike<T> {
   }
 }
 
-export function registerUndo(ask: Ask.Undo | Ask.AttachUndo | Ask.Revert, undo: Call<unknown>): void {
+export function registerUndo(ask: Ask.Undo | Ask.AttachUndo, undo: Call<unknown>): void {
   const start = begin(ask);
   Call.writeEnvelope(undo);
   tell(start);

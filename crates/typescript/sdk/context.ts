@@ -1,6 +1,6 @@
 // A handler's view of the world.
 
-import { Call, type Class, milliseconds, type Ref, registerUndo, Undone } from "./call.ts";
+import { Call, type Class, milliseconds, type Ref, Undone } from "./call.ts";
 import type { Escrow } from "./escrow.ts";
 import { fetch, type FetchOptions, type FetchResponse } from "./fetch.ts";
 import type { u64 } from "./integers.ts";
@@ -13,6 +13,7 @@ import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitSleep } from "./runtime/task.ts";
 import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeString, writeVarint } from "./runtime/wire.ts";
+import { keepOnFailure, undoBy } from "./undo.ts";
 
 /** Who sent a message. The kernel stamps it, so it cannot be forged. */
 export type Caller =
@@ -107,20 +108,21 @@ export const ctx = {
   },
 
   /**
-   * Registers a call to be made should this handler fail. Register it beside a change to our own state, or just
-   * after a call has succeeded. It is sent whatever becomes of later calls, so for a call that is still to be made
-   * use {@link Call.undoWith}.
+   * Changes this actor's fields and rows in a callback, and names its method that takes them back:
+   * `ctx.undoBy(ctx.me(Wallet).refund(amount), () => (this.cash -= amount))`. That method is called if this handler
+   * fails in a later crank, or one of its callers does. The callback runs at once, and its result is returned.
    */
-  undo(undo: Call<unknown>): void {
-    // The escrow may end this crank early, and the kernel must then know which changes each undo has followed.
-    const { type } = current();
-    if (Call.isToType(undo, type.name) && !state.isBranch() && type.escrow?.isSplit) state.saveSoFar();
-    registerUndo(Ask.Undo, undo);
-  },
+  undoBy,
 
-  /** Forgets every undo. Should the handler fail in a later crank, it stalls, for an operator. */
+  /**
+   * Makes changes that may stay if the request fails, which is then `failed` and not `stalled`:
+   * `ctx.keepOnFailure(() => ctx.emit("tried", order))`.
+   */
+  keepOnFailure,
+
+  /** Drops this handler's undos, also those to come. Should it or a caller fail in a later crank, the request stalls. */
   pointOfNoReturn(): void {
-    tell(begin(Ask.ClearUndo));
+    tell(begin(Ask.NoReturn));
   },
 
   /**

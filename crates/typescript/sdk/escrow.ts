@@ -13,9 +13,15 @@ export type Amounts = Readonly<Record<string, bigint | number>>;
 export interface Escrow {
   /**
    * Makes all of the changes, or makes none and throws a {@link Refusal}: `await ctx.escrow.apply({ stock: -1, sold: 1 })`.
-   * It ends the crank only if this part of the actor lacks the rights.
+   * It ends the crank only if this part of the actor lacks the rights. Should the request fail after this crank, it stalls.
    */
   apply(changes: Amounts): Promise<void>;
+
+  /**
+   * The same, but has the changes taken back should this handler or one of its callers fail. Others can spend what this
+   * adds. If the actor can then no longer afford the undo, the request stalls.
+   */
+  applyUndoable(changes: Amounts): Promise<void>;
 
   /** Sets aside all that the changes need, so that they can be made later whatever happens meanwhile. It refuses as `apply` does. */
   hold(changes: Amounts): Promise<Hold>;
@@ -44,9 +50,11 @@ export interface Escrow {
 
 /** What some changes need, set aside. End it in the same handler: if that ends or fails first, the hold stays and the task is listed as stalled. */
 export interface Hold {
-  /** Makes the changes. */
+  /** Makes the changes. Should the request fail after this crank, it stalls. */
   commit(): Promise<void>;
-  /** Frees what was set aside. */
+  /** Makes the changes, and has them taken back should this handler or one of its callers fail. */
+  commitUndoable(): Promise<void>;
+  /** Frees what was set aside, which leaves nothing to undo. */
   release(): Promise<void>;
 }
 

@@ -17,10 +17,12 @@ export interface FetchOptions {
   /** How long to keep trying: 30 seconds by default, and at most ten minutes. */
   timeoutMs?: number;
   /**
-   * The call that takes this request back, should the handler fail in a later crank: usually one to a method of
-   * this actor that makes the opposite request. It is sent only if this one may have been carried out.
+   * The method of this actor that takes this request back, should this handler or one of its callers fail. It
+   * usually makes the opposite request, and is called only if this one may have been carried out.
    */
-  undo?: Call<unknown>;
+  undoBy?: Call<unknown>;
+  /** It is now `undoBy`. */
+  undo?: never;
 }
 
 /** What a server outside said. A redirect is not followed. */
@@ -67,7 +69,7 @@ export function fetch(url: string, options: FetchOptions): Promise<FetchResponse
   const start = begin(Ask.Fetch);
   writeValue(ANYTHING, request, "request");
   const reply = awaitReply(start, ANYTHING);
-  if (options.undo !== undefined) registerUndo(Ask.AttachUndo, options.undo);
+  if (options.undoBy !== undefined) registerUndo(Ask.AttachUndo, options.undoBy);
   return reply.then(({ response, failure }) => {
     if (failure !== undefined) throw new Failure(failure.message, failure.kind.toLowerCase() as FailureKind);
     return new FetchResponse(response.status, response.headers, response.body);

@@ -13,16 +13,18 @@ export class Item {
     this.price = price;
   }
 
-  /** Answers with what they cost. */
+  /** Answers with what they cost. If the order then fails, they are released. */
   @internal("order") reserve({ order, count }: { order: string; count: u32 }): u64 {
     ensure(count <= this.free, `only ${this.free} of ${ctx.id} are left`);
-    this.free -= count;
-    this.reserved.set(order, count);
+    ctx.undoBy(ctx.me(Item).release(order), () => {
+      this.free -= count;
+      this.reserved.set(order, count);
+    });
     return this.price * BigInt(count);
   }
 
   /** The undo of `reserve`. */
-  @internal("order") release(order: string): void {
+  @internal("item") release(order: string): void {
     this.free += this.reserved.get(order) ?? 0;
     this.reserved.delete(order);
   }

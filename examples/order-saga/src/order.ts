@@ -1,6 +1,6 @@
 // An order takes stock, money and a courier, in that order, or gives back whatever it took.
 
-import { actor, ctx, ensure, internal, method, overlapping, type u32, type u64, view } from "crankworks";
+import { actor, ctx, ensure, internal, isolated, method, type u32, type u64, view } from "crankworks";
 import { Item } from "./item.ts";
 
 interface Wish {
@@ -31,24 +31,23 @@ export class Order {
   state: Status = "new";
 
   /** Each step names what takes it back. If any throws, those that took effect are undone before the client hears of it. */
-  @method @overlapping async place({ item, count, card, address }: Wish): Promise<{ paid: u64; tracking: string }> {
+  @method @isolated async place({ item, count, card, address }: Wish): Promise<{ paid: u64; tracking: string }> {
     ensure(this.state === "new", `order ${ctx.id} is already ${this.state}`);
     const [order, me, stock] = [ctx.id, ctx.me(Order), ctx.actor(Item, item)];
-    this.state = "placing";
-    ctx.undo(me.abandon());
+    ctx.undoBy(me.abandon(), () => (this.state = "placing"));
 
     const partners = await ctx.actor(Shop, "main").partners();
-    const amount = await stock.reserve({ order, count }).undoWith(stock.release(order));
+    const amount = await stock.reserve({ order, count });
 
     const charge = await ctx.fetch(`${partners}/charges`, {
       json: { order, card, amount },
-      undo: me.revoke(`${partners}/charges`),
+      undoBy: me.revoke(`${partners}/charges`),
     });
     ensure(charge.ok, `the payment failed: ${charge.text}`);
 
     const shipment = await ctx.fetch(`${partners}/shipments`, {
       json: { order, address },
-      undo: me.revoke(`${partners}/shipments`),
+      undoBy: me.revoke(`${partners}/shipments`),
     });
     ensure(shipment.ok, `there is no courier: ${shipment.text}`);
 
@@ -70,7 +69,7 @@ export class Order {
    * It names the order and not the charge, since it must work even if the charge's answer never came. Should it
    * fail, the order is `stalled`, and `crank incidents` shows an operator this call, to be tried again.
    */
-  @internal("order") @overlapping async revoke(collection: string): Promise<void> {
+  @internal("order") @isolated async revoke(collection: string): Promise<void> {
     const response = await ctx.fetch(`${collection}/${encodeURIComponent(ctx.id)}`, { method: "DELETE" });
     ensure(response.ok, `${collection} would not revoke order ${ctx.id}: ${response.status}`);
   }

@@ -29,15 +29,13 @@ export class Clerk {
   counts = new Table<string, Record<u32, u32>>();
 
   @method @overlapping async run(plan: Plan): Promise<void> {
-    this.count(tagOf(plan), DONE);
-    ctx.undo(ctx.me(Clerk).revert(toSend({ ...plan, parts: [] })));
+    ctx.undoBy(ctx.me(Clerk).revert(toSend({ ...plan, parts: [] })), () => this.count(tagOf(plan), DONE));
     const rest = this.finish(plan);
     if (plan.parts.length !== 1) await rest;
   }
 
-  @internal("clerk") @overlapping async revert(plan: Plan): Promise<void> {
+  @internal("clerk") revert(plan: Plan): void {
     this.count(tagOf(plan), UNDONE);
-    for (const part of plan.parts) await ctx.actor(Clerk, part.to).revert(toSend(part.plan));
   }
 
   @view tally(tag: string): [u32, u32] {
@@ -51,12 +49,7 @@ export class Clerk {
   }
 
   private async finish(plan: Plan): Promise<void> {
-    await Promise.all(
-      plan.parts.map((part) => {
-        const other = ctx.actor(Clerk, part.to);
-        return other.run(toSend(part.plan)).timeout(part.timeout_ms).undoWith(other.revert(toSend(part.plan)));
-      }),
-    );
+    await Promise.all(plan.parts.map((part) => ctx.actor(Clerk, part.to).run(toSend(part.plan)).timeout(part.timeout_ms)));
     if (plan.sleep_ms > 0) await ctx.sleep(plan.sleep_ms);
     ensure(!plan.fails, "it failed, as it was asked to");
   }

@@ -132,7 +132,7 @@ fn calls_are_answered_forwarded_and_undone(cluster: &mut Cluster) {
 
     let nowhere = error(cluster, "account/a/transfer", json!({"to": "nobody", "amount": 7}));
     expect(nowhere, Failed, "account/nobody does not exist");
-    expect(error(cluster, "teller/t/regret", json!("b")), Failed, "on second thoughts");
+    expect(error(cluster, "teller/t/regret", json!("sink")), Stalled, "on second thoughts");
     expect(error(cluster, "teller/t/stall", json!("b")), Stalled, "too late");
     assert_eq!(call(cluster, "teller/t/total", json!(["a", "b"])), rich);
     assert_eq!(
@@ -152,16 +152,11 @@ fn calls_are_answered_forwarded_and_undone(cluster: &mut Cluster) {
 fn a_saga_refunds_only_what_it_has_charged(cluster: &Cluster) {
     call(cluster, "account/poor/open", json!(50));
     call(cluster, "account/rich/open", json!(500));
-    for (amount, undo, why) in [
-        (100, "attached", "not enough"),
-        (10, "attached", "out of stock"),
-        (10, "after", "out of stock"),
-    ] {
-        let order = json!({"from": ["poor", "rich"], "amount": amount, "undo": undo});
+    for (amount, why) in [(100, "not enough"), (10, "out of stock")] {
+        let order = json!({"from": ["poor", "rich"], "amount": amount});
         expect(error(cluster, "teller/t/charge", order), Failed, why);
         assert_eq!([cash(cluster, "poor"), cash(cluster, "rich")], [50, 500]);
     }
-    expect(error(cluster, "teller/t/tipWithUndo", json!("poor")), Failed, "that is awaited");
 }
 
 fn time_and_chance_come_from_the_log(cluster: &mut Cluster) {

@@ -22,7 +22,7 @@ const [READ_BYTES_MAX, RESULT_BYTES_MAX] = [14 << 20, 1 << 20];
 const NAME_BYTES_MAX = 1014;
 
 /** Applies or holds all of the changes, and gives the number of the last recovery, or writes nothing. */
-export function attempt(action: Action, changes: Changes): AskHome | number {
+export function attempt(action: Action, changes: Changes): AskHome | { Ok: number } {
   const status = store.status(), accounts: Account[] = [];
   if (status?.stage !== "steady") return ASK_HOME;
   for (let place = 0; place < changes.length; place++) {
@@ -33,7 +33,7 @@ export function attempt(action: Action, changes: Changes): AskHome | number {
   }
   status.changes++;
   if (action === "hold") status.holds++;
-  return save(status, changes, accounts, action === "apply") ?? status.recovery;
+  return save(status, changes, accounts, action === "apply") ?? { Ok: status.recovery };
 }
 
 /**

@@ -31,6 +31,7 @@ export type ToHome =
   | { change: { action: Action; changes: Changes; lacking: number | null; recovery: number; split: number } }
   | { revert: { changes: Changes; recovery: number } }
   | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
+  | { commit_undoable: { changes: Changes; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
   | { probe: { probed_ms: number } }
   | { ready: { probed_ms: number } }
@@ -91,6 +92,7 @@ const messages = someOf({
   change: allOf({ action: text, changes, lacking: nullable(count), recovery, split: generation }),
   revert: allOf({ changes, recovery }),
   end_hold: allOf({ changes, commits: flag, recovery }),
+  commit_undoable: allOf({ changes, recovery }),
   abandon: allOf({ name: text, commits: flag }),
   probe: allOf({ probed_ms: count }),
   ready: allOf({ probed_ms: count }),

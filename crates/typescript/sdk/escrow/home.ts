@@ -45,10 +45,14 @@ export interface Request {
 export class Home {
   private readonly status = store.status() ?? newStatus();
 
+  /** The number of its last recovery. */
+  get recovery(): number {
+    return this.status.recovery;
+  }
+
   /** Applies or holds all of the changes, or none. `"wait"` says that rights are on their way back: try again within `stayMs`. */
-  attempt({ action, changes, lacking, recovery, reverts }: Request, stayMs: number): Verdict | "wait" {
+  attempt({ action, changes, lacking, reverts }: Request, stayMs: number): Verdict | "wait" {
     if (reverts !== undefined && isPredecessors(reverts, this.status.ended)) return { Ok: this.status.recovery };
-    if (recovery !== undefined && recovery !== this.status.recovery) return { Ok: this.status.recovery };
     if (this.status.stage === "recovering") return "wait";
     const accounts = changes.map((change) => this.account(change[0]));
     if (!accounts.every((account, place) => allow(this.rights(account), changes[place][1]))) {
@@ -103,7 +107,7 @@ export class Home {
   }
 
   /** Acts on a message from a branch or a timer that needs no waiting. */
-  hear(message: Exclude<ToHome, { change: unknown } | { revert: unknown } | { end_hold: unknown } | { corrected: unknown }>): void {
+  hear(message: Exclude<ToHome, { change: unknown } | { revert: unknown } | { end_hold: unknown } | { commit_undoable: unknown } | { corrected: unknown }>): void {
     if (message === "lost") {
       recovery.hearOfLoss(this.status);
     } else if (message === "recover") {

@@ -12,11 +12,11 @@ import { branchOf, homeId } from "../runtime/branch.ts";
 import { checkConflict } from "../runtime/isolation.ts";
 import { types } from "../runtime/registry.ts";
 import { scene } from "../runtime/scene.ts";
-import { Ask, begin, tell } from "../runtime/wire.ts";
+import { Ask, ask, begin, readVarint, seek, tell, waive, writeByte, writeVarint } from "../runtime/wire.ts";
 import { wrap } from "./account.ts";
 import * as branch from "./branch.ts";
 import * as ending from "./ending.ts";
-import { type Action, ANY_STATUS, type Changes, MESSAGE, type Message, NOTHING, shortStatus, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
+import { type Action, ANY_STATUS, type Changes, type Held, MESSAGE, type Message, NOTHING, shortStatus, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
 import { Home, type Request } from "./home.ts";
 import { Lifecycle } from "./lifecycle.ts";
 import * as store from "./store.ts";
@@ -42,15 +42,13 @@ export function addEscrow(actorType: string): void {
 }
 
 const escrow: Escrow = {
-  async apply(amounts) {
-    const decided = decide("apply", checked(amounts));
-    accept(decided instanceof Promise ? await decided : decided);
-  },
+  apply: (amounts) => apply(amounts, false),
+  applyUndoable: (amounts) => apply(amounts, true),
 
   async hold(amounts) {
-    const changes = checked(amounts), decided = decide("hold", changes);
+    const changes = checked(amounts), decided = decide("hold", changes, false);
     const recovery = accept(decided instanceof Promise ? await decided : decided), name = store.newName();
-    store.setHold(name, { changes, recovery });
+    waive(() => store.setHold(name, { changes, recovery }));
     return new OpenHold(name);
   },
 
@@ -84,64 +82,112 @@ const escrow: Escrow = {
   },
 };
 
+async function apply(amounts: Amounts, hasUndo: boolean): Promise<void> {
+  const decided = decide("apply", checked(amounts), hasUndo);
+  accept(decided instanceof Promise ? await decided : decided);
+}
+
+/** How a hold ends. */
+type End = keyof Hold;
+
 class OpenHold implements Hold {
   private hasEnded = false;
 
   constructor(private name: string) {}
 
   commit(): Promise<void> {
-    return this.end(true);
+    return this.end("commit");
+  }
+
+  commitUndoable(): Promise<void> {
+    return this.end("commitUndoable");
   }
 
   release(): Promise<void> {
-    return this.end(false);
+    return this.end("release");
   }
 
-  private async end(commits: boolean): Promise<void> {
+  private async end(end: End): Promise<void> {
     if (this.hasEnded) throw new TypeError("the hold was already committed or released");
     this.hasEnded = true;
-    const held = store.hold(this.name);
+    const message = waiveIf(end !== "commit", () => this.endHere(end));
+    if (message !== undefined) await callHome(message);
+  }
+
+  /** Ends the hold, or says what to ask of the home. */
+  private endHere(end: End): ToHome | undefined {
+    const held = store.hold(this.name), commits = end !== "release";
     if (held === undefined) return;
     const { changes, recovery } = held;
     store.setHold(this.name, undefined);
-    if (!isBranch()) new Home().end(changes, commits, recovery);
-    else if (branch.end(changes, commits, recovery) !== undefined) await callHome({ end_hold: { changes, commits, recovery } });
+    if (!isBranch()) {
+      new Home().end(changes, commits, recovery);
+    } else if (branch.end(changes, commits, recovery) !== undefined) {
+      return end === "commitUndoable" ? { commit_undoable: held } : { end_hold: { changes, commits, recovery } };
+    }
+    if (end === "commitUndoable") registerInverse("apply", changes, recovery);
   }
+}
+
+/** At the home, ends a hold that a branch could not. */
+function endForBranch({ changes, recovery }: Held, end: End): void {
+  waiveIf(end !== "commit", () => {
+    new Home().end(changes, end !== "release", recovery);
+    if (end === "commitUndoable") registerInverse("apply", changes, recovery);
+  });
 }
 
 /** Gives a promise only if it has to wait. */
-function decide(action: Action, changes: Changes): Verdict | Promise<Verdict> {
-  if (!isBranch()) return decideAtHome({ action, changes });
-  const done = branch.attempt(action, changes);
-  return typeof done === "number" ? { Ok: done } : askHome(action, changes, done.lacking);
+function decide(action: Action, changes: Changes, hasUndo: boolean): Verdict | Promise<Verdict> {
+  const request = { action, changes };
+  if (!isBranch()) return decideAtHome(request, hasUndo);
+  const done = make(request, hasUndo, () => branch.attempt(action, changes));
+  return "Ok" in done ? done : askHome(request, done.lacking, hasUndo);
 }
 
-/**
- * Has the home decide. Should the crank that hears its yes fail, the changes are taken back with that crank.
- * A hold is also released if no crank ever hears of it.
- */
-async function askHome(action: Action, changes: Changes, lacking: number | null): Promise<Verdict> {
-  const revert = (recovery: number) =>
-    writeHome(action === "hold"
-      ? { end_hold: { changes, commits: false, recovery } }
-      : { revert: { changes: changes.map(([asset, change]) => [asset, -change]), recovery } });
-  let verdict: Verdict = { Ok: store.status()?.recovery ?? 0 };
-  for (let recovery = -1; recovery !== verdict.Ok; ) {
-    recovery = verdict.Ok;
-    tell(begin(Ask.Interlude));
-    verdict = await callHome({ change: { action, changes, lacking, recovery, split: store.heard().split } }, action === "hold" ? revert(recovery) : undefined);
+/** Attempts some changes, and registers their undo exactly if they are made. A hold needs none, since the kernel finds those that are left open. */
+function make<D extends Verdict | branch.AskHome | "wait">({ action, changes }: Request, hasUndo: boolean, attempt: () => D): D {
+  if (!hasUndo) return waiveIf(action === "hold", attempt);
+  return waive(() => {
+    const decision = attempt();
+    if (typeof decision === "object" && "Ok" in decision) registerInverse(action, changes, decision.Ok);
+    return decision;
+  });
+}
+
+/** Has the home take back changes that were just made or held, should the request fail. */
+function registerInverse(action: Action, changes: Changes, recovery: number): void {
+  registerUndo(Ask.Undo, writeHome(action === "hold"
+    ? { end_hold: { changes, commits: false, recovery } }
+    : { revert: { changes: changes.map(([asset, change]) => [asset, -change]), recovery } }));
+}
+
+function waiveIf<R>(isWaived: boolean, change: () => R): R {
+  return isWaived ? waive(change) : change();
+}
+
+/** Has the home decide. Its yes comes with an undo, which the kernel keeps until the crank that hears it is committed. */
+async function askHome(request: Request, lacking: number | null, hasUndo: boolean): Promise<Verdict> {
+  const { action, changes } = request;
+  for (let recovery = store.status()?.recovery ?? 0; ; ) {
+    const call = awaitEscrow(action === "hold");
+    const verdict = await callHome({ change: { action, changes, lacking, recovery, split: store.heard().split } });
     if ("Err" in verdict) return verdict;
+    if (verdict.Ok === recovery) return make(request, hasUndo, () => (tellHeard(call), verdict));
+    recovery = verdict.Ok;
   }
-  registerUndo(Ask.Revert, revert(verdict.Ok));
-  return verdict;
 }
 
-function decideAtHome(request: Request): Verdict | Promise<Verdict> {
+function decideAtHome(request: Request, hasUndo: boolean): Verdict | Promise<Verdict> {
   const beganMs = scene.nowMs;
-  const attempt = () => new Home().attempt(request, pauseMs(beganMs) + Math.min(scene.nowMs - beganMs, LATENESS_MS_MAX));
+  const attempt = () => {
+    const home = new Home(), stayMs = pauseMs(beganMs) + Math.min(scene.nowMs - beganMs, LATENESS_MS_MAX);
+    if (request.recovery !== undefined && request.recovery !== home.recovery) return { Ok: home.recovery };
+    return make(request, hasUndo, () => home.attempt(request, stayMs));
+  };
   const retry = async () => {
     for (;;) {
-      tell(begin(Ask.Interlude));
+      awaitEscrow(false);
       await ctx.sleep(pauseMs(beganMs));
       const decision = attempt();
       if (decision !== "wait") return decision;
@@ -151,10 +197,25 @@ function decideAtHome(request: Request): Verdict | Promise<Verdict> {
   return decision === "wait" ? retry() : decision;
 }
 
+/** Tells the kernel that the next call or sleep waits for a change to be decided, and returns its id. */
+function awaitEscrow(isHold: boolean): number {
+  const start = begin(Ask.AwaitEscrow);
+  writeByte(isHold ? 1 : 0);
+  ask(start);
+  const call = readVarint();
+  seek(start);
+  return call;
+}
+
+function tellHeard(call: number): void {
+  const start = begin(Ask.Heard);
+  writeVarint(call);
+  tell(start);
+}
+
 /** No handler may catch a failure of this call, since it could not know what became of its changes. */
-function callHome(message: ToHome, undo?: Call<Verdict>): Promise<Verdict> {
-  const call = writeHome(message);
-  return (undo === undefined ? call : call.undoWith(undo)).catch((failure) => fail("error", failure.message));
+function callHome(message: ToHome): Promise<Verdict> {
+  return writeHome(message).catch((failure) => fail("error", failure.message));
 }
 
 function writeHome(message: ToHome): Call<Verdict> {
@@ -170,15 +231,17 @@ function hear(message: Message): Verdict | Promise<Verdict> {
   } else if (number !== undefined) {
     branch.hear(number, message as ToBranch);
   } else if (typeof toHome === "object" && "end_hold" in toHome) {
-    new Home().end(toHome.end_hold.changes, toHome.end_hold.commits, toHome.end_hold.recovery);
+    endForBranch(toHome.end_hold, toHome.end_hold.commits ? "commit" : "release");
+  } else if (typeof toHome === "object" && "commit_undoable" in toHome) {
+    endForBranch(toHome.commit_undoable, "commitUndoable");
   } else if (typeof toHome === "object" && "revert" in toHome) {
-    const decided = decideAtHome({ action: "apply", changes: toHome.revert.changes, reverts: toHome.revert.recovery });
+    const decided = decideAtHome({ action: "apply", changes: toHome.revert.changes, reverts: toHome.revert.recovery }, false);
     return Promise.resolve(decided).then((verdict) => ({ Ok: accept(verdict) }));
   } else if (typeof toHome === "object" && "change" in toHome) {
     const { action, changes, lacking: place, recovery, split } = toHome.change, status = store.status(), ended = status?.ended ?? 0;
     // In a recovery the branch may have lost the news, and be running a handler of the successor.
     if (status?.stage !== "recovering" && ending.isPredecessors(split, ended)) return fail("error", DESTROYED);
-    const decided = decideAtHome({ action, changes, lacking: asker === undefined || place === null ? undefined : { branch: asker, place }, recovery });
+    const decided = decideAtHome({ action, changes, lacking: asker === undefined || place === null ? undefined : { branch: asker, place }, recovery }, true);
     // It may have gone while the change waited, and a recovery gives even its own branches a later number.
     const check = (verdict: Verdict) => ((store.status()?.ended ?? 0) !== ended || (ended > 0 && !ctx.exists) ? fail("error", DESTROYED) : verdict);
     return decided instanceof Promise ? decided.then(check) : check(decided);

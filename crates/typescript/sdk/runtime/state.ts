@@ -12,7 +12,7 @@ import { checkPlain, freeze } from "./freeze.ts";
 import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
-import { Ask, at, begin, readByte, readVarint, seek, setBookkeeping, skip, tell } from "./wire.ts";
+import { Ask, at, begin, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
 
 const enum Standing {
   /** Its fields are written back. */
@@ -33,6 +33,9 @@ let isBeginning = false;
 let isSet = false;
 /** Whether it has an object of the fields in hand, which it can change unseen. Only then are they compared. */
 let isShared = false;
+/** Whether this crank has changed them with an undo or a waiver, and whether with neither. */
+let hasCoveredChange = false;
+let hasBareChange = false;
 
 /** The fields, and the handler's `this`, through which it reaches them. */
 let fields: any;
@@ -104,19 +107,25 @@ export function reload(): void {
 /** Runs a constructor, whose result becomes the actor. */
 export function create(construct: () => object): void {
   if (stored !== 0 || isBranch()) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
-  self = fields = construct();
-  isSet = true;
+  self = construct();
+  isSet = self !== fields;
+  fields = self;
   standing = Standing.Live;
 }
 
 export function save(waits: boolean): void {
+  if (standing === Standing.Destroyed && hasBareChange && scene.type.escrow === undefined) return destroyBare();
   if (standing !== Standing.Live || isOvertaken) return;
-  const isChanged = takeChange(), start = begin(Ask.SetRoot);
-  if (waits) scene.onMember = checkPlain;
+  noteBare();
+  const start = begin(Ask.SetRoot);
+  // A getter could also hide a change that has no undo behind one that has.
+  if (waits || hasCoveredChange) scene.onMember = checkPlain;
   writeValue(scene.type.state, fields, "state");
   scene.onMember = undefined;
-  if (isAsStored(start + 4)) return seek(start);
-  if (isChanged) return tell(start);
+  // Even if the two kinds of change have cancelled out, only one of them would be undone.
+  if (isAsStored(start + 4) && !(hasBareChange && hasCoveredChange)) return seek(start);
+  if (hasBareChange) return tell(start);
+  if (hasCoveredChange) return waive(() => tell(start));
   // A new actor or field is stored even if it is as it began: the call may have set those very values, and a later
   // version may begin with others. That is no effect of the handler's, which has nothing to undo if it fails.
   setBookkeeping(true);
@@ -124,18 +133,27 @@ export function save(waits: boolean): void {
   setBookkeeping(false);
 }
 
-/** Stores the fields in the middle of a crank, unless they are half changed and do not fit their types. */
-export function saveSoFar(): void {
-  if (standing !== Standing.Live || self === fields || isOvertaken || !takeChange()) return;
+/** Shows the kernel a change with no undo that came before a `destroy` with one. */
+function destroyBare(): void {
   const start = begin(Ask.SetRoot);
-  try {
-    writeValue(scene.type.state, fields, "state");
-  } catch {
-    isSet = true;
-    return seek(start);
-  }
+  writeValue(scene.type.state, fields, "state");
   tell(start);
-  beforeLength = -1;
+  destroy();
+}
+
+/** Whatever has changed in the fields since they were last noted has no undo. */
+export function noteBare(): void {
+  if (standing === Standing.Live && takeChange()) hasBareChange = true;
+}
+
+/** Whatever has changed has an undo, or needs none. In a constructor, that is the actor that was just `made`. */
+export function noteCovered(made?: unknown): void {
+  if (self === undefined && made instanceof scene.type.class) {
+    hasChanged((fields = made));
+    hasCoveredChange = isShared = true;
+  } else if (standing === Standing.Live && takeChange()) {
+    hasCoveredChange = true;
+  }
 }
 
 /** Whether the fields have changed since this last looked. The stored bytes cannot tell, since other code may have written them. */
@@ -148,7 +166,7 @@ function takeChange(): boolean {
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
   if (isShared) hasChanged(undefined);
-  isSet = isShared = false;
+  isSet = isShared = hasCoveredChange = hasBareChange = false;
   if (self !== undefined) scene.type.fields.forEach(letGo);
 }
 

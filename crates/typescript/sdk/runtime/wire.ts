@@ -18,7 +18,7 @@ export const enum Ask {
   Call,
   Sleep,
   Undo,
-  ClearUndo,
+  NoReturn,
   SetTimer,
   CancelTimer,
   Random,
@@ -34,13 +34,15 @@ export const enum Ask {
   Bookkeeping,
   Locate,
   Kernels,
-  Interlude,
-  Revert,
+  AwaitEscrow,
+  Heard,
   Name,
   Total,
   Totals,
   Watch,
   CheckConflict,
+  Step,
+  Waive,
 }
 
 /** The glue sets this byte when the engine reads the time. */
@@ -198,8 +200,22 @@ export function tell(start: number): void {
 
 /** Says whether what follows is only bookkeeping, which a handler that fails need not undo. */
 export function setBookkeeping(isOn: boolean): void {
-  const start = begin(Ask.Bookkeeping);
-  writeByte(isOn ? 1 : 0);
+  tellFlag(Ask.Bookkeeping, isOn);
+}
+
+/** Makes changes that need no undo, or that register one for themselves alone. */
+export function waive<R>(change: () => R): R {
+  tellFlag(Ask.Waive, true);
+  try {
+    return change();
+  } finally {
+    tellFlag(Ask.Waive, false);
+  }
+}
+
+function tellFlag(ask: Ask, flag: boolean): void {
+  const start = begin(ask);
+  writeByte(flag ? 1 : 0);
   tell(start);
 }
 

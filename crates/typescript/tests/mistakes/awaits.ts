@@ -92,6 +92,11 @@ export class Till {
     ["a"].forEach(async (id) => ctx.actor(Till, id).stale());
   }
 
+  @method @overlapping async waitsInAStep(): Promise<void> {
+    await ctx.undoBy(ctx.me(Till).kept(), () => ctx.actor(Till, "other").kept()); // error: cannot wait
+    await ctx.keepOnFailure(async () => (await ctx.sleep(1), this.cash++)); // error: cannot wait
+  }
+
   helper(): void {}
 
   @method unmarked(): void {

@@ -155,27 +155,23 @@ fn the_largest_state_takes_the_largest_argument_whatever_its_stored_bytes() {
 }
 
 #[test]
-fn an_undo_at_a_split_actor_stores_the_fields_only_if_it_may_be_for_a_change_to_them() {
+fn an_undo_at_a_split_actor_does_not_encode_the_fields() {
     let module = load(&probe(), Optimize::None);
     let mut depot = Actor::new(&module, "depot");
     depot.call("stock", NONE).result().unwrap();
-    for method in ["untouched", "set_once", "elsewhere"] {
-        let [one, twenty] = [1, 20].map(|undos| {
+    // To encode them for each undo would take nine times the fuel. An order also pays for its escrow changes, and
+    // with an object of the fields in hand, each `undoBy` has the engine compare them.
+    for (method, growth_max) in [("untouched", 2), ("order", 3), ("looked", 4)] {
+        let [one, twenty, _] = [1, 20, 60].map(|undos| {
             let outcome = depot.call(method, &json!(undos));
             outcome.result().unwrap();
             outcome.run.fuel_used
         });
-        assert!(twenty < 2 * one, "{method}: {one} fuel for one undo, {twenty} for twenty");
+        assert!(
+            twenty < growth_max * one,
+            "{method}: {one} fuel for one undo, {twenty} for twenty"
+        );
     }
-
-    // An object of theirs can be changed with no further use of `this`.
-    let kept = depot.call("kept", NONE);
-    let asks = kept.asks.iter().filter_map(|ask| match postcard::from_bytes(ask).unwrap() {
-        Ask::SetRoot(_) => Some('s'),
-        Ask::Undo(_) => Some('u'),
-        _ => None,
-    });
-    assert!(asks.collect::<String>().starts_with("susu"));
 }
 
 #[test]
@@ -288,14 +284,4 @@ fn assigning_a_new_table_fails_since_it_would_clear_no_rows() {
         Delivery::start("shapes.replace", NONE, NONE).run(&load(&probe(), Optimize::None));
     let result = outcome.result();
     assert!(format!("{result:?}").contains("delete its rows"), "{result:?}");
-}
-
-#[test]
-#[should_panic(expected = "each undo has encoded the fields")]
-fn an_undo_at_a_split_actor_does_not_encode_fields_that_were_only_read() {
-    let module = load(&probe(), Optimize::None);
-    let mut depot = Actor::new(&module, "depot");
-    depot.call("stock", NONE).result().unwrap();
-    let [one, twenty] = [1, 20].map(|undos| depot.call("looked", &json!(undos)).run.fuel_used);
-    assert!(twenty < 2 * one, "each undo has encoded the fields");
 }

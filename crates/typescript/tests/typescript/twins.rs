@@ -43,6 +43,7 @@ struct World<'a> {
     now_ms: u64,
     cranks: u64,
     loses_batches: bool,
+    has_undos: bool,
     actors: BTreeMap<String, Stored>,
     /// By sender and receiver.
     lanes: BTreeMap<(String, String), VecDeque<Mail>>,
@@ -79,6 +80,7 @@ impl Host for Crank<'_> {
                 self.calls += 1;
                 postcard::to_allocvec(&CallId(self.calls))
             }
+            Ask::AwaitEscrow { .. } => postcard::to_allocvec(&CallId(self.calls + 1)),
             Ask::SetTimer { .. } => Ok(vec![0]),
             Ask::Name => postcard::to_allocvec(&format!("{:032x}", self.world.cranks)),
             Ask::Kernels => postcard::to_allocvec(&KERNELS),
@@ -269,6 +271,11 @@ impl World<'_> {
                 self.lose_branch(shop, kernel);
                 None
             }
+            5..10 if self.has_undos => self.call("", shop, "deposit", &json!([["stock", 4]])),
+            10..60 if self.has_undos => {
+                let step = ["apply_undoable", "commit_undoable"].choose(random);
+                self.call("", &nearest, "regret", &json!([order, [step, "pause"]]))
+            }
             4..60 => self.call("", shop, "stock", &Value::Null),
             _ => self.call(
                 "",
@@ -287,7 +294,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
     let modules = [crank_forge::app("shops"), std::fs::read(script).unwrap()]
         .map(|wasm| Sandbox::new(Optimize::None).unwrap().load(&wasm).unwrap());
     let mut seen = BTreeSet::new();
-    for seed in 0..14 {
+    for seed in 0..15 {
         let mut random = StdRng::seed_from_u64(seed);
         let (actors, lanes, alarms) = Default::default();
         let mut world = World {
@@ -295,6 +302,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
             now_ms: 1 << 40,
             cranks: 0,
             loses_batches: (8..11).contains(&seed) || seed == 13,
+            has_undos: seed == 14,
             actors,
             lanes,
             alarms,
@@ -307,7 +315,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
                 "open",
                 &json!([["few", 20], ["many", 1_u64 << 40], ["full", i64::MAX - 30]]),
             );
-            if seed >= 11 {
+            if (11..14).contains(&seed) {
                 // The assets that change come on the third page of a split.
                 let idle: Vec<_> = (0..110).map(|it| (format!("a{it}"), it)).collect();
                 world.call("", shop, "deposit", &json!(idle));
@@ -324,7 +332,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
         // All else must come up by chance, or the random steps could cover less without anyone's noticing.
         seen.extend(world.seen.into_iter().filter(|it| it == "corrected"));
     }
-    let messages = "change end_hold open grant recall return check_load count counted close absorb \
+    let messages = "change end_hold commit_undoable open grant recall return check_load count counted close absorb \
                     recover surrender report rebuild corrected surrendered hand_out shares probe ready";
     let answers = ["there is too little few", "full would overflow", "undone"];
     for kind in messages.split(' ').chain(answers) {

@@ -28,11 +28,14 @@ export class Account {
     return (this.cash += amount);
   }
 
+  @internal take(amount: u64): void {
+    ensure(this.cash >= amount, "not enough");
+    ctx.undoBy(ctx.me(Account).add(amount), () => (this.cash -= amount));
+  }
+
   /** Answers with what the other account then has. */
   @method @overlapping async transfer({ to, amount, pauseMs, gate }: Transfer): Promise<u64> {
-    ensure(this.cash >= amount, "not enough");
-    this.cash -= amount;
-    ctx.undo(ctx.me(Account).add(amount));
+    this.take(amount);
     if (pauseMs !== undefined) await ctx.sleep(pauseMs);
     if (gate !== undefined) await ctx.actor(Gate, gate).pass();
     const theirs = await ctx.actor(Account, to).receive(amount);
@@ -91,35 +94,20 @@ export class Teller {
     ctx.actor(Account, to).add(1n).send();
   }
 
-  /** Pays in, and then thinks better of it. */
-  @method @overlapping async regret(to: string): Promise<void> {
-    const other = ctx.actor(Account, to);
-    await other.add(5n).undoWith(other.transfer({ to: "sink", amount: 5n }));
-    throw new Failure("on second thoughts");
-  }
-
-  /** Moves an amount from each account to the sink, and then fails. */
-  @method @overlapping async charge({ from, amount, undo }: { from: string[]; amount: u64; undo: "attached" | "after" }): Promise<void> {
-    const accounts = from.map((id) => ctx.actor(Account, id));
-    const charge = (id: string) => ctx.actor(Account, id).transfer({ to: "sink", amount });
-    if (undo === "attached") {
-      await Promise.all(from.map((id, place) => charge(id).undoWith(accounts[place].add(amount))));
-    } else {
-      await Promise.all(from.map(charge));
-      for (const account of accounts) ctx.undo(account.add(amount));
-    }
+  /** Takes an amount from each account, and then fails. */
+  @method @overlapping async charge({ from, amount }: { from: string[]; amount: u64 }): Promise<void> {
+    await Promise.all(from.map((id) => ctx.actor(Account, id).take(amount)));
     throw new Failure("out of stock");
   }
 
-  /** Nothing would tell whether this message had an effect. */
-  @method tipWithUndo(to: string): void {
-    const other = ctx.actor(Account, to);
-    other.add(1n).undoWith(other.add(0n)).send();
+  /** Pays in, by a method that has no undo, and then thinks better of it. */
+  @method @overlapping async regret(to: string): Promise<void> {
+    await ctx.actor(Account, to).add(5n);
+    throw new Failure("on second thoughts");
   }
 
   @method @overlapping async stall(to: string): Promise<void> {
-    const other = ctx.actor(Account, to);
-    await other.add(0n).undoWith(other.add(0n));
+    await ctx.actor(Account, to).take(0n);
     ctx.pointOfNoReturn();
     await ctx.sleep(0);
     throw new Failure("too late");

@@ -63,31 +63,19 @@ export class Depot {
 
   @method stock(): void {
     for (let item = 0; item < 1000; item++) this.catalog.push(`item ${item}`);
+    ctx.escrow.deposit({ stock: 1_000_000 });
     ctx.escrow.split();
   }
 
   @method untouched(undos: number): void {
-    while (undos-- > 0) ctx.undo(ctx.me(Depot).stock());
-  }
-
-  @method set_once(undos: number): void {
-    this.sales++;
-    this.untouched(undos);
+    while (undos-- > 0) ctx.undoBy(ctx.me(Depot).stock(), () => this.sales++);
   }
 
   @method looked(undos: number): void {
     if (this.catalog.length > 0) this.untouched(undos);
   }
 
-  @method elsewhere(undos: number): void {
-    for (; undos > 0; undos--, this.sales++) ctx.undo(ctx.actor(Pad, "p").end());
-  }
-
-  @method kept(): void {
-    const { catalog } = this;
-    for (const item of ["one", "two"]) {
-      catalog.push(item);
-      ctx.undo(ctx.me(Depot).stock());
-    }
+  @method @overlapping async order(lines: number): Promise<void> {
+    for (let line = 0; line < lines; line++) await ctx.escrow.applyUndoable({ stock: -this.catalog[line].length });
   }
 }

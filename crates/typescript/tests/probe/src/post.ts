@@ -8,7 +8,7 @@ const returns = async (number: number) => note(number);
 const sends = async (number: number) => note(number).send();
 
 async function guarded(number: number): Promise<void> {
-  ctx.undo(note(number));
+  ctx.undoBy(ctx.me(Post).note(number), () => {});
   await note(number + 1);
 }
 
@@ -34,7 +34,7 @@ const WAYS: Record<string, () => unknown> = {
     const [fourth, third, second, first] = [4, 3, 2, 1].map(note);
     return [first.send(), second.send(), Promise.all([third, fourth])];
   },
-  undone: () => Promise.all([note(1).undoWith(note(2)).then(), guarded(3), note(5)]),
+  undone: () => Promise.all([guarded(1), guarded(3), note(5)]),
   overtaken: () => Promise.all([note(1), sends(2), guarded(3)]),
 };
 

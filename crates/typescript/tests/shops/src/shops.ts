@@ -83,7 +83,9 @@ export class Shop {
       else if (step === "ask") void ctx.escrow.hold(changes);
       else if (step === "end") return;
       else if (step === "one") await ctx.escrow.apply({ stock: -1 });
-      else if (step === "undo_one") ctx.undo(ctx.me(Shop).change({ ...order, changes: [["stock", 1n]] }));
+      else if (step === "apply_undoable") await ctx.escrow.applyUndoable(changes);
+      else if (step === "one_undoable") await ctx.escrow.applyUndoable({ stock: -1 });
+      else if (step === "commit_undoable") await (await ctx.escrow.hold({ stock: -1 })).commitUndoable();
       else if (step === "try") await ctx.escrow.apply(changes).catch(() => {});
       else if (step === "release") await (await ctx.escrow.hold({ stock: -1 })).release();
       else if (step === "commit") await (await ctx.escrow.hold({ stock: -1 })).commit();
@@ -92,14 +94,13 @@ export class Shop {
         await ctx.sleep(0);
         await hold.release();
       } else if (step === "read") await ctx.actor(Till, "mirror").caller();
-      else if (step === "join") await Promise.all([ctx.sleep(0), ctx.escrow.apply(changes)]);
+      else if (step === "join") await Promise.all([ctx.sleep(0), ctx.escrow.applyUndoable(changes)]);
       else if (step === "send") ctx.actor(Till, "mirror").locate(ctx.id).send();
-      else if (step === "undo_send") ctx.undo(ctx.actor(Till, "mirror").locate(ctx.id));
+      else if (step === "send_kept") ctx.keepOnFailure(() => ctx.actor(Till, "mirror").locate(ctx.id).send());
       else if (step === "visit") this.visits++;
-      else if (step === "undo_visit") ctx.undo(ctx.me(Shop).leave());
+      else if (step === "visit_undoable") ctx.undoBy(ctx.me(Shop).leave(), () => this.visits++);
       else if (step === "pause") await ctx.sleep(order.pause_ms);
       else if (step === "exists") ensure(ctx.exists, "there is no such shop");
-      else if (step === "undo") ctx.undo(ctx.me(Shop).change({ ...order, changes: order.changes.map(([asset, change]) => [asset, -change]) }));
       else if (step === "overflow") {
         try {
           ctx.escrow.deposit({ spare: 1n, stock: 9223372036854775807n });

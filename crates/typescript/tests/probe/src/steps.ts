@@ -1,0 +1,67 @@
+// Handlers that change their actor with and without an undo, and then fail.
+
+import { actor, ctx, Failure, internal, isolated, method, Table, view } from "crankworks";
+
+function swallow(work: () => void): void {
+  try {
+    work();
+  } catch {}
+}
+
+@actor
+export class Jar {
+  coins = 0;
+  lid = { coins: 0 };
+  rows = new Table<string, number>();
+
+  @method @isolated async regret(steps: string[]): Promise<void> {
+    let lid: { coins: number } | undefined;
+    const undoable = (place: string, change: () => unknown) => ctx.undoBy(ctx.me(Jar).add([place, -1]), change);
+    for (const [how, place] of steps.map((step) => step.split(":"))) {
+      // The lid is changed with no further use of `this`.
+      const add = (coins = 1) => (place === "lid" ? ((lid ??= this.lid).coins += coins) : this.add([place, coins]));
+      if (how === "bare") add();
+      if (how === "back") add(-1);
+      if (how === "undone") undoable(place, add);
+      if (how === "kept") ctx.keepOnFailure(add);
+      if (how === "both") ctx.keepOnFailure(() => [add(), undoable(place, add), add()]);
+      if (how === "half") swallow(() => undoable(place, () => [add(), ctx.keepOnFailure(() => {}), JSON.parse("")]));
+      if (how === "nested") undoable(place, () => undoable(place, add));
+      if (how === "ends") ctx.undoBy(ctx.me(Jar).add(["field", this.coins]), () => ctx.destroy());
+      if (how === "wait") lid = void (await ctx.sleep(0));
+    }
+    await ctx.sleep(0);
+    throw new Failure("no, after all");
+  }
+
+  @internal add([place, coins]: [string, number]): void {
+    if (place === "field") this.coins += coins;
+    if (place === "lid") this.lid.coins += coins;
+    if (place === "row") this.rows.set("a", (this.rows.get("a") ?? 0) + coins);
+  }
+
+  @view total(): number {
+    return this.coins + this.lid.coins + (this.rows.get("a") ?? 0);
+  }
+
+  @method @isolated static async opens(how: string): Promise<void> {
+    await ctx.actor(Tin, how).open(how);
+    throw new Failure("no, after all");
+  }
+}
+
+@actor
+export class Tin {
+  coins = 0;
+
+  @method static open(how: string): Tin {
+    if (how === "bare") return new Tin();
+    const tin = ctx.undoBy(ctx.me(Tin).close(), () => new Tin());
+    if (how === "changed") tin.coins++;
+    return tin;
+  }
+
+  @internal close(): void {
+    ctx.destroy();
+  }
+}
