@@ -1,7 +1,7 @@
 //! A reply to a call of lost batches is never taken for that of another call with the same numbers.
 
 use crank_kernel::{Invocation, KernelId, Outcome, Remedy};
-use probe_actors::Step::{self, Add, Book, Call, Count, Forward, Refuse, Send, Sleep};
+use probe_actors::Step::{self, Add, Book, Call, Count, Forward, Refuse, Sleep};
 
 use crate::cluster::{actor, encode};
 use crate::network::Weather::Calm;
