@@ -234,7 +234,7 @@ fn a_hold_is_listed_again_if_its_end_is_written_off() {
 #[test]
 fn a_handler_that_fails_with_a_hold_open_has_it_ended_with_its_incident() {
     // An undo in the crank that took the hold does not end that.
-    for steps in [&["hold", "wait"][..], &["hold", "one_undoable", "wait"]] {
+    for steps in [&["hold", "wait"][..], &["hold", "apply_undoable", "wait"]] {
         for (mut cluster, ..) in shops(&[("seats".into(), 100)]) {
             cluster.call(SHOP, "regret", &(order("seats", -10, 0), steps)).stall();
             cluster.resolve(&cluster.holding_incident(), Remedy::Discard);

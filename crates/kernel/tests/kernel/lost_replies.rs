@@ -80,7 +80,7 @@ fn a_call_that_is_made_again_is_answered() {
         let third = cluster.id_on(2, "puppet", "third");
         let mut script = vec![
             Call(b, vec![Sleep(1_000)]),
-            Step::Saga(vec![
+            Step::Join(vec![
                 (c.clone(), vec![Book(10)]),
                 (third, vec![Forward(c.clone(), vec![Book(1)])]),
             ]),
@@ -101,7 +101,7 @@ fn a_call_that_is_made_again_is_answered() {
         let fate = cluster.send(request);
         match fails {
             true => _ = fate.stall(),
-            false => _ = fate.bytes(),
+            false => assert_eq!(fate.result::<Vec<String>>()[1], "", "the last call must succeed"),
         }
         assert_eq!(cluster.count(&c), count, "{fails}, {lost_steps}");
         assert!(format!("{:?}", cluster.incidents(2)).contains("this stands"));
