@@ -35,7 +35,8 @@ const files = sources.map((source) => program.getSourceFile(source));
 const actors = describeActors(program.getTypeChecker(), files, complaints);
 findMistakes(program, files, actors, complaints);
 findLocales(program, files, complaints);
-const rewritten = sendListsInOrder(program.getTypeChecker(), files, complaints);
+const allFiles = program.getSourceFiles().filter((file) => !file.isDeclarationFile && !file.fileName.startsWith(SDK));
+const rewritten = sendListsInOrder(program.getTypeChecker(), allFiles, complaints);
 complaints.quitIfAny();
 if (actors.every((actor) => actor.description.isForeign)) {
   quit("there is no actor in src/: export a class, and mark it `@actor`");

@@ -119,6 +119,49 @@ fn a_task_is_overtaken_by_a_later_version_of_its_app_but_not_by_the_upgrade() {
 }
 
 #[test]
+fn an_undo_overtakes_and_a_conflict_is_undone() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let failing = cluster.begin(&a, &[Book(5), Sleep(NAP_MS), Refuse]);
+    let reader = [Count, Call(b.clone(), vec![Book(5)]), Sleep(2 * NAP_MS), Add(1)];
+    let reader = cluster.begin_solo(&a, &reader);
+    cluster.run_until(|cluster| cluster.count(&b) == 5);
+    cluster.pass_time(NAP_MS);
+    cluster.wait(failing).failure();
+    cluster.pass_time(NAP_MS);
+    assert_eq!(cluster.wait(reader).failure().kind, FailureKind::Conflict);
+    assert_eq!((cluster.count(&a), cluster.count(&b)), (0, 0));
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn escrow_changes_and_splits_cause_no_conflict_and_the_end_of_a_hold_meets_none() {
+    let mut cluster = Cluster::new(3, &["traps"], Calm, 0);
+    for way in ["apply", "hold", "deposit", "commit"] {
+        for is_raised in [false, true] {
+            let booth = format!("booth/{way}-{is_raised}");
+            cluster.call(&booth, "open", &1000).bytes();
+            let sale = cluster.start(&booth, "sell", &way);
+            cluster.call(&booth, "split", &()).bytes();
+            cluster.drain();
+            // This takes back rights from the branches.
+            assert!(cluster.call(&booth, "take", &900).result::<bool>());
+            if is_raised {
+                cluster.call(&booth, "raise", &()).bytes();
+            }
+            assert!(cluster.fate(sale).is_open());
+            cluster.pass_time(1_000_000);
+            match cluster.wait(sale) {
+                fate if is_raised && way != "commit" => {
+                    assert_eq!(fate.failure().kind, FailureKind::Conflict);
+                }
+                fate => fate.result(),
+            }
+        }
+    }
+    cluster.assert_replays(7);
+}
+
+#[test]
 fn of_tasks_that_race_no_two_succeed_on_the_same_reading() {
     for seed in 0..4 {
         let (mut cluster, [a, b, _]) = stage(Stormy, seed);
@@ -176,5 +219,14 @@ fn the_same_holds_in_typescript() {
     for way in ["readsLate", "onlyReads", "endsHold"] {
         assert_eq!(run("alone", way, "change"), None, "{way}");
     }
+
+    // Work that a constructor leaves behind is overtaken, and overtakes, like any other.
+    let constructor = cluster.start("seedling/a", "alone", &());
+    cluster.start("seedling/b", "together", &());
+    let reader = cluster.start("seedling/b", "later", &());
+    cluster.call("seedling/a", "change", &()).bytes();
+    (0..2).for_each(|_| cluster.pass_time(1_000_000));
+    assert_eq!(cluster.wait(constructor).stall().kind, FailureKind::Conflict);
+    assert_eq!(cluster.wait(reader).failure().kind, FailureKind::Conflict);
     cluster.assert_replays(50);
 }

@@ -45,6 +45,7 @@ fn a_request_fails_only_if_each_change_was_undone_or_kept_and_otherwise_stalls()
         assert_eq!(regret(&[&format!("bare:{at}"), "ends"]), None, "{at}");
         assert_eq!(regret(&[&format!("nested:{at}")]), Some(0.0), "{at}");
     }
+    assert_eq!(regret(&["labels", "undone:lid"]), Some(0.0));
     assert_eq!(regret(&["undone:field", "wait", "ends"]), Some(0.0));
 
     cluster.call("jar/a", "opens", &"bare").stall();

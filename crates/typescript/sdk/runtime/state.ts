@@ -102,12 +102,15 @@ export function reload(): void {
   if (stored === 0) return;
   read();
   guardIfOvertaken();
+  // Work that a constructor has left behind has the object itself, and may write to it unseen.
+  if (self === fields) assumeWrite();
 }
 
 /** Runs a constructor, whose result becomes the actor. */
 export function create(construct: () => object): void {
   if (stored !== 0 || isBranch()) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
   self = construct();
+  noteRead();
   isSet = self !== fields;
   fields = self;
   standing = Standing.Live;
@@ -201,12 +204,11 @@ const WATCH: ProxyHandler<any> = {
     if (!isShared && !Object.is(target[name], value)) isSet = true;
     return Reflect.set(target, name, value);
   },
-  defineProperty: (target, name: string, property) => (replace(name), Reflect.defineProperty(target, name, property)),
-  deleteProperty: (target, name: string) => (replace(name), Reflect.deleteProperty(target, name)),
+  defineProperty: (target, name: string, property) => (use(name) && assumeWrite(), Reflect.defineProperty(target, name, property)),
+  deleteProperty: (target, name: string) => (use(name) && assumeWrite(), Reflect.deleteProperty(target, name)),
 };
 
-function replace(name: string): void {
-  if (!use(name)) return;
+function assumeWrite(): void {
   checkConflict();
   share(fields);
 }

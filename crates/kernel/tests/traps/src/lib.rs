@@ -80,7 +80,9 @@ impl Stock {
 
 /// A stock that shares its vat with all others of its type.
 #[crankworks::state]
-pub struct Booth {}
+pub struct Booth {
+    price: i64,
+}
 
 #[crankworks::actor(split, vats = 1)]
 impl Booth {
@@ -88,13 +90,40 @@ impl Booth {
     #[public]
     fn open(ctx: Context<Self>, items: u64) -> Result<Self> {
         ctx.escrow().deposit([("items", items)])?;
-        Ok(Self {})
+        Ok(Self { price: 1 })
     }
 
     /// Splits by hand.
     #[public]
     fn split(&self, ctx: Context<Self>) -> Result<()> {
         ctx.escrow().split()
+    }
+
+    /// Raises the price.
+    #[public]
+    fn raise(&mut self) {
+        self.price += 1;
+    }
+
+    /// Reads the price, waits, and changes the items by so many. For `commit`, it holds them before it waits.
+    #[public]
+    #[isolated]
+    async fn sell(ctx: Context<Self>, way: String) -> Result<()> {
+        let changes = [("items", -ctx.read(|booth| booth.price)?)];
+        let pause = ctx.sleep(std::time::Duration::from_secs(1000));
+        if way == "commit" {
+            let hold = ctx.escrow().hold(changes).await?;
+            pause.await;
+            hold.commit_undoable().await;
+            return Ok(());
+        }
+        pause.await;
+        match &*way {
+            "apply" => ctx.escrow().apply(changes).await?,
+            "hold" => ctx.escrow().hold(changes).await?.commit().await,
+            _ => ctx.escrow().deposit([("items", 1)])?,
+        }
+        Ok(())
     }
 
     /// Takes items, and says whether there were enough.

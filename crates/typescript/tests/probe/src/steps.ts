@@ -12,6 +12,7 @@ function swallow(work: () => void): void {
 export class Jar {
   coins = 0;
   lid = { coins: 0 };
+  label: [string, bigint] = ["", 0n];
   rows = new Table<string, number>();
 
   @method @isolated async regret(steps: string[]): Promise<void> {
@@ -28,6 +29,7 @@ export class Jar {
       if (how === "half") swallow(() => undoable(place, () => [add(), ctx.keepOnFailure(() => {}), JSON.parse("")]));
       if (how === "nested") undoable(place, () => undoable(place, add));
       if (how === "ends") ctx.undoBy(ctx.me(Jar).add(["field", this.coins]), () => ctx.destroy());
+      if (how === "labels") ctx.keepOnFailure(() => (this.label = ["x".repeat(9_000) + "é".repeat(9_000) + ctx.id, 1n << 62n]));
       if (how === "wait") lid = void (await ctx.sleep(0));
     }
     await ctx.sleep(0);

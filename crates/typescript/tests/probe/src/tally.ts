@@ -109,3 +109,29 @@ export class Tally {
     else this.count = 1;
   }
 }
+
+/** Its constructors leave work behind, which has the new object itself in hand. */
+@actor
+export class Seedling {
+  count = 0;
+
+  @method @isolated static alone(): Seedling {
+    return Seedling.together();
+  }
+
+  @method @overlapping static together(): Seedling {
+    const made = new Seedling();
+    void pause().then(() => (made.count = 1));
+    return made;
+  }
+
+  @method @isolated async later(): Promise<void> {
+    const { count } = this;
+    await ctx.sleep(2_000_000);
+    this.count = count + 10;
+  }
+
+  @method change(): void {
+    this.count += 10;
+  }
+}
