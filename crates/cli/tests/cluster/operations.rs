@@ -99,10 +99,11 @@ fn an_order_that_is_given_up_says_so_and_a_removal_ends_with_nobody_waiting() {
     assert!(through_itself.status().unwrap().success());
 }
 
-/// Gives these answers, one to each connection, and then stops listening.
+/// Answers the probe of `/healthz`, gives these answers, one to each connection, and then stops listening.
 fn answer_in_turn(listener: TcpListener, answers: Vec<Value>) {
     std::thread::spawn(move || {
-        for (answer, stream) in answers.iter().map(Value::to_string).zip(listener.incoming()) {
+        let answers = [Value::Null].into_iter().chain(answers).map(|it| it.to_string());
+        for (answer, stream) in answers.zip(listener.incoming()) {
             let mut stream = BufReader::new(stream.unwrap());
             let head = stream.by_ref().lines().map(Result::unwrap).take_while(|it| !it.is_empty());
             let lengths =
