@@ -225,7 +225,14 @@ impl Response {
     /// The body of a success, decoded; or the problem.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, Problem> {
         if !(200..300).contains(&self.status) {
-            return Err(Problem::from_body(self.status, &self.body));
+            let problem = Problem::from_body(self.status, &self.body);
+            // A node acts only on a whole body, so here even a proxy's word counts.
+            if self.status == 413 && problem.is_of_the_address() {
+                let detail = "a proxy takes no body this large; raise its limit (nginx: client_max_body_size)";
+                let code = "too_large".to_owned();
+                return Err(Problem { status: 413, code, ..Problem::unsent(detail) });
+            }
+            return Err(problem);
         }
         serde_json::from_slice(&self.body)
             .map_err(|error| Problem::unanswered(format!("the answer made no sense: {error}")))
@@ -290,4 +297,10 @@ fn a_token_is_not_sent_where_others_could_read_it() {
     assert!(at("http://node").authorization().is_none());
     assert!(at("https://node").sibling("http://127.0.0.1").is_err());
     assert!(!format!("{:?}", at("https://node")).contains("secret"));
+}
+
+#[test]
+fn a_body_that_a_proxy_finds_too_large_is_not_sent_again() {
+    let of = |status| Response { status, headers: HeaderMap::new(), body: "<html>".into() };
+    assert_eq!([413, 502].map(|it| of(it).json::<()>().unwrap_err().is_transient()), [false, true]);
 }

@@ -11,7 +11,7 @@ use crank_client::{Client, Config, Request};
 use crank_harness::{Cluster, PATIENCE};
 use serde_json::{Value, json};
 
-use crate::stage::{crank, is_open, post, problem, setup};
+use crate::stage::{body, crank, is_open, post, problem, setup};
 
 const CASH: &str = r#"{"cash": 1}"#;
 
@@ -91,6 +91,7 @@ fn no_request_takes_effect_in_another_cluster() {
     advertise(&mut far, &near.urls());
     crank(&far, &["call", "firm/a", "open", CASH]);
     assert_eq!([&far, &near].map(|it| is_open(it, "a")), [true, false]);
+    assert!(body(&far.get(1, "/v1/history/actors/firm/a").unwrap(), 200)["state"].is_object());
 
     let id = far.get(1, "/v1/cluster").unwrap().json::<Value>().unwrap()["id"].take();
     let misdirected =

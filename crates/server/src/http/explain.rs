@@ -173,10 +173,14 @@ async fn ask(
         ApiError::refused(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail)
     })?;
     let me = map.node(door.me).ok_or_else(|| cannot(&"this node has left the cluster"))?;
+    // The advertised URL may work only from outside. But with TLS it is the name that the certificate has.
+    let listens = &door.settings.http_listen;
+    let is_usable = door.trust.is_none() && !listens.ends_with(":0");
+    let url = if is_usable { format!("http://{listens}") } else { me.profile.url.clone() };
 
     let mut command = Command::new(own_program().map_err(|error| cannot(&error))?);
     command.args([question, "--json", &format!("--gently={niceness}"), "--jobs=1"]).args(flags);
-    command.arg(format!("--memory-mib={memory_mib}")).args(["--", &me.profile.url]).args(subject);
+    command.arg(format!("--memory-mib={memory_mib}")).args(["--", &url]).args(subject);
     // The environment may hold more rights than the asker has. Unbidden, the allocator reserves a lot.
     command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RAYON_NUM_THREADS", "4");
     if let Some(trust) = &door.trust {
