@@ -42,6 +42,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Batch time](batch-time.md): whose clock a batch follows.
 - [The door](the-door.md): when a node may say `refused`.
 - [Combined reads](combined-reads.md): adding up a split actor without a snapshot, and sharing the work.
+- [Restarts and builds](restarts-and-builds.md): why no build can change a released result, and what a restart costs.
 - [Running ahead](running-ahead.md): whether to run a batch before it is committed.
 - [Overload](overload.md): refusing before the log, and finishing before starting.
 - [A flood's neighbours](floods-and-neighbours.md): why fair turns were not enough.

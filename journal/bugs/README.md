@@ -346,6 +346,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent kept later history from the shared store.
 - [unsent-message-listed-twice](unsent-message-listed-twice.md): After two vouches, one payment was listed twice, and its repairs paid twice.
 - [untagged-variant-misread](untagged-variant-misread.md): In Rust, an untagged variant arrived as another.
+- [upgrade-changes-an-answer](upgrade-changes-an-answer.md): After a restart on another build of the same format, a confirmed charge became `failed`, and all replicas served.
 - [upgrade-drops-argument-field](upgrade-drops-argument-field.md): An upgrade could drop a field of an argument.
 - [upgrade-forgets-setting](upgrade-forgets-setting.md): In TypeScript, an upgrade forgot a setting that equalled the first value.
 - [upgrade-narrows-map-keys](upgrade-narrows-map-keys.md): An upgrade could narrow a map's keys.

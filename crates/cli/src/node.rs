@@ -78,6 +78,11 @@ pub struct Options {
     /// Keep the key that signs history here, so that it outlasts the disk [default: in the data folder]
     #[arg(long, env = "CRANK_SIGNING_KEY", value_name = "FILE")]
     signing_key: Option<PathBuf>,
+    // Gains a way on when that build is lost, or cannot run. Off because clients may then find that a
+    // confirmed answer has changed. See journal/restarts-and-builds.md.
+    /// Run the last batches even if their results differ from those that this build has released
+    #[arg(long, env = "CRANK_GIVE_UP_RESULTS_OF", value_name = "BUILD")]
+    give_up_results_of: Option<crank_node::Build>,
     // Gains a way to rehearse a halt. Off because it lets an operator corrupt or stop a replica.
     // Turn it on for rehearsals and tests. No gain was measured, and there is no journal entry.
     /// Let operators inject faults
@@ -142,6 +147,7 @@ impl Options {
             explaining: self.tuning.explaining(),
             threads: self.tuning.threads(),
             archiving: self.tuning.archiving(self.signing_key),
+            give_up_results_of: self.give_up_results_of,
             allow_faults: self.allow_faults,
             outbound: self.limits.outbound()?,
             security: self.security.with(&self.limits),

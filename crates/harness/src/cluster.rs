@@ -165,6 +165,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// Has a node run another program, from its next start on.
+    pub fn set_program(&mut self, id: u64, program: &Path) -> Result<()> {
+        self.nodes.get_mut(&id).context("no such node")?.command[0] = program.display().to_string();
+        Ok(())
+    }
+
     /// Takes a flag that has no value out of a node's command, from its next start on.
     pub fn remove_switch(&mut self, id: u64, flag: &str) -> Result<()> {
         self.nodes.get_mut(&id).context("no such node")?.command.retain(|word| word != flag);

@@ -62,6 +62,17 @@ pub enum Event {
     Place(KernelId, Wanted),
     /// The node is about to stop: hand over every leadership, and take none.
     Drain,
+    /// The node has drained, and takes the next step. [`Node::has_done`](crate::Node::has_done) says when to go on.
+    Stop(Stop),
+}
+
+/// The steps of a clean stop, in order. To cut either short loses nothing, but may keep another build from taking over.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stop {
+    /// Have each kernel take a checkpoint.
+    Checkpoint,
+    /// Save each replica's last hash, and vote for no other.
+    Close,
 }
 
 /// What an operator can do to one replica.

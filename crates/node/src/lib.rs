@@ -6,6 +6,7 @@
 
 pub mod archive;
 mod beat;
+mod build_id;
 mod client;
 mod combined;
 mod config;
@@ -36,11 +37,12 @@ mod tally;
 mod views;
 mod way;
 
+pub use build_id::Build;
 pub use client::{Combined, Freshness, Operation, Reply, Ticket, Until};
 pub use config::{Config, Limits, Timing};
 pub use crank_kernel::{Members, NodeId};
 pub use effect::Effect;
-pub use event::{Event, Flip, Intervention};
+pub use event::{Event, Flip, Intervention, Stop};
 pub use histogram::Histogram;
 pub use id::{Instant, Now, Position};
 pub use log::{Entry, SavedLog, Write, WriteId};

@@ -13,7 +13,7 @@ use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
 use crate::lag::Lag;
 use crate::way::Detour;
-use crate::{Entry, Members, NodeId, Operation, Position, Reply, rejoin};
+use crate::{Build, Entry, Members, NodeId, Operation, Position, Reply, rejoin};
 
 /// The version of everything that passes between nodes. Nodes of different versions refuse each other.
 ///
@@ -32,8 +32,9 @@ pub struct Message {
 pub(crate) enum Body {
     /// Between confirmed replicas. It counts only if `stamp` is the receiver's too.
     Group { stamp: rejoin::Stamp, reading: Reading, speech: Speech },
-    /// Between replicas, about who has restarted and what its disk must hold.
-    Rejoin(Box<rejoin::Hello>),
+    /// Between replicas, about who has restarted and what its disk must hold. A member adds the build
+    /// that it has voted with.
+    Rejoin(Box<rejoin::Hello>, Option<Build>),
     /// Between the replicas' archives.
     Archive(Bytes),
 
@@ -113,6 +114,11 @@ pub(crate) struct Testimony {
     pub term: u64,
     /// Its latest hashes, of batches that it knows to be in that leader's log.
     pub hashes: Hashes,
+    /// The build that has computed them, and what they count for.
+    pub build: Build,
+    pub vote: Vote,
+    /// It is about to stop, and wants a checkpoint of this batch or a later one.
+    pub stops_after: Option<BatchIndex>,
     /// The last batch that has passed its gate.
     pub released: BatchIndex,
     /// Its kept checkpoint.
@@ -134,6 +140,16 @@ pub(crate) struct Testimony {
     pub eager: bool,
     /// The other members that it has heard lately. Followers do not speak to each other while all is well.
     pub hears: Vec<NodeId>,
+}
+
+/// Whether a replica's hashes count towards a majority.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Vote {
+    #[default]
+    Withheld,
+    /// Only where a replica that runs this build has computed the same.
+    IfSameAs(Build),
+    Counts,
 }
 
 /// What a leader tells a follower: what a majority agrees on.
@@ -179,6 +195,10 @@ pub(crate) enum Obstacle {
     NoTime,
     #[error("its disks are full; free some room on them")]
     DisksFull,
+    #[error("too many of its replicas are stopping")]
+    Stopping,
+    #[error("its last results came from another build, and are not confirmed yet")]
+    Unconfirmed,
 }
 
 /// A leader's word that a replica is no member, and holds nothing that the members lack.

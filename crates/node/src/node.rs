@@ -17,7 +17,7 @@ use crate::sizes::BATCH_BYTES_MAX;
 use crate::way::{Detour, Way};
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
-    SavedLog, Tally,
+    SavedLog, Stop, Tally,
 };
 
 /// How often archives are ticked and idle kernels scrubbed.
@@ -131,6 +131,7 @@ impl Node {
                 self.cx.draining = true;
                 self.with_each(|_, _| {});
             }
+            Event::Stop(step) => self.with_each(|replica, _| replica.prepare_to_stop(step)),
         }
     }
 
@@ -180,6 +181,11 @@ impl Node {
             status
         };
         self.replicas.values().filter(|it| !it.is_retired()).map(status).collect()
+    }
+
+    /// Whether a step of a clean stop is over, which it was told to take.
+    pub fn has_done(&self, step: Stop) -> bool {
+        self.replicas.values().all(|replica| replica.is_prepared_to_stop(&self.cx, step))
     }
 
     /// What it has counted since it started.
@@ -304,11 +310,11 @@ impl Node {
                 }
                 _ => self.cx.send(from, kernel, Body::Absent),
             },
-            Body::Rejoin(hello) => {
+            Body::Rejoin(hello, voter) => {
                 if hello.summons {
                     self.host(kernel);
                 }
-                self.with(kernel, |replica, cx| replica.hear_hello(cx, from, &hello))
+                self.with(kernel, |replica, cx| replica.hear_hello(cx, from, &hello, voter))
             }
             Body::Absent => self.with(kernel, |replica, cx| replica.summon(cx, from)),
             Body::AmINeeded { boot } => {

@@ -18,7 +18,7 @@
 //!
 //! The process is crash-only: a panic on any thread, or a disk that fails, ends it at once, since a
 //! node that has lost a thread would otherwise go on voting for work that it no longer does. A clean
-//! stop only saves the cluster time.
+//! stop saves the cluster time, and lets any other build take over.
 
 mod absence;
 mod catalog;
@@ -34,6 +34,7 @@ mod outbound;
 mod peer;
 mod porch;
 mod privacy;
+mod program;
 mod pulse;
 mod restoring;
 mod runtime;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{KernelId, Optimize, Sandbox};
-use crank_node::{Config, Event, ReplicaStatus, Shards};
+use crank_node::{Config, Event, ReplicaStatus, Shards, Stop};
 use crank_storage::{Claim, Folder, FolderError, LogError, OnDamage};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -41,6 +41,8 @@ use crate::{Settings, listen};
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 /// For the requests in progress to get their answers.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
+/// A checkpoint that takes longer is finished after the next start.
+const CHECKPOINT_LIMIT: Duration = Duration::from_secs(5);
 const LOG_CLOSE_LIMIT: Duration = Duration::from_secs(5);
 
 /// Why a server did not start. It has changed nothing that was on its disk.
@@ -173,7 +175,16 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
     }
     door.phase.send_replace(Phase::Closing);
     let _ = timeout(FAREWELL_LIMIT, clients).await;
-    let _ = timeout(LOG_CLOSE_LIMIT, log.close()).await;
+    // A node that was removed or replaced has no peers to agree on a checkpoint with.
+    if ended.is_ok() && timeout(CHECKPOINT_LIMIT, door.inbox.stop(Stop::Checkpoint)).await.is_err()
+    {
+        tracing::warn!("stopping before every kernel has kept a last checkpoint");
+    }
+    let close = async {
+        door.inbox.stop(Stop::Close).await;
+        log.close().await;
+    };
+    let _ = timeout(LOG_CLOSE_LIMIT, close).await;
     tracing::info!("stopped");
     // Other threads use the folder until the process ends, so its lock must last as long.
     std::mem::forget(folder);
@@ -195,6 +206,13 @@ fn start(
     let on_damage = if is_lone { OnDamage::Refuse } else { OnDamage::SetAside };
     let (mut log, mut saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
     membership.complete_comeback(&mut log, &mut saved)?;
+    let build = crate::program::own_build()?;
+    tracing::info!("this program is build {build}");
+    for (kernel, log) in &mut saved {
+        if let Some(build) = settings.give_up_results_of.filter(|&it| log.give_up_results_of(it)) {
+            tracing::warn!("kernel {kernel}: results that build {build} has released may change");
+        }
+    }
     let Membership { me, profile, map, own, latest, memo, .. } = membership;
     let boot = own.boot;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
@@ -255,7 +273,8 @@ fn start(
     for (shard, mail) in shards.iter().zip(mail) {
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
-        let config = Config { me, boot, placement: placement.clone(), shard, timing, limits };
+        let config =
+            Config { me, boot, build, placement: placement.clone(), shard, timing, limits };
         Driver::start(config, logs, mail, Arc::clone(&hands), Arc::clone(&metrics))?;
     }
 

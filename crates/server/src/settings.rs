@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crank_node::{Limits, Timing};
+use crank_node::{Build, Limits, Timing};
 use serde::{Deserialize, Serialize};
 
 /// Everything that a server needs besides its disk.
@@ -51,6 +51,8 @@ pub struct Settings {
     pub threads: Threads,
     /// What becomes of the history.
     pub archiving: crate::Archiving,
+    /// A build whose released results this node may change.
+    pub give_up_results_of: Option<Build>,
     /// Whether operators may inject faults.
     pub allow_faults: bool,
     /// Which servers actors may call.

@@ -15,7 +15,7 @@ use super::plan::Launch;
 use crate::node::STOP_WITH_PARENT;
 
 /// A node that has not stopped this long after it was asked to is killed.
-const STOP_LIMIT: Duration = Duration::from_secs(8);
+const STOP_LIMIT: Duration = Duration::from_secs(15);
 
 /// Each child has a task that reaps it, and that alone signals it, so no stale pid is ever signalled.
 #[derive(Default)]

@@ -180,7 +180,7 @@ async fn prepare(
     Ok(client)
 }
 
-/// What keeps the cluster from serving. A halted replica does not: it waits for an operator.
+/// What keeps the cluster from serving. A halted replica does not, while its kernel has a leader.
 async fn obstacle(node: &Endpoint) -> Option<String> {
     let response = timeout(PROGRESS_PAUSE, node.get("/v1/cluster")).await.ok().and_then(Result::ok);
     let Some(cluster) = response.and_then(|response| response.json::<Cluster>().ok()) else {
@@ -189,8 +189,9 @@ async fn obstacle(node: &Endpoint) -> Option<String> {
     let down = cluster.nodes.iter().find(|node| !node.up);
     let in_kernel = |kernel: &Kernel| {
         let mut behind = kernel.replicas.iter().filter(|it| it.state == ReplicaState::CatchingUp);
-        let leaderless =
-            || kernel.leader.is_none().then(|| format!("kernel {} has no leader", kernel.id));
+        let halted = kernel.replicas.iter().find_map(|replica| trouble(kernel.id, replica));
+        let why = || halted.unwrap_or_else(|| format!("kernel {} has no leader", kernel.id));
+        let leaderless = || kernel.leader.is_none().then(why);
         behind.find_map(|replica| trouble(kernel.id, replica)).or_else(leaderless)
     };
     let down = down.map(|node| format!("node {} does not answer", node.id));

@@ -10,6 +10,7 @@ mod audit;
 mod backups;
 mod bad_disks;
 mod bad_input;
+mod builds;
 mod chaos;
 mod clients;
 mod clocks;

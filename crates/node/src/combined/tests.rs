@@ -20,6 +20,7 @@ impl Rig {
         let config = Config {
             me: NodeId(1),
             boot: 1,
+            build: Default::default(),
             placement: Placement::spread(&[NodeId(1)], 3, 1),
             shard: Shard::whole(),
             timing: Timing::default(),

@@ -14,6 +14,12 @@ impl Consensus {
         self.raw.store().after(after).take_while(move |entry| entry.position.index <= through)
     }
 
+    /// The last entry that is not the empty one of an election, or else the last that was cut.
+    pub fn last_with_work(&self) -> BatchIndex {
+        let last = self.raw.store().after(self.base()).rfind(|entry| !entry.batch.is_empty());
+        last.map_or(self.base(), |entry| entry.position.index)
+    }
+
     /// The entry at a position, as of the last [`advance`](Self::advance).
     pub fn entry(&self, at: Position) -> Option<&Entry> {
         self.raw.store().after(self.base()).find(|entry| entry.position == at)

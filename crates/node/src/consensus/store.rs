@@ -52,7 +52,7 @@ impl Store {
     }
 
     /// The entries after the given one, which must not have been cut past.
-    pub fn after(&self, index: BatchIndex) -> impl Iterator<Item = &Entry> {
+    pub fn after(&self, index: BatchIndex) -> impl DoubleEndedIterator<Item = &Entry> {
         let skip = (index.0 - self.base.index.0) as usize;
         self.entries.range(skip.min(self.entries.len())..)
     }

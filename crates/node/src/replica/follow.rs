@@ -41,6 +41,9 @@ impl Replica {
         if !self.executor.has_kernel() {
             return;
         }
+        if let Some(term) = verdict.leading.filter(|&term| term == self.consensus.term()) {
+            self.votes.hear_leader(term, verdict.released);
+        }
         // What a majority once agreed on stays true, so even a deposed leader is believed.
         let mut agreed = verdict.hashes;
         agreed.truncate(self.ran_in_log_of(verdict.leading));
@@ -68,7 +71,8 @@ impl Replica {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != cx.config.me) else {
             return;
         };
-        let called = std::mem::take(&mut self.called);
+        let (called, vote) = (std::mem::take(&mut self.called), self.vote());
+        self.owes_testimony |= std::mem::replace(&mut self.told_vote, vote) != vote;
         if !(called || (self.owes_testimony && (has_spoken || self.consensus.is_synced()))) {
             return;
         }
@@ -85,6 +89,9 @@ impl Replica {
                 true => self.gate.hashes(BatchIndex(after), ran),
                 false => Default::default(),
             },
+            build: cx.config.build,
+            vote,
+            stops_after: self.stops_after,
             released,
             kept: self.keeper.kept(),
             sealed: self.keeper.sealed().to_vec(),
@@ -95,7 +102,7 @@ impl Replica {
             fit: has_kernel && self.is_fit(cx) && self.rejoin.is_caught_up() && !self.is_behind(),
             lag: cx.lag.read(cx.now.steady, cx.config.timing.election),
             reluctant: cx.now.steady < self.reluctant_until,
-            eager: self.gate.answers_held() > 0,
+            eager: self.gate.answers_held() > 0 || self.votes.earlier_build().is_some(),
             hears: self.peers.iter().copied().filter(is_heard).collect(),
         };
         self.say(cx, leader, Speech::Testimony(testimony));
@@ -139,6 +146,6 @@ impl Replica {
             }),
         };
         let is_whole = self.rejoin.is_caught_up() && !self.is_reconciling();
-        self.executor.has_kernel() && is_whole && keeps_up
+        self.executor.has_kernel() && is_whole && keeps_up && self.votes.earlier_build().is_none()
     }
 }

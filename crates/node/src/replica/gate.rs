@@ -15,6 +15,8 @@ use crate::message::Hashes;
 /// How many released batches' hashes stay in memory, beyond those that are still in the log.
 const HASHES_KEPT: u64 = 10_000;
 
+const OLD_OUTPUTS_KEPT: usize = 128;
+
 /// Something that waits at the gate.
 pub enum Held {
     Outputs(Outputs),
@@ -147,6 +149,15 @@ impl Gate {
         let (batch, held) = self.held.pop_front_if(|(batch, _)| *batch <= self.released)?;
         self.answers_held -= usize::from(matches!(held, Held::Answer(..)));
         Some((batch, held))
+    }
+
+    /// Drops all but the latest outputs. It is for batches that were released before a restart, whose outputs
+    /// nobody waits for. The latest stay as evidence.
+    pub fn drop_old_outputs(&mut self) {
+        while self.held.len() > OLD_OUTPUTS_KEPT
+            && self.held.pop_front_if(|(_, held)| matches!(held, Held::Outputs(_))).is_some()
+        {
+        }
     }
 
     /// What was hashed for the batches that are held, up to the given one.

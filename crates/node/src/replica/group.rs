@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::id::era_of;
 use crate::message::{Body, Reading, Speech};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
-use crate::{NodeId, Position, Remark, Write, WriteId};
+use crate::{Build, NodeId, Position, Remark, Write, WriteId};
 
 /// Election timeouts without a leader before a replica that has no kernel, or no vote, will stand. If its
 /// log is the longest, nobody else may be able to win, so it leads just long enough to pass that log on.
@@ -26,6 +26,7 @@ pub enum Mark {
 impl Replica {
     pub fn written(&mut self, cx: &mut Context, write: WriteId) {
         self.consensus.written(write);
+        self.votes.written(write);
         if self.halt_mark == Mark::Written(write) {
             self.halt_mark = Mark::Settled;
         }
@@ -36,8 +37,15 @@ impl Replica {
         }
     }
 
-    pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
+    pub fn hear_hello(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        hello: &Hello,
+        voter: Option<Build>,
+    ) {
         self.attendance.hear(cx, from);
+        self.votes.hear_peer(voter);
         if rejoin::is_source(&(from, hello.testimony.clone())) {
             self.sources.hear(cx, from);
         }
@@ -306,7 +314,8 @@ impl Replica {
         }
         let log = self.log_summary();
         while let Some((to, hello)) = self.rejoin.poll_hello(&log) {
-            cx.send(to, self.id, Body::Rejoin(Box::new(hello)));
+            let voter = self.votes.voter().filter(|_| !self.label.is_hollow && !self.is_left_out());
+            cx.send(to, self.id, Body::Rejoin(Box::new(hello), voter));
         }
     }
 
@@ -314,8 +323,10 @@ impl Replica {
     pub(super) fn flush(&mut self, cx: &mut Context) -> Vec<NodeId> {
         let id = cx.next_write();
         let changes = self.consensus.advance(id);
-        if changes.is_some() || self.label_changed {
+        if changes.is_some() || self.label_changed || self.votes.needs_write() {
             let changes = changes.unwrap_or_default();
+            self.note_released();
+            self.label.votes = self.votes.save_with(id);
             self.label.raft = self.consensus.memory();
             self.label.members.clone_from(self.consensus.members_at(self.consensus.base()));
             self.label_changed = false;

@@ -100,6 +100,16 @@ impl Keeper {
         self.kept.map_or_else(BatchIndex::default, |kept| kept.batch)
     }
 
+    /// The newest checkpoint that has passed the gate.
+    pub fn handed(&self) -> BatchIndex {
+        self.handed
+    }
+
+    /// Whether the archive is writing a checkpoint that was agreed on.
+    pub fn is_keeping(&self) -> bool {
+        self.keeping > self.kept_batch()
+    }
+
     /// How far our history holds every batch, apart from gaps that every peer has too.
     pub fn held(&self) -> BatchIndex {
         let before_gap = self.lacking.map(|gap| BatchIndex(gap.0 - 1));

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, FORMAT, KernelId};
 use serde::{Deserialize, Serialize};
 
+use super::votes::SavedVotes;
 use crate::archive::Halt;
 use crate::consensus::Memory;
 use crate::id::first_term_of;
 use crate::rejoin::Disk;
-use crate::{Members, NodeId, Position, SavedLog, Write, WriteId};
+use crate::{Build, Members, NodeId, Position, SavedLog, Write, WriteId};
 
 /// Goes with every write, so it is never out of step with the entries.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -26,6 +27,7 @@ pub struct Label {
     pub halt: Option<Halt>,
     /// The latest era whose history is known to include all that was committed or kept on this disk.
     pub checked_era: Era,
+    pub votes: SavedVotes,
 }
 
 impl SavedLog {
@@ -39,6 +41,14 @@ impl SavedLog {
             ..Label::default()
         };
         Self { label: Some(label.encode()), ..Self::default() }
+    }
+
+    /// Forgets which results a build has released, so that they may change. Says whether they were that build's.
+    pub fn give_up_results_of(&mut self, build: Build) -> bool {
+        let label = self.label.as_deref().and_then(Label::decode);
+        let Some(label) = label.filter(|it| it.votes.are_of(build)) else { return false };
+        self.label = Some(Label { votes: SavedVotes::default(), ..label }.encode());
+        true
     }
 
     /// Notes that the log may lack what its node has promised. Returns the write that saves that, if one is needed.

@@ -6,9 +6,9 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
-//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `office`, `attendance`, `sources`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
+//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `office`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `succession`, `upkeep`
-//! (towards its archive), `damage`, `membership`, `retirement`, `outbound` and `vouch`.
+//! (towards its archive), `damage`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
@@ -31,6 +31,7 @@ mod outbound;
 mod progress;
 mod reads;
 mod release;
+mod restart;
 mod retirement;
 mod serve;
 mod sources;
@@ -38,6 +39,7 @@ mod steps;
 mod stopwatch;
 mod streams;
 mod upkeep;
+mod votes;
 mod vouch;
 
 use std::collections::BTreeMap;
@@ -62,9 +64,10 @@ pub use self::outbound::Outbound;
 use self::serve::Register;
 use self::sources::Sources;
 use self::steps::Steps;
+use self::votes::Votes;
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::message::Obstacle;
+use crate::message::{Obstacle, Vote};
 use crate::rejoin::{Boot, Disk, Rejoin, Standing};
 use crate::{
     Effect, Instant, Intervention, Members, NodeId, Position, Ran, Remark, ReplicaState,
@@ -116,6 +119,13 @@ pub struct Replica {
     /// The last entry that the kernel was given. It may not be committed yet.
     started: Position,
     gate: Gate,
+    votes: Votes,
+    /// What its last testimony said of its vote.
+    told_vote: Vote,
+    /// For how many heartbeats it has waited for another build's results to be confirmed.
+    unconfirmed_ticks: u32,
+    /// It is about to stop, and wants a checkpoint of this batch or a later one.
+    stops_after: Option<BatchIndex>,
     keeper: Keeper,
     /// How far a majority has archived, by the leader's count.
     archived: BatchIndex,
@@ -154,6 +164,8 @@ impl Replica {
             cx.remark(id, Remark::LogDamaged);
         }
         let (batch, hash) = label.halt.as_ref().map(|halt| halt.released).unwrap_or_default();
+        let is_other_build = !label.votes.were_written_by(cx.config.build);
+        let votes = Votes::new(cx.config.build, label.votes, label.disk != Disk::Whole);
         let mut replica = Self {
             id,
             rejoin: Rejoin::new(me, Boot(cx.config.boot), label.disk),
@@ -181,6 +193,10 @@ impl Replica {
             erasing: false,
             started: Position::default(),
             gate: Gate::new(batch, hash),
+            votes,
+            told_vote: Vote::default(),
+            unconfirmed_ticks: 0,
+            stops_after: None,
             keeper: Keeper::default(),
             archived: BatchIndex::default(),
             lead: None,
@@ -201,6 +217,10 @@ impl Replica {
             replica.discard_damaged(cx);
         }
         replica.placed(cx);
+        // The fault may have been the other build's, and going back to the earlier one must be enough.
+        if is_other_build {
+            replica.repair(cx);
+        }
         replica.recall_halt(cx);
         if replica.is_retired() {
             replica.erase(cx);
@@ -214,6 +234,9 @@ impl Replica {
         // First what is furthest along, for that is what clients wait for, and it makes room.
         self.count_votes(cx);
         self.pass_gate(cx);
+        if self.executor.has_kernel() {
+            self.votes.review(&self.gate, &self.consensus);
+        }
 
         self.campaign_if_due(cx);
         let roll_call = self.heartbeat(cx);
@@ -254,6 +277,7 @@ impl Replica {
         }
         self.ask_if_needed(cx);
         self.ask_for_damaged(cx);
+        self.report_if_unconfirmed(cx);
         self.rejoin.tick(&self.log_summary());
         self.obey_rejoin(cx);
         let standing = self.rejoin.standing();
@@ -271,6 +295,9 @@ impl Replica {
         self.name_donors(cx);
         self.order(cx, crate::archive::Order::Tick);
         self.executor.scrub_some();
+        // Every write saves the last released hash, but a kernel that has fallen quiet writes nothing.
+        let is_quiet = self.gate.released() == self.consensus.last().index;
+        self.label_changed |= is_quiet && !cx.disk_full && self.note_released();
     }
 
     pub fn ran(&mut self, cx: &mut Context, ran: Ran) {
@@ -279,6 +306,7 @@ impl Replica {
             Ok(Some(results)) => {
                 self.owes_testimony |= !results.batches.is_empty() || !results.answers.is_empty();
                 cx.tally.shared_views += results.shared;
+                let before = self.gate.ran();
                 for batch in results.batches {
                     self.keeper.ran(&batch);
                     if let Some(lead) = &mut self.lead {
@@ -290,6 +318,10 @@ impl Replica {
                     self.gate.hold_answer(asker, answer);
                 }
                 self.disappoint(cx, results.dropped);
+                if self.votes.is_repeating(&self.gate, &self.consensus) {
+                    self.gate.drop_old_outputs();
+                }
+                self.halt_if_contradicted(cx, before);
             }
             Err((reason, askers)) => {
                 match self.check_log() {
@@ -338,6 +370,9 @@ impl Replica {
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let (state, reason) = match &self.label.halt {
             Some(halt) => self.describe_halt(cx, halt),
+            None if self.why_unconfirmed().is_some() => {
+                (ReplicaState::CatchingUp, self.why_unconfirmed())
+            }
             None if self.is_serving() && self.out_of_touch(cx).is_some() => {
                 (ReplicaState::CatchingUp, self.out_of_touch(cx))
             }

@@ -44,6 +44,8 @@ impl Replica {
         let needs_room = writes && !cx.config.placement.is_control(self.id);
         if !self.executor.has_kernel() || !with_us(|juror| !juror.said.halted) {
             Some(Obstacle::NotRunning)
+        } else if self.why_unconfirmed().is_some() {
+            Some(Obstacle::Unconfirmed)
         } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
             let is_saved = self.consensus.committed() > self.gate.released();
             Some(if is_saved { Obstacle::NotAgreed } else { Obstacle::NotSaved })
@@ -51,6 +53,8 @@ impl Replica {
             Some(Obstacle::NoTime)
         } else if needs_room && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
             Some(Obstacle::DisksFull)
+        } else if writes && self.is_group_stopping(cx) && !self.owes_checkpoint(cx) {
+            Some(Obstacle::Stopping)
         } else {
             None
         }

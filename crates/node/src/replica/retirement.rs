@@ -15,6 +15,7 @@ use rand_core::Rng;
 use super::Replica;
 use super::gate::Gate;
 use super::group::Mark;
+use super::votes::Votes;
 use crate::archive::Order;
 use crate::consensus::{Consensus, Memory};
 use crate::context::Context;
@@ -79,6 +80,7 @@ impl Replica {
         // As after a restart, so that nobody goes on counting the entries that it has dropped.
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Whole);
         self.gate = Gate::new(BatchIndex(0), Default::default());
+        self.votes = Votes::new(cx.config.build, Default::default(), true);
         (self.archived, self.leader_released, self.unpreserved) = (BatchIndex(0), None, None);
         self.placed(cx);
         self.follow_members(cx);

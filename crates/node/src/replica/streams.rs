@@ -319,7 +319,15 @@ mod tests {
     fn a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent() {
         let (me, timing, limits) = (NodeId(1), Timing::default(), Limits::default());
         let placement = Placement::spread(&[me], 3, 1);
-        let config = Config { me, boot: 1, placement, shard: Shard::whole(), timing, limits };
+        let config = Config {
+            me,
+            boot: 1,
+            build: Default::default(),
+            placement,
+            shard: Shard::whole(),
+            timing,
+            limits,
+        };
         let cx = &mut Context::new(config, Now { steady: Instant::default(), wall: Time(0) });
         let mut streams = Streams::new(KernelId(0), 2);
         for early in [acking(1, 4), acking(1, 5), acking(2, 6)] {

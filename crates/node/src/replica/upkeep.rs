@@ -235,6 +235,7 @@ impl Replica {
             self.halt_mark = Mark::Due;
         }
         self.label_changed = true;
+        self.votes.save_last(&self.gate, &self.consensus);
         self.drop_kernel(cx);
     }
 
@@ -262,6 +263,8 @@ impl Replica {
 
     /// Drops the kernel and all that it computed and has not released.
     pub(super) fn drop_kernel(&mut self, cx: &mut Context) {
+        self.note_released();
+        self.votes.kernel_dropped(&self.gate);
         let mut askers = self.executor.unseat();
         askers.extend(self.gate.abandon());
         self.keeper.reset(None);

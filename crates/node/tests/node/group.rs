@@ -9,10 +9,15 @@ use crank_kernel::{
 use crank_node::archive::{Checkpoint, Order, Recorded, Report};
 use crank_node::sizes::FRAME_BYTES_MAX;
 use crank_node::{
-    Config, Effect, Event, Instant, Limits, Node, NodeId, Now, Operation, Placement, Remark,
-    ReplicaState, ReplicaStatus, Reply, SavedLog, Shard, Ticket, Timing, Until,
+    Build, Config, Effect, Event, Instant, Intervention, Limits, Node, NodeId, Now, Operation,
+    Placement, Remark, ReplicaState, ReplicaStatus, Reply, SavedLog, Shard, Stop, Ticket, Timing,
+    Until,
 };
 
+use crate::checkpoints::Checkpoints;
+
+/// This build keeps keys for one minute, and all others for fifteen.
+pub const OTHER_RULES: Build = Build(2);
 pub const KERNEL: KernelId = KernelId(0);
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -39,6 +44,11 @@ pub struct Group {
     pub histories: BTreeMap<NodeId, Hash>,
     /// The checkpoints that archives were told to keep.
     pub kept: Vec<(NodeId, BatchIndex)>,
+    /// Without these, no checkpoint is ever kept, and every load starts from the first batch.
+    pub checkpoints: Option<Checkpoints>,
+    /// What each node runs from its next start, if not build 0.
+    pub builds: BTreeMap<NodeId, Build>,
+    down: Vec<NodeId>,
     /// Every load on this node panics.
     pub unloadable: Option<NodeId>,
     /// One message of each kind and size that was sent, encoded.
@@ -84,6 +94,9 @@ impl Group {
             cut: None,
             histories: BTreeMap::new(),
             kept: Vec::new(),
+            checkpoints: None,
+            builds: BTreeMap::new(),
+            down: Vec::new(),
             unloadable: None,
             samples: BTreeMap::new(),
             is_control: false,
@@ -108,10 +121,13 @@ impl Group {
     /// Starts a node, or starts it again, with what its disk holds.
     pub fn boot(&mut self, me: NodeId) {
         self.boots += 1;
+        self.down.retain(|&node| node != me);
+        self.late_runs.iter_mut().for_each(|runs| runs.retain(|(node, _)| *node != me));
         let placement = Placement::spread(&self.members, 1, self.members.len());
         let config = Config {
             me,
             boot: self.boots,
+            build: self.builds.get(&me).copied().unwrap_or_default(),
             placement: if self.is_control { placement.with_control(KERNEL) } else { placement },
             shard: Shard::whole(),
             timing: Timing::default(),
@@ -119,6 +135,19 @@ impl Group {
         };
         let logs = self.disks.get(&me).map(|log| (KERNEL, log.clone())).into_iter().collect();
         self.nodes.insert(me, Node::new(config, logs, self.now()));
+    }
+
+    /// The node does nothing until it is started again.
+    pub fn kill(&mut self, node: NodeId) {
+        self.down.push(node);
+    }
+
+    pub fn has_done(&self, node: NodeId, step: Stop) -> bool {
+        self.nodes[&node].has_done(step)
+    }
+
+    pub fn intervene(&mut self, node: NodeId, intervention: Intervention) {
+        self.post(node, Event::Intervene(KERNEL, intervention));
     }
 
     pub fn status(&self, node: NodeId) -> ReplicaStatus {
@@ -172,7 +201,7 @@ impl Group {
         self.wait_until("time has passed", |group| group.elapsed >= end);
     }
 
-    fn now(&self) -> Now {
+    pub fn now(&self) -> Now {
         let wall = Time(1_800_000_000_000 + self.elapsed.as_millis() as u64);
         Now { steady: Instant(self.elapsed), wall }
     }
@@ -184,10 +213,12 @@ impl Group {
             self.carry_out(node, effect);
         }
         loop {
-            for (node, event) in self.events.drain(..) {
+            for (node, event) in self.events.drain(..).filter(|(node, _)| !self.down.contains(node))
+            {
                 self.nodes.get_mut(&node).unwrap().handle(now, event);
             }
-            for node in self.members.clone() {
+            let running = self.members.iter().filter(|node| !self.down.contains(node));
+            for node in Vec::from_iter(running.copied()) {
                 let mut effects = Vec::new();
                 self.nodes.get_mut(&node).unwrap().poll(now, &mut effects);
                 effects.into_iter().for_each(|effect| self.carry_out(node, effect));
@@ -241,10 +272,16 @@ impl Group {
             Effect::Archive(_, Order::Load { .. }) if self.unloadable == Some(node) => {
                 self.post(node, Event::Archive(KERNEL, Report::Panicked("in a restore".into())));
             }
-            // No checkpoint is ever kept, so every load starts from the first batch.
-            Effect::Archive(_, Order::Load { .. }) => {
-                let kernel = Box::new(Kernel::new(KERNEL, Settings::new(1), self.sandbox.clone()));
-                let (batch, root, history) = Default::default();
+            Effect::Archive(_, Order::Load { at_least }) => {
+                let loaded = self.checkpoints.as_mut().map(|it| it.load(node, at_least));
+                let ((batch, records), mut settings) =
+                    (loaded.unwrap_or_default(), Settings::new(1));
+                if self.builds.get(&node) == Some(&OTHER_RULES) {
+                    settings.key_window_ms = 60_000;
+                }
+                let kernel =
+                    Kernel::restore(KERNEL, settings, self.sandbox.clone(), records.into_iter());
+                let (kernel, (root, history)) = (Box::new(kernel.unwrap()), Default::default());
                 let checkpoint = Checkpoint { batch, root, history };
                 self.post(node, Event::Archive(KERNEL, Report::Loaded { kernel, checkpoint }));
             }
@@ -252,6 +289,9 @@ impl Group {
                 let history = self.histories.get(&node).copied().unwrap_or_default();
                 let checkpoint =
                     Checkpoint { batch: delta.batch(), root: Hash::default(), history };
+                if let Some(checkpoints) = &mut self.checkpoints {
+                    checkpoints.seal(node, delta);
+                }
                 self.post(node, Event::Archive(KERNEL, Report::Sealed(checkpoint)));
             }
             Effect::Archive(_, Order::Preserve(_)) if self.preserving == Some(node) => {
@@ -260,7 +300,13 @@ impl Group {
             Effect::Archive(_, Order::Preserve(evidence)) => {
                 self.post(node, Event::Archive(KERNEL, Report::Preserved(evidence.batch)));
             }
-            Effect::Archive(_, Order::Keep(batch)) => self.kept.push((node, batch)),
+            Effect::Archive(_, Order::Keep(batch)) => {
+                self.kept.push((node, batch));
+                if let Some(checkpoints) = &mut self.checkpoints {
+                    checkpoints.keep(node, batch);
+                    self.post(node, Event::Archive(KERNEL, Report::Kept(batch)));
+                }
+            }
             Effect::Reply(_, reply) => self.replies.push(reply),
             Effect::Remark(_, remark) => self.remarks.push((node, remark)),
             _ => {}

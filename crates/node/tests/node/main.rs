@@ -1,6 +1,8 @@
 //! A few nodes and one kernel, for what needs a frame limit, a kernel or an archive that a test controls.
 
+mod builds;
 mod busy_archives;
+mod checkpoints;
 mod flips;
 mod group;
 mod messages;

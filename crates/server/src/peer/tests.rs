@@ -48,6 +48,7 @@ pub fn settings() -> Settings {
         seeds,
         founders: 3,
         auto_init: false,
+        give_up_results_of: None,
         advertise,
         via,
         url,
@@ -103,6 +104,7 @@ impl Member {
         let config = Config {
             me,
             boot,
+            build: Default::default(),
             placement,
             shard: shard.clone(),
             timing: settings.timing,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use crank_kernel::KernelId;
 use crank_node::sizes::encoded_bytes;
 use crank_node::{
-    Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Tally, Write,
+    Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Stop, Tally, Write,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
@@ -168,6 +168,16 @@ impl Inbox {
         let mut replicas = futures_util::future::join_all(shards).await.concat();
         replicas.sort_by_key(|replica| replica.kernel);
         replicas
+    }
+
+    /// Has every shard take a step of a clean stop, and returns once all have.
+    pub async fn stop(&self, step: Stop) {
+        self.announce(|| Event::Stop(step));
+        for shard in 0..self.mail.len() {
+            while !self.inspect_shard(shard, move |node| node.has_done(step)).await {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        }
     }
 
     /// What the shards have counted, all together.

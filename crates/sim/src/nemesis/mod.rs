@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::KernelId;
-use crank_node::{Event, Flip, Intervention, NodeId, ReplicaState};
+use crank_node::{Event, Flip, Intervention, NodeId, ReplicaState, Stop};
 
 use crate::agenda::Agenda;
 use crate::shape::ms;
@@ -70,6 +70,8 @@ enum Move {
     Review,
     Start(NodeId),
     Kill(NodeId),
+    /// The next step of a clean stop, for a process that has drained.
+    Stop(NodeId, Stop),
     Resume(NodeId),
     Mend(BTreeSet<(NodeId, NodeId)>),
     Clog(NodeId, Duration),
@@ -197,6 +199,13 @@ impl Nemesis {
                 }
             }
             Move::Kill(node) => self.take_down(world, node, Death::Killed),
+            Move::Stop(node, step) => {
+                if world.is_up(node)
+                    && self.drained.get(&node) == Some(&world.machines[&node].boots)
+                {
+                    world.post(node, Event::Stop(step));
+                }
+            }
             Move::Resume(node) => world.resume(node),
             Move::Mend(links) => world.mend(&links),
             Move::Clog(node, until) => {
@@ -326,6 +335,13 @@ impl Nemesis {
                 self.drained.insert(node, world.machines[&node].boots);
                 world.tell(format_args!("n{node} drains"));
                 world.post(node, Event::Drain);
+                // The kill comes before the first step of a clean stop, the second, or neither.
+                let steps = (node.0 + world.machines[&node].boots) as usize % 3;
+                for (sixteenths, step) in
+                    [(1, Stop::Checkpoint), (3, Stop::Close)].into_iter().take(steps)
+                {
+                    self.agenda.add(now + (end - now) * sixteenths / 16, Move::Stop(node, step));
+                }
                 self.agenda.add(now + (end - now) / 4, Move::Kill(node));
             }
             Fault::Wipe | Fault::Rollback | Fault::DamagedLog => {

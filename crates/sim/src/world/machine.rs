@@ -94,6 +94,7 @@ impl Machine {
         let config = Config {
             me,
             boot,
+            build: Default::default(),
             placement: self.placement.clone(),
             shard: Shard::whole(),
             timing,

@@ -56,6 +56,7 @@ impl Sharded {
                 return to_all(&|| Event::Place(*kernel, wanted.clone()));
             }
             Event::Drain => return to_all(&|| Event::Drain),
+            Event::Stop(step) => return to_all(&|| Event::Stop(*step)),
             Event::Written(synced) => {
                 let done =
                     std::iter::from_fn(|| self.writes.pop_front_if(|write| write.0 <= *synced));

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use crank_kernel::BatchIndex;
 
 use crate::archive::Checkpoint;
-use crate::message::{Hashes, Testimony};
+use crate::message::{Hashes, Testimony, Vote};
 use crate::replica::gate::Gate;
-use crate::{Instant, Members, NodeId};
+use crate::{Build, Instant, Members, NodeId};
 
 /// How many agreed checkpoints are remembered, for followers that are that many behind.
 const CHECKPOINTS_REMEMBERED: usize = 16;
@@ -22,6 +22,7 @@ const VERDICT_HASHES: usize = 1024;
 
 pub struct Jury {
     me: NodeId,
+    build: Build,
     members: Arc<Members>,
     /// One for each of the other members.
     jurors: BTreeMap<NodeId, Juror>,
@@ -38,6 +39,8 @@ pub struct Juror {
     pub heard: Option<Instant>,
     /// It has computed the leader's hashes up to here.
     agrees_through: BatchIndex,
+    /// The same, for the hashes that it has said count.
+    voted_through: BatchIndex,
     /// The verdicts sent to it so far reach up to here.
     told_through: BatchIndex,
 }
@@ -52,9 +55,9 @@ pub enum Finding {
 }
 
 impl Jury {
-    pub fn new(me: NodeId, members: &Arc<Members>) -> Self {
+    pub fn new(me: NodeId, build: Build, members: &Arc<Members>) -> Self {
         let (jurors, agreed) = Default::default();
-        let mut jury = Self { me, members: Arc::default(), jurors, agreed };
+        let mut jury = Self { me, build, members: Arc::default(), jurors, agreed };
         jury.seat(members);
         jury
     }
@@ -78,7 +81,7 @@ impl Jury {
 
     pub fn hear(&mut self, from: NodeId, said: Testimony, gate: &Gate, now: Instant) {
         let Some(juror) = self.jurors.get_mut(&from) else { return };
-        juror.compare(gate);
+        juror.tally(gate);
         (juror.said, juror.heard) = (said, Some(now));
     }
 
@@ -94,13 +97,16 @@ impl Jury {
             .and_modify(|juror| *juror = Juror { heard: juror.heard, ..Juror::default() });
     }
 
-    pub fn count(&mut self, gate: &Gate) -> Finding {
-        let dissent = |(&node, juror): (&NodeId, &mut Juror)| Some((node, juror.compare(gate)?));
+    /// `ours` is the leader's own vote. Up to batch `proven`, whoever agrees is counted.
+    pub fn count(&mut self, gate: &Gate, ours: Vote, proven: BatchIndex) -> Finding {
+        let dissent = |(&node, juror): (&NodeId, &mut Juror)| Some((node, juror.tally(gate)?));
         let dissents: BTreeMap<_, _> = self.jurors.iter_mut().filter_map(dissent).collect();
         // The first that enough of them contest. They must also agree with each other.
+        // No majority overturns what was released, so there it is they who halt.
         if !dissents.is_empty()
             && let Some(Some(Reverse(&contested))) =
                 self.members.reached(|node| dissents.get(&node).map(Reverse))
+            && contested > gate.released()
         {
             for (batch, hash) in self.jurors.values().flat_map(|juror| juror.said.hashes.iter()) {
                 let hash_of = |node| self.jurors.get(&node)?.said.hashes.get(batch);
@@ -110,7 +116,20 @@ impl Jury {
                 }
             }
         }
-        Finding::Agreed(self.reached_by_majority(gate.ran(), |juror| juror.agrees_through))
+        let counted = |vote, through: BatchIndex| match vote {
+            Vote::Counts => through,
+            Vote::IfSameAs(build) => through.min(self.computed_by(build, gate).max(proven)),
+            Vote::Withheld => through.min(proven),
+        };
+        let theirs = |it: &Juror| counted(it.said.vote, it.last_agreed()).max(it.voted_through);
+        Finding::Agreed(self.reached_by_majority(counted(ours, gate.ran()), theirs))
+    }
+
+    /// How far a replica that runs this build has computed the leader's hashes.
+    fn computed_by(&self, build: Build, gate: &Gate) -> BatchIndex {
+        let jurors = self.jurors.values().filter(|juror| juror.said.build == build);
+        let ours = (self.build == build).then(|| gate.ran());
+        jurors.map(|juror| juror.agrees_through).chain(ours).max().unwrap_or_default()
     }
 
     /// How far a majority's histories are whole.
@@ -172,6 +191,20 @@ impl Juror {
     /// Whether it has run batches up to this one that no verdict has covered.
     pub fn awaits_verdict(&self, through: BatchIndex) -> bool {
         self.said.hashes.last().min(through) > self.told_through
+    }
+
+    /// How far its latest testimony agrees. An earlier one may have gone further, with another vote.
+    fn last_agreed(&self) -> BatchIndex {
+        self.agrees_through.min(self.said.hashes.last())
+    }
+
+    /// Counts its latest testimony, and returns where that first disagrees.
+    fn tally(&mut self, gate: &Gate) -> Option<BatchIndex> {
+        let dissent = self.compare(gate);
+        if self.said.vote == Vote::Counts {
+            self.voted_through = self.voted_through.max(self.last_agreed());
+        }
+        dissent
     }
 
     /// Notes how far this follower agrees, and returns where it first does not.

@@ -57,7 +57,7 @@ pub struct Lead {
     stirred: Instant,
     last_cut: Instant,
     /// The last batch that was told to take a checkpoint.
-    checkpoint: BatchIndex,
+    pub checkpoint: BatchIndex,
     /// When the kernel's next timer falls due, or the beat that inputs or reads wait for.
     wake: Option<Instant>,
     /// Whether it has cut a batch.
@@ -110,7 +110,7 @@ impl Replica {
             reads: Reads::default(),
             fences: Fences::new(),
             listeners: Listeners::new(first),
-            jury: Jury::new(cx.config.me, &self.members),
+            jury: Jury::new(cx.config.me, cx.config.build, &self.members),
             streams: Streams::new(self.id, term),
             succession: Default::default(),
             stopwatch: Stopwatch::default(),
@@ -128,6 +128,7 @@ impl Replica {
         // The votes have brought readings, so it is known at once whether they tell the time.
         self.group_time(cx);
         if self.executor.has_kernel() {
+            self.votes.hear_leader(term, first);
             self.executor.ask(first, Query::Streams, Asker::Streams { term });
             self.executor.ask(first, Query::Fetches, Asker::Streams { term });
             cx.remark(self.id, Remark::Elected(term));
@@ -196,8 +197,13 @@ impl Replica {
     /// Opens the gate as far as a majority agrees, or finds that it is this replica that does not.
     pub(in crate::replica) fn count_votes(&mut self, cx: &mut Context) {
         let Some(lead) = self.lead.as_mut().filter(|_| self.executor.has_kernel()) else { return };
+        // Where the results are known to be the released ones, nobody can have voted for others.
+        let is_proven = self.gate.released() < lead.first
+            && self.votes.has_repeated_all_before(lead.first, &self.gate, &self.consensus);
+        let proven = if is_proven { lead.first } else { BatchIndex(0) };
+        let vote = self.votes.vote(&self.gate, &self.consensus);
         let committed = self.consensus.committed();
-        let agreed = match lead.jury.count(&self.gate) {
+        let agreed = match lead.jury.count(&self.gate, vote, proven) {
             Finding::Agreed(batch) => batch.min(committed),
             Finding::Outvoted(batch) if batch <= committed => return self.outvoted(cx, batch),
             Finding::Outvoted(_) => return,
@@ -248,6 +254,7 @@ impl Replica {
     pub(in crate::replica) fn cut_batches(&mut self, cx: &mut Context) {
         let time = self.group_time(cx);
         let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
+        let is_owed = self.owes_checkpoint(cx);
         let Some(lead) = &mut self.lead else { return };
         lead.wake = None;
         let Some(time) = time.filter(|_| !blocked && !lead.succession.is_under_way()) else {
@@ -267,7 +274,7 @@ impl Replica {
             let due = pressure.next_due.is_some_and(|due| due <= time) && unrun == 0;
             let in_flight = last.0.saturating_sub(self.gate.released().0);
             let has_room = unrun < BATCHES_AHEAD && in_flight < limits.batches_in_flight;
-            if !has_room || (lead.intake.is_empty() && !due && !pressure.runnable) {
+            if !has_room || (lead.intake.is_empty() && !due && !pressure.runnable && !is_owed) {
                 break;
             }
             let allowed = lead.last_cut + self.keeper.pause(&limits, cx.config.timing.election / 2);
@@ -282,8 +289,8 @@ impl Replica {
                 break;
             }
             lead.take_idle_acks();
-            let checkpoint =
-                self.keeper.is_due(self.id, &limits) && self.gate.ran() >= lead.checkpoint;
+            let checkpoint = is_owed
+                || (self.keeper.is_due(self.id, &limits) && self.gate.ran() >= lead.checkpoint);
             if checkpoint {
                 lead.checkpoint = last.next();
             }
@@ -308,6 +315,10 @@ impl Replica {
             (lead.last_cut, lead.stirred) = (now, now);
             for (query, origin) in lead.reads.ride() {
                 self.executor.ask_for(last.next(), query, origin);
+            }
+            // It may have to be the last.
+            if is_owed {
+                break;
             }
         }
         lead.wake = wake.or(pressure.next_due.filter(|&due| due > time).map(|Time(due)| {

@@ -132,7 +132,10 @@ impl Replica {
 
         let Some(handover) = &mut succession.handover else { return };
         let drained = self.gate.released() >= self.consensus.last().index;
-        if now - handover.began > timing.election {
+        let mut jurors = lead.jury.jurors();
+        let is_in_vain =
+            jurors.any(|(it, juror)| it == handover.successor && juror.said.stops_after.is_some());
+        if is_in_vain || now - handover.began > timing.election {
             self.consensus.cancel_handover();
             *succession =
                 Succession { not_before: now + timing.election * 4, ..Succession::default() };

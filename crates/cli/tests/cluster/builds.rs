@@ -1,0 +1,71 @@
+//! Two real builds of one format whose results differ. The second is a copy of `crank` with one of its kernel's answers edited.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use crank_client::api::{Outcome, ReplicaState};
+use crank_harness::Cluster;
+
+use crate::stage::{body, post, problem, replica, setup};
+
+const OLD: &str = env!("CARGO_BIN_EXE_crank");
+const OLD_ANSWER: &str = "method or argument; use a new key for a new request";
+const NEW_ANSWER: &str = "method or argument; use a NEW key for a NEW request";
+
+fn write_new_build(path: &Path) {
+    let mut program = fs::read(OLD).unwrap();
+    let places: Vec<_> = memchr::memmem::find_iter(&program, OLD_ANSWER).collect();
+    for place in places {
+        program[place..][..NEW_ANSWER.len()].copy_from_slice(NEW_ANSWER.as_bytes());
+    }
+    fs::write(path, program).unwrap();
+    fs::set_permissions(path, fs::Permissions::from_mode(0o700)).unwrap();
+}
+
+fn start_all(cluster: &mut Cluster, program: &Path) {
+    cluster.all().into_iter().for_each(|node| cluster.set_program(node, program).unwrap());
+    cluster.restart(&cluster.all()).unwrap();
+}
+
+#[test]
+fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
+    let mut cluster = setup(3, 1).flags(crate::stage::CALM).start().unwrap();
+    let new = cluster.folder().join("crank-new");
+    write_new_build(&new);
+    let open = |cluster: &Cluster, firm: &str, cash: u32| {
+        let (path, terms) = (format!("firm/{firm}/open"), format!(r#"{{"cash": {cash}}}"#));
+        post(cluster, 1, &path, &[("idempotency-key", firm)], &terms)
+    };
+    let conflict =
+        |cluster: &Cluster| problem(&open(cluster, "a", 2), 409, Outcome::Refused).detail;
+    body(&open(&cluster, "a", 1), 200);
+    assert!(conflict(&cluster).contains(OLD_ANSWER));
+    // The writes of these two save that answer's hash.
+    body(&open(&cluster, "b", 1), 200);
+    let receipt = body(&open(&cluster, "c", 1), 200);
+
+    cluster.kill(&cluster.all()).unwrap();
+    start_all(&mut cluster, &new);
+    let halted = |cluster: &Cluster| {
+        let replicas: Vec<_> = (1..=3).filter_map(|node| replica(cluster, 0, node)).collect();
+        assert!(replicas.iter().all(|it| it.state != ReplicaState::Serving), "{replicas:?}");
+        replicas.into_iter().find(|it| it.state == ReplicaState::Halted)?.reason
+    };
+    let reason = cluster.wait_for("a replica to halt", halted).unwrap();
+    let log = cluster.log(1).unwrap();
+    let old_build = &log.split("this program is build ").nth(1).unwrap()[..16];
+    assert!(reason.contains(&format!("start the nodes on build {old_build}")), "{reason}");
+
+    cluster.terminate(&cluster.all()).unwrap();
+    start_all(&mut cluster, Path::new(OLD));
+    cluster.wait_until_serving().unwrap();
+    cluster.terminate(&cluster.all()).unwrap();
+    start_all(&mut cluster, &new);
+    cluster.wait_until_serving().unwrap();
+    assert!(conflict(&cluster).contains(NEW_ANSWER));
+    for node in cluster.all() {
+        let hash = cluster.hash_at(node, 0, receipt["batch"].as_u64().unwrap()).unwrap();
+        assert_eq!(hash, receipt["hash"]);
+    }
+}
