@@ -376,3 +376,8 @@ Two replacements were tried: to add streams, and to fill four anew. Independent 
 
 `members::of_two_copies_of_one_disk_the_one_that_ran_first_stops` demanded that a copy displace a running original, which was [the bug](bugs/backup-drill-stops-cluster.md).
 The original is now paused while the copy starts, and must still stop once it wakes. `backups` covers an original that answers.
+## Rot in a file that was set aside
+
+Seed 179 of the simulator failed once replicas [saved their hashes](restarts-and-builds.md), which changes the timing of every run. It rotted a file in `given-up/`, and then waited for a replica to mend it.
+No replica reads such a file, and no peer has a copy of it. The simulator still rots those files, with the same draws, and no longer waits for them. Every other file must be mended as before.
+Two of three drains now also take one or both steps of a clean stop before the same kill. *Neither change has had its independent check yet.*

@@ -32,7 +32,7 @@ pub(crate) struct Folder {
 #[derive(Clone, Default)]
 pub(crate) struct Files {
     contents: BTreeMap<String, Bytes>,
-    /// Those that are not as they were written.
+    /// Those that are not as they were written, and must be mended.
     rotten: BTreeSet<String>,
 }
 
@@ -127,7 +127,10 @@ impl Files {
             content[place] ^= 1 << chance.between(0..=7);
         }
         self.contents.insert(name.clone(), content.into());
-        self.rotten.insert(name.clone());
+        // What was set aside is only kept for an operator. No replica reads it, and no peer has a copy.
+        if !name.starts_with("given-up/") || name.ends_with("-unreadable") {
+            self.rotten.insert(name.clone());
+        }
         Some(name)
     }
 
