@@ -113,17 +113,19 @@ fn a_build_that_computes_another_released_result_halts_and_the_old_one_serves_ag
 
 #[test]
 fn hashes_that_a_crash_left_unsaved_wait_for_one_node_of_the_old_build() {
-    for build in [OTHER_RULES, SAME_RULES] {
+    for (build, old) in [(OTHER_RULES, 0), (OTHER_RULES, 2), (SAME_RULES, 0), (SAME_RULES, 2)] {
         let (mut group, mut released) = answered();
         start(&mut group, &NODES, build);
         released.watch(&mut group, 5000);
         assert_all_say(&group, &NODES, ReplicaState::CatchingUp, &format!("build {OLD} may have"));
         assert_eq!(ask(&mut group, NODES[1]), Code::Unavailable);
 
-        start(&mut group, &NODES[2..], OLD);
+        // Node 1 leads after a restart of all.
+        start(&mut group, &NODES, build);
+        start(&mut group, &[NODES[old]], OLD);
         released.watch(&mut group, 5000);
         if build == OTHER_RULES {
-            start(&mut group, &NODES[..2], OLD);
+            start(&mut group, &NODES, OLD);
         }
         wait_until_serving(&mut group, &NODES);
         released.check(&group);
@@ -191,7 +193,30 @@ fn a_wiped_replica_and_one_that_missed_a_batch_do_not_outvote_its_release() {
         start(&mut group, &NODES[1..], OTHER_RULES);
         start(&mut group, &NODES[..usize::from(restarts_too)], OLD);
         released.watch(&mut group, 20_000);
+        assert_ne!(group.status(NODES[0]).state, ReplicaState::Halted);
     }
+}
+
+#[test]
+fn an_old_disk_and_a_replica_that_missed_a_batch_do_not_outvote_its_leader() {
+    let mut group = Group::start();
+    start(&mut group, &NODES[1..], OTHER_RULES);
+    wait_until_serving(&mut group, &NODES);
+    let copy = group.disks[&NODES[1]].clone();
+    start(&mut group, &[NODES[1]], OLD);
+    wait_until_serving(&mut group, &NODES);
+    group.cut = Some([NODES[0], NODES[2]]);
+    assert_eq!(ask(&mut group, NODES[0]), Code::UnknownType);
+    let mut released = Released::default();
+    released.check(&group);
+    group.disks.insert(NODES[1], copy);
+    (group.cut, group.loading) = (None, NODES[1..].to_vec());
+    start(&mut group, &NODES[1..], OTHER_RULES);
+    released.watch(&mut group, 500);
+    // Both give their hashes at the same moment.
+    group.loading.clear();
+    released.watch(&mut group, 10_000);
+    assert_all_say(&group, &NODES[1..], ReplicaState::Halted, "differs");
 }
 
 #[test]
@@ -206,7 +231,8 @@ fn an_operator_can_give_up_the_results_of_a_build_that_is_lost() {
 
 #[test]
 fn no_order_of_calls_crashes_stops_and_builds_changes_a_released_hash() {
-    let seeds = 150;
+    #[allow(clippy::disallowed_methods, reason = "it only says how far to search")]
+    let seeds = std::env::var("CRANK_SEEDS").map_or(150, |it| it.parse().unwrap());
     let mut mixed = 0;
     for seed in 0..seeds {
         eprintln!("seed {seed}");

@@ -109,7 +109,8 @@ impl Jury {
             && contested > gate.released()
         {
             for (batch, hash) in self.jurors.values().flat_map(|juror| juror.said.hashes.iter()) {
-                let hash_of = |node| self.jurors.get(&node)?.said.hashes.get(batch);
+                let voter = |node| self.jurors.get(&node).filter(|it| it.said.vote == Vote::Counts);
+                let hash_of = |node| voter(node)?.said.hashes.get(batch);
                 let against_us = gate.hash(batch).is_some_and(|ours| ours != hash);
                 if against_us && self.members.is_quorum(|node| hash_of(node) == Some(hash)) {
                     return Finding::Outvoted(contested.min(batch));
