@@ -9,6 +9,10 @@ use crate::{Message, NodeId, Outbound, Remark, Reply, Run, Ticket, Write, archiv
 /// The node has already waited for whatever an effect depends on, so the driver needs no order
 /// between effects of different kinds.
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most are messages, and a box would cost each an allocation"
+)]
 pub enum Effect {
     /// Send a message to another node, or drop it if the connection is down or full. One for this node
     /// is for another of its [`Shards`](crate::Shards).

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::message::{Obstacle, Vote};
 use crate::{Remark, Stop};
 
-/// In heartbeats: a leader that stops does not wait for a follower that has been silent for longer.
+/// In heartbeats: during a stop, a leader takes a follower that is silent for longer to be down.
 const FOLLOWER_AWAITED_FOR: u32 = 3;
 
 impl Replica {
@@ -57,7 +57,12 @@ impl Replica {
         let Some(lead) = self.lead.as_ref().filter(|_| self.last_stop().is_some()) else {
             return false;
         };
-        let stays = |juror: &Juror| juror.said.stops_after.is_none() && !juror.said.halted;
+        let is_new = self.awaits_first_reports(cx);
+        let stays = |juror: &Juror| {
+            (is_new || juror.heard.is_some())
+                && juror.said.stops_after.is_none()
+                && !juror.said.halted
+        };
         !self.members.is_quorum(|node| match node == cx.config.me {
             true => self.stops_after.is_none(),
             false => lead.has(cx, node, stays),
@@ -69,7 +74,14 @@ impl Replica {
         let (Some(lead), Some(asked)) = (&self.lead, self.last_stop()) else { return false };
         let wanted =
             if self.is_group_stopping(cx) { self.consensus.last_with_work() } else { asked };
-        wanted > lead.checkpoint.max(self.keeper.handed())
+        wanted > lead.checkpoint.max(self.keeper.handed()) && !self.awaits_first_reports(cx)
+    }
+
+    /// Whether this leader is too new to know which of its followers are up.
+    fn awaits_first_reports(&self, cx: &Context) -> bool {
+        let patience = cx.config.timing.heartbeat * FOLLOWER_AWAITED_FOR;
+        self.lead.as_ref().is_some_and(|lead| cx.since(lead.elected) < patience)
+            && self.jurors().any(|juror| juror.heard.is_none())
     }
 
     fn last_stop(&self) -> Option<BatchIndex> {

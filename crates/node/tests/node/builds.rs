@@ -156,6 +156,20 @@ fn after_a_clean_stop_other_rules_apply_only_to_new_batches() {
 }
 
 #[test]
+fn a_group_that_is_losing_its_majority_to_clean_stops_takes_nothing_after_its_last_checkpoint() {
+    let (mut group, _) = answered();
+    stop(&mut group, &NODES[2..]);
+    assert_eq!(ask(&mut group, NODES[0]), Code::UnknownType);
+    group.post(NODES[0], Event::Drain);
+    group.wait_until("node 2 leads", |group| group.status(NODES[0]).leader == Some(NODES[1]));
+    take_step(&mut group, &NODES[..1], Stop::Checkpoint);
+    assert_eq!(ask(&mut group, NODES[1]), Code::Unavailable);
+    for status in [NODES[0], NODES[1]].map(|node| group.status(node)) {
+        assert_eq!(status.checkpoint, status.committed);
+    }
+}
+
+#[test]
 fn a_clean_stop_that_got_no_checkpoint_still_saves_the_last_hash() {
     for build in [OTHER_RULES, SAME_RULES] {
         let (mut group, mut released) = answered();
