@@ -35,6 +35,15 @@ struct Generator<'a> {
 }
 
 impl Generator<'_> {
+    /// A client reaches only a home, so half of the handlers go on at once to what may be a branch.
+    fn handler(&mut self) -> Vec<Op> {
+        if self.random.random() {
+            return self.block(0, false);
+        }
+        let to = Target { id: self.ledgers[1].clone(), is_nearest: true };
+        vec![Op::Call(to, NEVER_MS, self.block(0, true))]
+    }
+
     fn block(&mut self, depth: u32, may_be_branch: bool) -> Vec<Op> {
         let mut ops = Vec::new();
         for _ in 0..self.random.random_range(if depth == 0 { 3..6 } else { 1..4 }) {
@@ -116,8 +125,8 @@ impl Generator<'_> {
 type Books = [([i64; 3], u64); LEDGERS];
 
 /// Runs a handler on new ledgers, checks what it leaves, and returns how it has ended.
-fn check(cluster: &mut Cluster, handler: &Generator<'_>, ops: &[Op]) -> Outcome {
-    let names = handler.ledgers.each_ref().map(|id| format!("ledger/{id}"));
+fn check(cluster: &mut Cluster, generator: &Generator<'_>, ops: &[Op]) -> Outcome {
+    let names = generator.ledgers.each_ref().map(|id| format!("ledger/{id}"));
     for name in &names {
         cluster.call(name, "fund", &FUNDS).bytes();
         if cluster.random.random_bool(0.6) {
@@ -140,11 +149,11 @@ fn check(cluster: &mut Cluster, handler: &Generator<'_>, ops: &[Op]) -> Outcome 
     let story = format!("at {}, {ops:?} came to {outcome:?}", names[0]);
     let sum = |books: Books| books.iter().flat_map(|it| it.0).sum::<i64>();
     let standing = (sum(after) - sum(before)).rem_euclid(UNIT);
-    assert_eq!(standing & !handler.changes, 0, "a change was undone wrongly: {story}");
+    assert_eq!(standing & !generator.changes, 0, "a change was undone wrongly: {story}");
     match &outcome {
         Outcome::Failed(_) => assert_eq!((after, incidents.len()), (before, 0), "{story}"),
-        Outcome::Stalled(_) => assert!(!handler.is_careful && !incidents.is_empty(), "{story}"),
-        Outcome::Returned(_) => assert!(!handler.is_careful || incidents.is_empty(), "{story}"),
+        Outcome::Stalled(_) => assert!(!generator.is_careful && !incidents.is_empty(), "{story}"),
+        Outcome::Returned(_) => assert!(!generator.is_careful || incidents.is_empty(), "{story}"),
     }
     incidents.iter().for_each(|incident| _ = cluster.resolve(incident, Remedy::Discard));
     outcome
@@ -159,7 +168,7 @@ fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
         for fails_at in 0.. {
             let stem = format!("seed{seed}-point{fails_at}-");
             let ledgers = std::array::from_fn(|kernel| cluster.id_on(kernel, "ledger", &stem));
-            let mut handler = Generator {
+            let mut generator = Generator {
                 random: StdRng::seed_from_u64(seed),
                 ledgers: &ledgers,
                 is_careful: seed % 3 == 0,
@@ -168,13 +177,13 @@ fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
                 points: 0,
                 fails_at,
             };
-            let ops = handler.block(0, false);
-            match check(cluster, &handler, &ops) {
+            let ops = generator.handler();
+            match check(cluster, &generator, &ops) {
                 Outcome::Failed(_) => failed += 1,
                 Outcome::Stalled(_) => stalled += 1,
                 Outcome::Returned(_) => {}
             }
-            if fails_at == handler.points {
+            if fails_at == generator.points {
                 break;
             }
         }
