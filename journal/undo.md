@@ -25,6 +25,8 @@ The options below were weighed by reasoning. Only the chosen design was built.
 
 **What it costs.**
 
+- A delivery of a settlement takes 31,435 fuel instead of 30,801, or 2% more (`bench-kernel small --settlements 3000`, just before and after the change). Time was not measured
+  on a quiet machine. Most of that is the four asks that waive a hold's writes, which an escrow in the kernel will not need.
 - A one-way message can no longer be undone. Its sender must await a call instead, or let the message stay.
 - A method that changes nothing in the end still marks its request if it takes a row out and puts it back, stores a row in other bytes, or returns with a call open.
   The reproductions `row-put-back-fakes-an-effect`, `flattened-hash-map` and `timed-out-read-fakes-an-effect` now end as `stalled`, with no money moved.
@@ -34,3 +36,4 @@ The options below were weighed by reasoning. Only the chosen design was built.
 
 **Tests.** `undo_cases` has the reproductions. `undo_property` generates handlers and runs each with a failure at every point. Each change adds its own power of four,
 so the sum of the balances shows an undo that was sent twice or without its change, also in a request that stalls.
+Its first version missed the planted bug `undo-lost-at-branch`, since few handlers ran at a branch. Now half begin by calling the nearest part of another ledger, and it finds that and `forgotten-undo-called-failed`.
