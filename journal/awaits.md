@@ -52,3 +52,22 @@ Fuel in the sandbox alone, in thousands. It does not depend on the machine.
 
 `mistakes/copies.ts`, `everyday.ts`, `hidden.ts`, `ordinary.ts` and `refills.ts` listed the routes by which a stale value could reach a write. The counter does not depend on the route.
 `awaits::the_same_holds_in_typescript` replaces them and most of `stale.rs`: it has each kind of read and each kind of effect, on a real kernel. `frozen.rs` keeps the cases of objects that cannot be frozen.
+
+## An independent check
+
+It read the manual and the code, and ran each hole that it suspected on a real kernel. Three were real. Each has a test that failed without its fix.
+
+| Find | Fix |
+|---|---|
+| An isolated method read its cash through `ctx.me().cash().await`. Nothing watched it, so it overwrote a later deposit, in both languages | A call to its own actor is a read. To count only views would miss a method that reads and is no view |
+| Work that a TypeScript constructor left behind held the bare fields. It never met a conflict, and its writes passed for bookkeeping, so they overtook nobody | The rule's author found and fixed this at the same time |
+| `ids.forEach(notify)`, a table of functions and a call through an interface hid a wait from the build. Such a method built with no mark, and then met conflicts under load | The build follows every function that a method names. After a call that it cannot resolve, it also follows the variables and classes |
+
+By reading, it found nothing wrong with rows, absent rows, ranges, timers, forwards, undos, split actors, `destroy`, upgrades, or restarts while a task waits. The tests in `awaits.rs` run those.
+
+These remain:
+
+- Two branches of one task can lose each other's update, as they could before. QuickJS does not say which branch is running, so no exact rule was found. The manual now says so.
+- A method can read, and in the same crank call its own actor with the value to store. Two can do that before either call runs. To catch it, the message would have to carry the counter, which was not built.
+- A wait behind `any` or inside a package still builds with no mark, and is isolated.
+- A getter or a proxy that the types hide throws at the wait. That is on every run, but not at the build.

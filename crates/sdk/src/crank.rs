@@ -12,6 +12,7 @@ use crank_abi::Scene;
 use crate::Caller;
 
 pub struct Crank {
+    pub actor_type: &'static str,
     pub id: &'static str,
     pub now_ms: u64,
     /// The root value as it now stands, with this crank's writes.
@@ -22,7 +23,8 @@ pub struct Crank {
     kept: Option<Caller>,
 }
 
-const BETWEEN_CRANKS: Crank = Crank { id: "", now_ms: 0, root: None, stamped: None, kept: None };
+const BETWEEN_CRANKS: Crank =
+    Crank { actor_type: "", id: "", now_ms: 0, root: None, stamped: None, kept: None };
 
 thread_local! {
     // The guest has one thread, so with nothing to drop this is a plain static, and free to set up.
@@ -44,6 +46,7 @@ impl Crank {
 
 pub fn begin(scene: &Scene<'static>, caller: Option<crank_abi::Caller<'static>>) {
     with(|crank| {
+        crank.actor_type = scene.actor.actor_type;
         crank.id = scene.actor.id;
         crank.now_ms = scene.now_ms;
         crank.root = scene.root.map(Cow::Borrowed);

@@ -7,7 +7,8 @@ use std::cell::Cell;
 
 use crank_abi::Ask;
 
-use crate::host;
+use crate::call::Message;
+use crate::{crank, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -36,12 +37,27 @@ pub fn note_read() {
     }
 }
 
+/// The handler is about to make a call. One to its own actor is a read, since the reply may tell of the state.
+#[inline(always)]
+pub(crate) fn note_call(message: &Message) {
+    if STAGE.get() == Stage::Unread && is_for_own_actor(message) {
+        watch();
+    }
+}
+
 /// The handler is about to change something. This ends the crank if that is a conflict.
 #[inline(always)]
 pub fn check_conflict() {
     if STAGE.get() == Stage::Watching {
         ask_for_check();
     }
+}
+
+#[cold]
+#[inline(never)]
+fn is_for_own_actor(message: &Message) -> bool {
+    let to = message.envelope().to;
+    crank::with(|crank| (crank.actor_type, crank.id) == (to.actor_type, to.id))
 }
 
 #[cold]

@@ -267,18 +267,30 @@ function checkOverlap(checker, node, method) {
   }
 }
 
-/** Whether a method returns a promise or a call, or leaves work behind: it makes a promise, or a function that it calls does. */
+/** Whether a method returns a promise or a call, or may leave work behind: it makes a promise, or code that it names does. */
 function waits(checker, method) {
   const returned = checker.getSignatureFromDeclaration(method).getReturnType();
   if (checker.getAwaitedType(returned) !== returned) return true;
-  const reached = new Set([method]);
+  const isOwn = (node) => node !== undefined && !node.getSourceFile().isDeclarationFile && !node.getSourceFile().fileName.startsWith(SDK);
+  const holdsCode = (node) => ts.isVariableDeclaration(node) || (ts.isClassDeclaration(node) && !["actor", "foreign"].some((name) => markOn(checker, node, name)));
+  // A call through an interface or a function's type may run any code in the variables and classes that are named.
+  const reached = new Set([method]), holders = [];
+  let callsUnknown = false;
   for (const code of reached) {
     if (within(code, (it) => ts.isFunctionLike(it) && has(it, ModifierFlags.Async), true).length > 0) return true;
-    for (const call of within(code, ts.isCallExpression, true)) {
+    for (const call of within(code, ts.isCallOrNewExpression, true)) {
       if (checker.getTypeAtLocation(call).symbol?.name === "Promise") return true;
       const callee = checker.getResolvedSignature(call)?.declaration;
-      if (callee?.body && !callee.getSourceFile().fileName.startsWith(SDK)) reached.add(callee);
+      if (isOwn(callee) && callee.body) reached.add(callee);
+      else callsUnknown ||= isOwn(callee);
     }
+    for (const name of within(code, ts.isIdentifier, true)) {
+      const type = checker.getTypeAtLocation(name), symbol = checker.getSymbolAtLocation(name);
+      for (const { declaration } of type.getCallSignatures()) if (isOwn(declaration)) reached.add(declaration);
+      const declared = (symbol?.flags & SymbolFlags.Alias ? checker.getAliasedSymbol(symbol) : symbol)?.valueDeclaration;
+      if (isOwn(declared) && holdsCode(declared)) holders.push(declared);
+    }
+    if (callsUnknown) holders.splice(0).forEach((holder) => reached.add(holder));
   }
   return false;
 }

@@ -2,6 +2,8 @@
 
 import { writeMessage } from "./runtime/blame.ts";
 import { type Codec, writeValue } from "./runtime/codec.ts";
+import { noteRead } from "./runtime/isolation.ts";
+import { scene } from "./runtime/scene.ts";
 import { awaitReply } from "./runtime/task.ts";
 import { Ask, begin, cut, paste, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
 
@@ -151,6 +153,8 @@ export class Call<T> implements PromiseLike<T> {
     writeByte(this.timeoutMs === undefined ? 0 : 1);
     if (this.timeoutMs !== undefined) writeVarint(this.timeoutMs);
     this.reply = awaitReply(start, this.target.result);
+    // The reply from its own actor may tell the handler of the state.
+    if (this.id === scene.id && this.target.actorType === scene.type.name) noteRead();
   }
 
   /** Begins the ask that sends this. */

@@ -78,6 +78,14 @@ fn every_kind_of_write_overtakes_even_if_the_actor_ends_as_it_was() {
 }
 
 #[test]
+fn a_call_to_its_own_actor_is_a_read() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let own = cluster.interleave(&a, &[Call(a.clone(), vec![Count])], &[Add(1)], &[Add(1)]);
+    assert_eq!(own.failure().kind, FailureKind::Conflict);
+    cluster.interleave(&a, &[Call(b, vec![Count])], &[Add(1)], &[Add(1)]).bytes();
+}
+
+#[test]
 fn nothing_else_is_a_conflict() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     let others = [
@@ -205,7 +213,7 @@ fn the_same_holds_in_typescript() {
     };
     let conflict = Some(FailureKind::Conflict);
     let ways = "number maximum member row copy refill ifAbsent ifUnset scanned savedAgain \
-                ifExists caught calls sends holds applies deposits";
+                ifExists asksItself caught calls sends holds applies deposits";
     for way in ways.split(' ') {
         assert_eq!(run("alone", way, "change"), conflict, "{way}");
         assert_eq!(run("alone", way, "earn"), None, "{way}");

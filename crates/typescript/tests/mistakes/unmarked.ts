@@ -8,6 +8,24 @@ export abstract class Bank {
   abstract pay(): Promise<void>;
 }
 
+async function notify(bank: string): Promise<void> {
+  await ctx.actor(Bank, bank).pay();
+}
+
+const STEPS: Record<string, (wallet: Wallet) => void> = { fee: (wallet) => void notify("main").then(() => wallet.cash--) };
+
+interface Job {
+  start(): void;
+}
+
+class Payment implements Job {
+  start(): void {
+    void notify("main");
+  }
+}
+
+const double = (amount: number) => 2 * amount;
+
 @actor
 export class Wallet {
   cash = 0;
@@ -30,7 +48,26 @@ export class Wallet {
     [1, 2].forEach(async (amount) => (await ctx.actor(Bank, "main").pay(), (this.cash -= amount)));
   }
 
+  @method byName(): void { // error: one of two marks
+    ["main"].forEach(notify);
+  }
+
+  @method fromATable(step: string): void { // error: one of two marks
+    STEPS[step](this);
+  }
+
+  @method throughAnInterface(): void { // error: one of two marks
+    const job: Job = new Payment();
+    job.start();
+  }
+
+  @method bound(): void { // error: one of two marks
+    [1].forEach(this.later, this);
+  }
+
   @method neverWaits(): Forward<void> {
+    this.cash = [this.cash].map(double)[0];
+    ctx.after(1, ctx.me(Wallet).shared());
     ctx.me(Wallet).plain().send();
     return ctx.me(Wallet).plain().forward();
   }

@@ -1,6 +1,6 @@
 // Handlers that read their actor, wait while another delivery runs, and then act.
 
-import { actor, ctx, isolated, method, overlapping, Table } from "crankworks";
+import { actor, ctx, isolated, method, overlapping, Table, view } from "crankworks";
 
 const pause = () => ctx.sleep(1_000_000);
 
@@ -36,6 +36,13 @@ const WAYS: Record<string, (me: Tally) => () => unknown> = {
   scanned: (me) => (me.rows.keys().toArray(), () => me.rows.delete("a")),
   savedAgain: (me) => (me.rows.set("a", 1), () => me.rows.set("a", 1)),
   ifExists: () => (void ctx.exists, () => ctx.destroy()),
+  asksItself(me) {
+    const asked = ctx.me(Tally).counted().then();
+    return async () => {
+      const count = await asked;
+      me.count = count + 1;
+    };
+  },
   caught: (me) => (void me.count, () => (async () => me.count++)().catch(() => {})),
   calls: (me) => (void me.count, () => ctx.actor(Tally, "payee").change()),
   sends: (me) => (void me.count, () => ctx.actor(Tally, "payee").change().send()),
@@ -50,6 +57,8 @@ const WAYS: Record<string, (me: Tally) => () => unknown> = {
     return async () => (await held).commit();
   },
 };
+
+const untyped: any = { pause, WAYS };
 
 @actor({ split: true })
 export class Tally {
@@ -78,8 +87,7 @@ export class Tally {
 
   /** The build cannot see that it waits. */
   @method unmarked(way: string): void {
-    const wait: any = pause;
-    wait().then(WAYS[way](this));
+    untyped.pause().then(untyped.WAYS[way](this));
   }
 
   @method change(): void {
@@ -91,6 +99,10 @@ export class Tally {
 
   @method earn(): void {
     ctx.escrow.deposit({ cash: this.count + 1 });
+  }
+
+  @view counted(): number {
+    return this.count;
   }
 
   @method idle(): void {}
