@@ -26,9 +26,28 @@ Only the chosen forms were built.
 ## What it does not do
 
 A copy never carries new fields. Old code that reads a frozen card and writes it elsewhere, and leaves the first alone, makes a thawed card. To stop that, reads would have to fail too, and
-an author who wants that can make `down` fail. A map that only the new version has has no migration to ask, so an old `destroy` removes its rows.
+an author who wants that can make `down` fail.
 
 ## What it costs
 
 An app without migrations pays one comparison a crank, and no longer pays at each ask and in each task. One with migrations also reads the shape of each value that a crank has replaced.
 Two things that used to work are now held back until `ALLOW_REMOVAL` is declared, which drops the fields: to put a row back after an await, and to move it unchanged to another key.
+
+## An independent check
+
+It read the manual and the code, and ran each hole that it suspected on a real kernel, with Rust apps. Four were real. Each is fixed in the kernel, and has a test that failed without its fix.
+
+| Find | Fix |
+|---|---|
+| An old `destroy` removed 100 confirmed coins in a map that only the new version has. The manual said so, but the same coins in a new field were safe | Such rows are new as a whole. The remedy is to retire the map, or to give it a migration that allows removal |
+| It also removed the amounts of an escrow that the new version had added, if the actor had never split. A test demanded that | It fails, as it did for an open hold |
+| A rolled-back method that changed no field turned 537 cents into 500. `down` gave the fields in another order, so the SDK stored them again, and `merge` took that for a write. With no `merge` it would be refused | The kernel drops such a store if the root value is newer than the code |
+| The version that retired a migrated map was taken for old code, and could not destroy its own actors | A retired map is not new |
+
+Release numbers cannot say whether code is older than a map, since a rollback is a later release. So code is older if it neither has nor retires the map, and the deploy check keeps a retired map retired.
+No build can know whether old code will destroy an actor that has such rows, so this refusal comes only at run time.
+
+Chains of two migrations held, and now have a test. These remain:
+
+- With a `merge` that accepts every write, [a moved card](bugs/old-task-moves-and-blanks.md) still arrives thawed, and swapped rows exchange their new fields. The changelog and the build's advice led to just that `merge`. Both now warn of it.
+- From reading: new code that sets a root's field to the very value that `up` derives stores nothing. If old code then changes what it is derived from, the field follows, though `merge` would have kept it.

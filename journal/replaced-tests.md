@@ -381,3 +381,36 @@ The original is now paused while the copy starts, and must still stop once it wa
 Seed 179 of the simulator failed once replicas [saved their hashes](restarts-and-builds.md), which changes the timing of every run. It rotted a file in `given-up/`, and then waited for a replica to mend it.
 No replica reads such a file, and no peer has a copy of it. The simulator still rots those files, with the same draws, and no longer waits for them. Every other file must be mended as before.
 Two of three drains now also take one or both steps of a clean stop before the same kill. *Neither change has had its independent check yet.*
+
+
+## The rule for awaits
+
+An independent check read these.
+
+| Tests | Verdict |
+|---|---|
+| The reproduction `stale-write` | *As strict.* `awaits::` has both of its forms, also the write that equals the stored value |
+| The stale writes of `stale.rs`, and five files of `mistakes/` | *As strict for an isolated method*, since the counter does not depend on the route. Nothing guards an overlapping one, as is meant |
+| The digests and the limit of 4,000 rows | Their mechanism is gone |
+| The getters of `stale.rs`, now `frozen.rs` | *Stricter* about lost changes. The cases of harmless getters are gone, since those now throw |
+| `post::a_list_of_calls_and_helpers_is_sent_in_the_order_written` | *Stricter* |
+
+## The rule for old code
+
+An independent check read these.
+
+| Tests | Verdict |
+|---|---|
+| The reproduction `rollback-drops-fields` | *As strict*, with and without `merge` |
+| The reproduction `old-task-moves-and-blanks`, and the swaps of `in_flight.rs` | *As strict only without a `merge` that accepts the write.* With one, the fields stay under their key, as it declares |
+| The moves and put-backs of `in_flight.rs` and `upgrades.rs` | *As strict.* They demanded that the fields follow the row. `new_fields::` demands that the task is held back with nothing lost |
+| A row that is out while its task lacks room, ends or fails | No row can be out any more |
+| A rollback frees a held task, and an unread row may be removed | *The old demands were wrong*: each lost a confirmed field |
+
+That check also changed `added_splits::but_it_destroys_one_that_has_always_been_whole`, which demanded that old code destroys a confirmed coin. It now demands a failure, and success if the escrow is empty. Nobody else has checked this.
+
+## Repairs that may repeat
+
+Seven kernel tests and one of traces now give `accept_repeat`, as do both random operators. An independent check read this: *as strict*. No assertion changed, and with that flag the kernel does what it did before.
+The tests of a first attempt give no consent, so they also show that none is needed. `lost_tasks::nor_does_one_whose_first_attempt_has_only_asked_another_actor` keeps its demand, and adds the refusal.
+No random run meets the refusal.

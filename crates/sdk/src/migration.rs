@@ -35,7 +35,7 @@ pub trait Migration {
 #[diagnostic::on_unimplemented(
     message = "the migration `{Self}` does not say what old code may do to its new fields",
     note = "write `impl crankworks::OldWrites for {Self} {{}}`; an old task, or the old version after a rollback, then cannot overwrite or remove a value whose new fields are in use",
-    note = "to let it overwrite one, add `fn merge(stored: Self::After, written: Self::Before) -> Option<Self::After>`, which replaces the second parameter of `up`",
+    note = "to let it overwrite one, add `fn merge(stored: Self::After, written: Self::Before) -> Option<Self::After>`, which replaces the second parameter of `up`; what it keeps stays under its key, so if old code moves or swaps rows, return `None` for those that must stay whole",
     note = "to let it remove one, add `const ALLOW_REMOVAL: bool = true;`, which replaces `may_drop`; delete `is_move`"
 )]
 pub trait OldWrites: Migration {

@@ -13,6 +13,7 @@ const MISSING = [
 const OLD_WRITES = `A migration has \`up(before)\`, \`down(after)\` and \`oldWrites\`.
   With \`oldWrites: {}\`, an old task, or the old version after a rollback, cannot overwrite or remove a value whose new fields are in use.
   To let it overwrite one, add \`merge: (stored, written) => ..\` there, which replaces the second parameter of \`up\`.
+  What it keeps stays under its key, so if old code moves or swaps rows, return \`undefined\` for those that must stay whole.
   To let it remove one, add \`allowRemoval: true\`, which replaces \`mayDrop\`. Delete \`isMove\`.`;
 
 const REMOVED_UNDO = /Property 'undoWith' does not exist on type 'Call<|Property 'undo' does not exist on type '\{ readonly id: string;|Type 'Call<.*>' is not assignable to type 'undefined'/;

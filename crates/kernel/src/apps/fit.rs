@@ -40,6 +40,7 @@ impl Apps {
                 is.inspect(|is| compare_state(was, is, &mut found));
                 if kept.role == Role::Active {
                     compare_interface(was, is, &mut found);
+                    is.inspect(|is| self.compare_retired_maps(was, is, &mut found));
                 }
             }
             if !found.is_empty() {
@@ -51,6 +52,15 @@ impl Apps {
             }
         }
         Ok(())
+    }
+
+    /// Code that neither has nor retires a map counts as [older](super::old_writes) than that map.
+    fn compare_retired_maps(&self, was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
+        for map in was.retired.iter().filter(|it| self.latest_shape(&is.name, it).is_some()) {
+            if !is.retired.contains(map) && is.maps.iter().all(|it| it.name != *map) {
+                found.push(format!("{} map `{map}` may still have rows; keep it retired", is.name));
+            }
+        }
     }
 
     /// A type's app and vats are fixed by the first release that declares it, because its actors'

@@ -4,6 +4,8 @@
 //! it may see only a part. It may overwrite or remove the value if `up(down(value)) == value`, or if the migration declares
 //! what becomes of the new fields. Otherwise its crank fails, as if the migration had.
 //!
+//! A row of a map that the code neither has nor retires is new as a whole. Only `destroy` can reach it.
+//!
 //! The rule is applied to the net effect of a crank. To remove a row and write its key again in one crank is to overwrite it.
 //! Nothing is remembered from one crank to the next, and no value is followed from one place to another.
 
@@ -20,6 +22,7 @@ use crate::crank::reader::Halt;
 
 /// Below this depth, only the same bytes are the same value. Each level above it is copied once more.
 const SORT_DEPTH_MAX: u64 = 16;
+const ALLOW_REMOVAL: &str = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
 
 /// Applies the rule to the writes of the crank under way. Returns the merged values that must be stored in their places.
 pub(crate) fn check_old_writes(
@@ -35,7 +38,11 @@ pub(crate) fn check_old_writes(
             *after = write.after;
         } else if let Some(before) = write.before {
             let stored = unmark(before.read()?);
-            if stored.0 > lens.own_shape(map_of(write.place)) {
+            let (map, actor_type) = (map_of(write.place), lens.actor.actor_type);
+            // `check_new_map` has judged the rows of any other map.
+            if stored.0 > lens.own_shape(map)
+                && map.is_none_or(|map| lens.program.has_map(actor_type, map))
+            {
                 changes.insert(write.place, (stored, write.after));
             }
         }
@@ -54,6 +61,44 @@ pub(crate) fn check_old_writes(
         }
     }
     Ok(merged)
+}
+
+/// Fails unless a `destroy` may remove the rows of this map: the code knows of it, or the active version has retired it, or
+/// its last migration allows removal.
+pub(crate) fn check_new_map(lens: Lens<'_>, map: &str, fuel: &mut u64) -> Result<(), Halt> {
+    let (apps, Address { actor_type, id }) = (&lens.state.apps, lens.actor);
+    let mut versions = [lens.program].into_iter().chain(apps.active_for(actor_type));
+    if lens.program.has_map(actor_type, map) || versions.any(|it| it.retires(actor_type, map)) {
+        return Ok(());
+    }
+    // Only a module that was written by hand has rows in a map that no release declares.
+    let Some(latest) = apps.latest_shape(actor_type, map) else { return Ok(()) };
+    if let Some(from) = latest.0.checked_sub(1).map(Shape)
+        && allows_removal(lens, Some(map), from, fuel)?
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "old code destroys {actor_type}/{id}, and would lose the rows that a newer version has stored \
+         in the map `{map}`; deploy a version that lists that map as retired, or gives it a last \
+         migration with {ALLOW_REMOVAL}"
+    );
+    Err(Halt::Failure(Failure::new(FailureKind::Migration, message)))
+}
+
+/// Whether the actor's root value has a newer shape than the code's.
+pub(crate) fn has_newer_root(lens: Lens<'_>) -> Result<bool, Halt> {
+    let root = lens.state.actors.root(lens.name)?;
+    Ok(root.is_some_and(|root| unmark(root).0 > lens.own_shape(None)))
+}
+
+fn allows_removal(
+    lens: Lens<'_>,
+    map: Option<&str>,
+    from: Shape,
+    fuel: &mut u64,
+) -> Result<bool, Halt> {
+    Ok(lens.migrate(map, from, &[], Direction::Removal, fuel)? == [1])
 }
 
 fn map_of(place: &Place) -> Option<&str> {
@@ -104,8 +149,7 @@ impl<'a> Check<'a, '_> {
         }
         for (from, stored) in self.after_each_migration(map, stored, (lowest, shape))? {
             if !self.allows_removal(map, from)? && !self.survives_round_trip(map, from, &stored)? {
-                let remedy = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
-                return Err(self.refusal(map, from, "removes", remedy));
+                return Err(self.refusal(map, from, "removes", ALLOW_REMOVAL));
             }
         }
         Ok(())
@@ -136,7 +180,7 @@ impl<'a> Check<'a, '_> {
         if let Some(&answer) = self.allows_removal.get(&(map, from)) {
             return Ok(answer);
         }
-        let answer = self.lens.migrate(map, from, &[], Direction::Removal, self.fuel)? == [1];
+        let answer = allows_removal(self.lens, map, from, self.fuel)?;
         self.allows_removal.insert((map, from), answer);
         Ok(answer)
     }

@@ -50,6 +50,18 @@ impl Program {
         self.manifest.actor_type(actor_type).is_some_and(|it| it.method(ESCROW_VIEW).is_some())
     }
 
+    /// Whether its code for a type uses this map.
+    pub fn has_map(&self, actor_type: &str, map: &str) -> bool {
+        let actor_type = self.manifest.actor_type(actor_type);
+        actor_type.is_some_and(|it| it.maps.iter().any(|it| it.name == map))
+    }
+
+    /// Whether it lists this name as retired.
+    pub fn retires(&self, actor_type: &str, name: &str) -> bool {
+        let actor_type = self.manifest.actor_type(actor_type);
+        actor_type.is_some_and(|it| it.retired.iter().any(|it| it == name))
+    }
+
     /// The shape in which its code reads and writes a map's values or, with no map, the root value.
     #[inline]
     pub fn shape_of(&self, actor_type: &str, map: Option<&str>) -> Shape {

@@ -117,6 +117,12 @@ impl Apps {
         knowers.get(usize::from(to.0)).map(|program| &**program)
     }
 
+    /// The last shape that a release has given a map, if any has that map.
+    pub fn latest_shape(&self, actor_type: &str, map: &str) -> Option<Shape> {
+        let knowers = self.types.get(actor_type)?.shapes.get(&Some(map.into()))?;
+        Some(Shape((knowers.len() - 1) as u8))
+    }
+
     /// Finds a method and checks the caller's right to it. An actor's own timer has no caller.
     pub fn resolve(
         &self,

@@ -20,7 +20,7 @@ use crate::crank::writer::Writer;
 use crate::escrow::branches::ESCROW;
 
 /// The maps in which the escrow library keeps its books.
-const ESCROW_MAPS: [&str; 8] = [
+pub(crate) const ESCROW_MAPS: [&str; 8] = [
     "escrow",
     "escrow_empty",
     "escrow_heard",

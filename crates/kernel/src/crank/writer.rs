@@ -8,12 +8,12 @@ use crank_abi::{
 use crate::actors::{ActorName, Place, RowName};
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::apps::Program;
-use crate::apps::old_writes::check_old_writes;
+use crate::apps::old_writes::{check_new_map, check_old_writes, has_newer_root};
 use crate::apps::shape::Lens;
 use crate::collections::encoding::{append, decode_own, encode};
 use crate::collections::stored::Stored;
 use crate::crank::Crank;
-use crate::crank::isolation::{self, Isolation};
+use crate::crank::isolation::{self, ESCROW_MAPS, Isolation};
 use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
 use crate::crank::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::crank::undo::{Status, Undo};
@@ -53,6 +53,7 @@ impl Answers for Writer<'_, '_> {
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
                 return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
+            Ask::SetRoot(_) if self.keeps_newer_root()? => {}
             Ask::SetRoot(value) => {
                 self.store(None, value)?;
                 self.note_writes(writes, None);
@@ -66,7 +67,7 @@ impl Answers for Writer<'_, '_> {
                 self.note_writes(writes, Some(map));
             }
             Ask::Destroy => {
-                let fuel = self.destroy()?;
+                let fuel = self.destroy(converted)?;
                 self.note_writes(writes, None);
                 return Ok(fuel);
             }
@@ -164,14 +165,25 @@ impl Answers for Writer<'_, '_> {
 }
 
 impl<'a> Writer<'a, '_> {
+    #[inline]
+    fn lens(&self) -> Lens<'_> {
+        let Self { program, actor, name, .. } = *self;
+        Lens { state: self.crank.state, program, actor, name }
+    }
+
+    /// An SDK also stores fields that its handler has not changed. That must not overwrite what a newer version has stored.
+    #[inline]
+    fn keeps_newer_root(&self) -> Result<bool, Halt> {
+        Ok(self.crank.state.apps.has_migrations()
+            && self.crank.work.effects.undos.is_bookkeeping()
+            && has_newer_root(self.lens())?)
+    }
+
     /// Writes a row or, with none, the root value.
     #[inline]
     fn store(&mut self, row: Option<(&str, &[u8])>, value: &[u8]) -> Result<(), Halt> {
         check_size("a stored value", value, VALUE_BYTES_MAX)?;
-        let Self { program, actor, name, .. } = &*self;
-        let lens = Lens { state: self.crank.state, program, actor: *actor, name };
-        let map = row.map(|(map, _)| map);
-        let value = lens.mark(map, value);
+        let value = self.lens().mark(row.map(|(map, _)| map), value);
         let place = row.map_or(Place::Root, |(map, key)| Place::Row(RowName::new(map, key)));
         self.crank.state.actors.write(self.name, place, Some(&value));
         Ok(())
@@ -206,7 +218,7 @@ impl<'a> Writer<'a, '_> {
         self.crank.state.actors.write(self.name, place, None);
     }
 
-    fn destroy(&mut self) -> Result<u64, Halt> {
+    fn destroy(&mut self, converted: &mut u64) -> Result<u64, Halt> {
         let has_escrow = self.crank.state.has_escrow(self.actor);
         if has_escrow {
             self.crank.state.check_destroy(self.program, self.actor)?;
@@ -223,6 +235,14 @@ impl<'a> Writer<'a, '_> {
                 "an actor with over {DESTROY_ROWS_MAX} rows and timers cannot be destroyed in one \
                  crank; remove some first"
             )));
+        }
+        let maps = places
+            .iter()
+            .filter_map(|it| if let Place::Row(row) = it { Some(row.map()) } else { None });
+        let mut maps: Vec<_> = maps.collect();
+        maps.dedup();
+        for map in maps.into_iter().filter(|map| !(has_escrow && ESCROW_MAPS.contains(map))) {
+            check_new_map(self.lens(), map, converted)?;
         }
         self.remove(Place::Root);
         for place in places {

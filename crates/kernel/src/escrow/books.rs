@@ -39,6 +39,11 @@ impl<'a> Books<'a> {
         Ok(Self { state, name: ActorName::new(vat, part), is_home, status, fuel })
     }
 
+    pub fn owns_any(&self) -> Result<bool, Halt> {
+        let first = Span { map: ACCOUNTS, from: &[], until: None, reverse: false, limit: 1 };
+        Ok(!self.state.actors.range(&self.name, &first)?.rows.is_empty())
+    }
+
     /// What it owns of one asset, or of all.
     pub fn owned(&mut self, only: Option<&str>) -> Result<Part, Halt> {
         let mut sent = Vec::new();

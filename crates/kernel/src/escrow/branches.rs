@@ -24,6 +24,7 @@ use crate::apps::Program;
 use crate::apps::shape::unmark;
 use crate::crank::reader::Halt;
 use crate::crank::work::Work;
+use crate::escrow::books::Books;
 use crate::escrow::sums::Split;
 use crate::escrow::totals::Totals;
 use crate::queue::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
@@ -202,13 +203,16 @@ impl State {
     }
 
     /// Only the escrow library can end an actor that has split or has a hold, so that nothing of it reaches a successor.
+    /// Other code cannot see the amounts either, so it may not drop them.
     pub fn check_destroy(&self, program: &Program, actor: Address<'_>) -> Result<(), Halt> {
-        if !program.has_escrow(actor.actor_type)
-            && self.escrow_status(actor)?.is_some_and(|it| it.has_split() || it.holds != 0)
-        {
+        if program.has_escrow(actor.actor_type) {
+            return Ok(());
+        }
+        let books = Books::open(self, actor, 0)?;
+        if books.status.has_split() || books.status.holds != 0 || books.owns_any()? {
             return Err(Halt::violation(
                 "this version of the app has no escrow, so it cannot destroy an actor that has \
-                 ever split or has an open hold; use a version with `split`",
+                 ever split, or has amounts or an open hold; use a version with `split`",
             ));
         }
         Ok(())

@@ -111,15 +111,22 @@ fn nor_does_a_task_from_before_the_upgrade() {
 }
 
 #[test]
-fn but_it_destroys_one_that_has_always_been_whole() {
-    let mut stage = Stage::new();
-    stage.run("add_later");
-    stage.cluster.start(&stage.purse(), "hold", &());
-    stage.cluster.drain();
-    stage.cluster.pass_time(60_000);
-    assert_eq!(stage.coins(), (0, 1));
-    stage.activate(WHOLE);
-    stage.close().bytes();
-    stage.activate(SPLITTING);
-    assert_eq!(stage.coins(), (0, 0));
+fn it_destroys_one_that_has_always_been_whole_only_if_its_escrow_is_empty() {
+    for coins in [0, 1] {
+        let mut stage = Stage::new();
+        (0..coins).for_each(|_| stage.run("add_later"));
+        stage.cluster.start(&stage.purse(), "hold", &());
+        stage.cluster.drain();
+        stage.cluster.pass_time(60_000);
+        stage.activate(WHOLE);
+        let gift = stage.give();
+        stage.cluster.pass_time(1_000);
+        stage.cluster.wait(gift).bytes();
+        match coins {
+            0 => _ = stage.close().bytes(),
+            _ => assert!(stage.close().failure().message.contains("has no escrow")),
+        }
+        stage.activate(SPLITTING);
+        assert_eq!(stage.coins(), (coins, coins));
+    }
 }

@@ -67,7 +67,7 @@ fn frozen(cluster: &Cluster) -> Vec<String> {
     cluster.view(PURSE, "frozen", &())
 }
 
-fn activate(cluster: &mut Cluster, version: u8) {
+pub fn activate(cluster: &mut Cluster, version: u8) {
     let module = Hash::of(&build(version, 0));
     assert_eq!(cluster.direct(0, Command::Activate { module }), Fate::Done);
 }
@@ -181,6 +181,41 @@ fn the_rule_covers_the_root_value() {
         assert!(cluster.fate(task).is_open(), "{way}: the new field is lost");
         cluster.deploy(&build(remedy, 0)).unwrap();
         cluster.wait(task).bytes();
+    }
+}
+
+/// The versions are in `purses/src/savings.rs`.
+#[test]
+fn old_code_that_changes_no_field_does_not_overwrite_the_root_value() {
+    let [coins, cents] = *b"GK";
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build(coins, 0)).unwrap();
+    cluster.deploy(&build(cents, 0)).unwrap();
+    cluster.call(PURSE, "save", &537).bytes();
+    activate(&mut cluster, coins);
+    cluster.call(PURSE, "note", &()).bytes();
+    activate(&mut cluster, cents);
+    assert_eq!(cluster.view::<Option<u64>>(PURSE, "saved", &()), Some(537));
+    cluster.assert_replays(1);
+}
+
+/// Each of the two migrations adds three digits, and one of them allows removal.
+#[test]
+fn each_migration_of_a_chain_answers_for_its_own_fields() {
+    let [old, first_allows, second_allows] = *b"HMN";
+    for (version, guarded) in [(first_allows, 1), (second_allows, 1_000)] {
+        let mut cluster = Cluster::new(1, &[], Calm, 0);
+        cluster.deploy(&build(old, 0)).unwrap();
+        cluster.deploy(&build(version, 0)).unwrap();
+        let purses = [1, 1_000, 1_000_000].map(|saved| (format!("purse/{saved}"), saved));
+        purses.iter().for_each(|(purse, saved)| _ = cluster.call(purse, "save", saved).bytes());
+        activate(&mut cluster, old);
+        for (purse, saved) in purses {
+            let is_refused = |fate| matches!(fate, Fate::Refused(_));
+            assert_eq!(is_refused(cluster.call(&purse, "save", &7)), saved < 1_000_000, "{saved}");
+            assert_eq!(is_refused(cluster.call(&purse, "close", &0)), saved == guarded, "{saved}");
+        }
+        cluster.assert_replays(1);
     }
 }
 

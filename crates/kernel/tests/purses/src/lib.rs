@@ -10,6 +10,7 @@ mod first;
 mod hidden;
 mod others;
 mod pages;
+mod savings;
 mod second;
 mod third;
 
@@ -48,6 +49,14 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'D' => ("strict", Registered::of::<cards::strict::Purse>()),
         b'E' => ("lenient", Registered::of::<cards::lenient::Purse>()),
         b'F' => ("merging", Registered::of::<cards::merging::Purse>()),
+        b'G' => ("no_savings", Registered::of::<savings::plain::Purse>()),
+        b'H' => ("saving", Registered::of::<savings::saving::Purse>()),
+        b'I' => ("allowing", Registered::of::<savings::allowing::Purse>()),
+        b'J' => ("retired_savings", Registered::of::<savings::retiring::Purse>()),
+        b'K' => ("cents", Registered::of::<savings::cents::Purse>()),
+        b'L' => ("migrated", Registered::of::<savings::migrated::Purse>()),
+        b'M' => ("first_allows", Registered::of::<savings::first_allows::Purse>()),
+        b'N' => ("second_allows", Registered::of::<savings::second_allows::Purse>()),
         b'S' => ("whole", Registered::of::<escrowed::whole::Purse>()),
         b'T' => ("splitting", Registered::of::<escrowed::splitting::Purse>()),
         b'a' => ("plain", Registered::of::<fees::plain::Purse>()),
