@@ -7,7 +7,7 @@ use wasmparser::{Validator, WasmFeatures};
 
 use crate::refusal::Refusal;
 
-const ALLOWED: WasmFeatures = WasmFeatures::WASM1
+pub const ALLOWED: WasmFeatures = WasmFeatures::WASM1
     .union(WasmFeatures::SIGN_EXTENSION)
     .union(WasmFeatures::SATURATING_FLOAT_TO_INT)
     .union(WasmFeatures::BULK_MEMORY_OPT)

@@ -106,3 +106,19 @@ pub fn is_load(operator: &Operator<'_>) -> bool {
             | F64Load { .. }
     )
 }
+
+pub fn is_store(operator: &Operator<'_>) -> bool {
+    use Operator::*;
+    matches!(
+        operator,
+        I32Store { .. }
+            | I32Store8 { .. }
+            | I32Store16 { .. }
+            | I64Store { .. }
+            | I64Store8 { .. }
+            | I64Store16 { .. }
+            | I64Store32 { .. }
+            | F32Store { .. }
+            | F64Store { .. }
+    )
+}

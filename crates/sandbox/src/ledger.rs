@@ -3,7 +3,7 @@
 //! The guest was validated as having one memory, so none of its own instructions can name this one.
 //!
 //! ```text
-//! fuel | depth | verdict | a load's price | fuel for loads | the guest's mutable globals, a word each | a mark for each card
+//! fuel | depth | verdict | a load's price | fuel for loads | a pinned value | zero | the guest's mutable globals, a word each | a mark for each card
 //! ```
 //!
 //! A card is 512 bytes of guest memory. A mark says that bytes *may* have changed, from the start of
@@ -32,6 +32,10 @@ pub const VERDICT: usize = 16;
 pub const LOAD_PRICE: usize = 24;
 /// What is left for loads: an `i64` like the fuel.
 pub const LOAD_FUEL: usize = 32;
+/// Where a [pinned](crate::pins) value passes through. It is always written before it is read.
+pub const PINNED: usize = 40;
+/// Never written.
+pub const ZERO: usize = 48;
 /// The first of the guest's mutable globals.
 pub const GLOBALS: usize = 64;
 /// The first card's mark.

@@ -6,14 +6,15 @@
 
 use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
 use wasm_encoder::{CodeSection, ExportKind, ExportSection, MemorySection, MemoryType, RawSection};
-use wasmparser::{Parser, Payload};
+use wasmparser::{Parser, Payload, ValidPayload, Validator};
 
 use crate::inspect::Outline;
 use crate::instrument::instrument;
+use crate::pins::{Pins, find_pins};
 use crate::refusal::{Refusal, at_most};
-use crate::{Optimize, ledger};
+use crate::{Optimize, features, ledger};
 
-/// Safely under the 7.6 MB at which engines refuse a function.
+/// Safely under the 7.6 MB at which engines refuse a function, even with a pin after each instruction.
 const MAX_INSTRUMENTED_BYTES: u64 = 2 << 20;
 
 /// Rewrites a module that has passed inspection.
@@ -36,11 +37,16 @@ pub fn rewrite(wasm: &[u8], outline: &Outline<'_>, optimize: Optimize) -> Result
             }
             Payload::CodeSectionStart { .. } => {
                 let mut code = CodeSection::new();
+                let mut pins = pins_of_each_function(wasm, optimize)?.into_iter();
                 for function in &outline.functions {
-                    // Measured as it is at its largest, since no refusal may depend on `optimize`.
-                    let size = instrument(wasm, outline, function, Optimize::None)?.len() as u64;
+                    // Measured without optimising, since no refusal may depend on `optimize`.
+                    let plain = instrument(wasm, outline, function, Optimize::None, &Pins::new())?;
+                    let size = plain.len() as u64;
                     at_most("bytes in one instrumented function", size, MAX_INSTRUMENTED_BYTES)?;
-                    code.raw(&instrument(wasm, outline, function, optimize)?);
+                    code.raw(&match pins.next() {
+                        Some(pins) => instrument(wasm, outline, function, optimize, &pins)?,
+                        None => plain,
+                    });
                 }
                 module.section(&code);
             }
@@ -53,6 +59,19 @@ pub fn rewrite(wasm: &[u8], outline: &Outline<'_>, optimize: Optimize) -> Result
         }
     }
     Ok(module.finish())
+}
+
+/// Empty if the optimiser is off.
+fn pins_of_each_function(wasm: &[u8], optimize: Optimize) -> Result<Vec<Pins>, Refusal> {
+    let (mut validator, mut pins) = (Validator::new_with_features(features::ALLOWED), Vec::new());
+    if optimize == Optimize::Speed {
+        for payload in Parser::new(0).parse_all(wasm) {
+            if let ValidPayload::Func(function, body) = validator.payload(&payload?)? {
+                pins.push(find_pins(&body, function.into_validator(Default::default()))?);
+            }
+        }
+    }
+    Ok(pins)
 }
 
 fn memory(minimum: u64, maximum: u64) -> MemoryType {

@@ -78,3 +78,81 @@ fn code_that_is_never_reached_is_never_run() {
     let seen = Guest::new(&items, "(call $f)").run_with(&[], None, 500_000_000);
     seen.assert_failed(FailureKind::OutOfFuel, "fuel");
 }
+
+/// Spends a crank's fuel in a function with so many `i64` locals. If the optimiser could move its arithmetic into its loop,
+/// that would last for many minutes.
+fn assert_runs_out_of_fuel(locals: usize, body: &str) {
+    let items = format!(
+        "(global $g (mut i64) (i64.const 0)) (func $f (local {}) {body})",
+        "i64 ".repeat(locals)
+    );
+    let seen = Guest::new(&items, "(call $f)").run_with(&[], None, 500_000_000);
+    seen.assert_failed(FailureKind::OutOfFuel, "fuel");
+}
+
+const UNKNOWN: &str = "(i64.load (i32.const 50000))";
+const NEVER: &str = "(i32.load (i32.const 60000))";
+
+#[test]
+fn a_value_is_not_computed_anew_wherever_it_is_used() {
+    let link = "local.get 0 i64.mul i64.popcnt ".repeat(10);
+    let store = "(loop (i64.store (i32.const 0) (local.get 1)) (br 0))";
+    let beyond_memory = "(local.set 1 (i64.load offset=4294967295 (i32.const 0)))";
+    for (before, link, after) in [
+        ("local.get 0", link.clone(), "local.set 1"),
+        ("local.get 0", format!("{link} (block (br_if 0 {NEVER}))"), "local.set 1"),
+        ("", format!("(local.set 1 (block (result i64) local.get 1 {link} br 0))"), ""),
+        ("", format!("local.get 1 {link} local.set 1 (if {NEVER} (then {beyond_memory}))"), ""),
+    ] {
+        let chain = link.repeat(600);
+        let first = format!("(local.set 1 (local.tee 0 {UNKNOWN}))");
+        assert_runs_out_of_fuel(2, &format!("{first} {before} {chain} {after} {store}"));
+    }
+}
+
+/// The optimiser can follow a value through a store and a load, and work out its low half by a chain of its own.
+#[test]
+fn nor_is_a_part_of_one_that_was_stored() {
+    let link =
+        "(global.set $g (i64.xor (i64.mul (global.get $g) (i64.const 12345)) (i64.const 77)))
+                (drop (i32.wrap_i64 (global.get $g)))";
+    assert_runs_out_of_fuel(
+        1,
+        &format!(
+            "(global.set $g (i64.extend_i32_u {NEVER})) {} (local.set 0 (global.get $g))
+         (loop (i32.store (i32.const 0) (i32.wrap_i64 (local.get 0))) (br 0))",
+            link.repeat(5_000)
+        ),
+    );
+}
+
+#[test]
+fn nor_are_the_many_small_values_of_a_branch_that_is_never_taken() {
+    let each = |code: fn(usize) -> String| (1..=2_000).map(code).collect::<String>();
+    let make =
+        each(|n| format!("(local.set {n} (i64.popcnt (i64.mul (local.get 0) (i64.const {n}))))"));
+    let clear = each(|n| format!("(local.set {n} (i64.const 0))"));
+    let store = each(|n| format!("(i64.store offset={n} (i32.const 0) (local.get {n}))"));
+    assert_runs_out_of_fuel(
+        2_001,
+        &format!(
+            "(local.set 0 {UNKNOWN}) {make}
+         (block (loop (br_if 1 {NEVER}) (br_if 0 (i64.eqz {UNKNOWN}))) {clear}) {store}"
+        ),
+    );
+}
+
+#[test]
+fn a_pinned_value_keeps_its_bits() {
+    for (kind, start, step, to_bits, bits) in [
+        ("i32", "-201", "i32.const 1 i32.add", "i64.extend_i32_u", 0xffff_ffff),
+        ("i64", "-201", "i64.const 1 i64.add", "", u64::MAX),
+        ("f32", "nan:0x1", "f32.neg", "i32.reinterpret_f32 i64.extend_i32_u", 0x7f80_0001),
+        ("f64", "nan:0x1", "f64.neg", "i64.reinterpret_f64", 0x7ff0_0000_0000_0001),
+    ] {
+        let chain = format!("{step} ").repeat(200);
+        let guest =
+            Guest::new("", &format!("{kind}.const {start} {chain} (loop) {to_bits} call $say"));
+        assert_eq!(guest.run(0).said(), [bits]);
+    }
+}
