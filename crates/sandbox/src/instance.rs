@@ -13,7 +13,7 @@ use crate::ledger::{self, Verdict};
 use crate::memories::Memories;
 use crate::module::Compiled;
 use crate::rules::{
-    CARD_FUEL, GROWN_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, PAGE_FUEL, TRAP_FUEL, bytes_fuel,
+    CARD_FUEL, GROWN_FUEL, MAX_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, PAGE_FUEL, TRAP_FUEL, bytes_fuel,
 };
 use crate::{End, Fault, Host, Image, Run};
 
@@ -63,13 +63,14 @@ impl Instance {
         fuel: u64,
         host: &mut dyn Host,
     ) -> Result<Run, Fault> {
-        let given = i64::try_from(fuel).unwrap_or(i64::MAX);
+        let fuel = fuel.min(MAX_FUEL);
+        let given = fuel as i32;
         self.store.data_mut().memories().ledger().open(given, &self.module.pristine.globals);
         if let Some(image) = task {
             self.resume(image)?;
         }
         let (memory, mut ledger) = self.store.data_mut().memories().both();
-        ledger.price_loads(memory.len());
+        ledger.open_loads(given, memory.len());
         let returned = self.call(entry, host);
 
         self.memory_bytes = Memories::measure(&mut self.store);
@@ -90,7 +91,7 @@ impl Instance {
             + if trapped { TRAP_FUEL } else { 0 }
             + if self.has_grown() { GROWN_FUEL } else { 0 }
             + if let End::Waiting(image) = &end { bytes_fuel(image.0.len()) } else { 0 };
-        let fuel_used = given.abs_diff(fuel_left).saturating_add(afterwards).min(fuel);
+        let fuel_used = i64::from(given).abs_diff(fuel_left).saturating_add(afterwards).min(fuel);
         Ok(Run { fuel_used, end })
     }
 

@@ -3,8 +3,11 @@
 //! The guest was validated as having one memory, so none of its own instructions can name this one.
 //!
 //! ```text
-//! fuel | depth | verdict | a load's price | fuel for loads | a pinned value | zero | the guest's mutable globals, a word each | a mark for each card
+//! meter | depth | verdict | a load's price | spare fuel for loads | a pinned value | zero | the guest's mutable globals, a word each | a mark for each card
 //! ```
+//!
+//! The meter holds two counts in one word, so that one subtraction pays for a run of instructions and counts its loads.
+//! The account for loads is kept as the number of loads that it can still pay for, and a remainder.
 //!
 //! A card is 512 bytes of guest memory. A mark says that bytes *may* have changed, from the start of
 //! its card up to [`REACH_BYTES`] on. That reach lets a store mark its base address alone, with no
@@ -22,16 +25,23 @@ pub const EXPORT: &str = "ledger";
 /// The ledger's index among the memories.
 pub const MEMORY: u32 = 1;
 
-/// The fuel left: an `i64` that is negative once it has run out.
-pub const FUEL: usize = 0;
+/// An `i64` that is `loads left * ONE_LOAD + fuel left`. Each is an `i32` that is negative once it has run out.
+///
+/// Neither can wrap round between two checks. The most that code can spend there is 2^29 for one copy, and less than that for
+/// all the instructions that the deepest stack can have.
+pub const METER: usize = 0;
+/// One load, on the meter.
+pub const ONE_LOAD: i64 = 1 << 32;
+/// The sign bits of the meter's two counts.
+pub const OVERDRAWN: i64 = i64::MIN | 1 << 31;
 /// The frame weight left: an `i64` that is negative once calls are too deep.
 pub const DEPTH: usize = 8;
 /// A [`Verdict`], or zero.
 pub const VERDICT: usize = 16;
 /// The [`load_fuel`] for memory as large as it is now.
 pub const LOAD_PRICE: usize = 24;
-/// What is left for loads: an `i64` like the fuel.
-pub const LOAD_FUEL: usize = 32;
+/// What the account for loads has beyond the price of those on the meter.
+pub const LOAD_REMAINDER: usize = 32;
 /// Where a [pinned](crate::pins) value passes through. It is always written before it is read.
 pub const PINNED: usize = 40;
 /// Never written.
@@ -64,30 +74,44 @@ pub enum Verdict {
 pub struct Ledger<'a>(pub &'a mut [u8]);
 
 impl Ledger<'_> {
-    /// Sets the accounts for a new run.
-    pub fn open(&mut self, fuel: i64, globals: &[u8]) {
-        self.write(FUEL, fuel);
-        self.write(LOAD_FUEL, fuel);
+    /// Sets the accounts for a new run, except that for loads.
+    pub fn open(&mut self, fuel: i32, globals: &[u8]) {
+        self.set_meter(fuel.into(), 0);
         self.write(DEPTH, MAX_DEPTH_WEIGHT);
         self.write(VERDICT, 0);
         self.globals(globals.len()).copy_from_slice(globals);
     }
 
-    pub fn price_loads(&mut self, memory_bytes: usize) {
-        self.write(LOAD_PRICE, load_fuel((memory_bytes / PAGE_BYTES) as u64).cast_signed());
+    /// Sets the account for loads. While they are free it allows one for each unit, which the fuel itself cannot exceed.
+    pub fn open_loads(&mut self, fuel: i32, memory_bytes: usize) {
+        let price = load_fuel((memory_bytes / PAGE_BYTES) as u64) as i32;
+        let loads = if price > 1 { fuel / price } else { fuel };
+        self.set_meter(self.fuel(), loads.into());
+        self.write(LOAD_PRICE, price.into());
+        self.write(LOAD_REMAINDER, (fuel - loads * price).into());
     }
 
     pub fn fuel(&self) -> i64 {
-        self.read(FUEL)
+        (self.read(METER) as i32).into()
     }
 
     /// What is left in the lower of the two accounts.
     pub fn least_fuel(&self) -> i64 {
-        self.fuel().min(self.read(LOAD_FUEL))
+        self.fuel().min(self.loads() * self.read(LOAD_PRICE) + self.read(LOAD_REMAINDER))
     }
 
     pub fn spend(&mut self, fuel: u64) {
-        self.write(FUEL, self.fuel().saturating_sub_unsigned(fuel));
+        let (before, meter) = (self.fuel(), self.read(METER));
+        let after = before.saturating_sub_unsigned(fuel).max(i32::MIN.into());
+        self.write(METER, meter - before + after);
+    }
+
+    fn loads(&self) -> i64 {
+        (self.read(METER) - self.fuel()) / ONE_LOAD
+    }
+
+    fn set_meter(&mut self, fuel: i64, loads: i64) {
+        self.write(METER, loads * ONE_LOAD + fuel);
     }
 
     pub fn is_too_deep(&self) -> bool {

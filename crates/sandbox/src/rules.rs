@@ -36,6 +36,9 @@ pub const MAX_MEMORY_BYTES: usize = 64 << 20;
 /// The largest image of a waiting task.
 pub const MAX_IMAGE_BYTES: usize = 4 << 20;
 
+/// The most fuel that one run can have. One that is given more gets this much.
+pub const MAX_FUEL: u64 = i32::MAX as u64;
+
 /// The most that the frames of the calls in progress may weigh together.
 pub const MAX_DEPTH_WEIGHT: i64 = 64 << 20;
 

@@ -44,6 +44,7 @@ impl Rules {
 pub const CRANK_FUEL: u64 = 500_000_000;
 /// The same for a view of a split actor. To read and add up its parts costs more than to read it whole.
 pub(crate) const SPLIT_VIEW_FUEL: u64 = 4 * CRANK_FUEL;
+const _: () = assert!(SPLIT_VIEW_FUEL <= crank_sandbox::rules::MAX_FUEL);
 /// What the migrations of one crank or view may spend besides.
 pub(crate) const CONVERSION_FUEL: u64 = 4 * CRANK_FUEL;
 /// A good budget for a batch: 1 to 2 ms of work. It is advice; the logged budget is what counts.

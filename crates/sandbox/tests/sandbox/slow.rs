@@ -1,6 +1,7 @@
 //! No guest can make its fuel last.
 
 use crank_abi::FailureKind;
+use crank_sandbox::End;
 
 use crate::guest::Guest;
 
@@ -52,6 +53,24 @@ fn a_task_that_has_grown_pays_as_much_for_its_loads_when_it_resumes() {
     let [one, two] =
         [900_000, 900_001].map(|turns| guest.resume(turns, waiting.image()).run.fuel_used);
     assert_eq!(two - one, 30);
+}
+
+#[test]
+fn each_load_costs_what_it_did_when_it_was_made_and_the_last_unit_counts() {
+    let chase = format!("i32.const 0 {} drop", "i32.load ".repeat(100));
+    let items = format!(
+        r#"(memory (export "memory") 47)
+           (func $chase (param i32)
+             (loop {chase} (br_if 0 (local.tee 0 (i32.sub (local.get 0) (i32.const 1))))))"#
+    );
+    let million = "(call $chase (i32.const 10000))";
+    let guest =
+        Guest::new(&items, &format!("{million} (drop (memory.grow (i32.const 9))) {million}"));
+    let price = 5_000_000 + 7_000_000;
+    assert_eq!(guest.run_with(&[], None, price).run.end, End::Done);
+    guest.run_with(&[], None, price - 1).assert_failed(FailureKind::OutOfFuel, "fuel");
+    let used = [0, 1, 13].map(|more| guest.run_with(&[], None, 2 * price + more).run.fuel_used);
+    assert_eq!(used, [used[0]; 3]);
 }
 
 #[test]
