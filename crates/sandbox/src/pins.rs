@@ -15,13 +15,11 @@ use std::collections::BTreeMap;
 
 use wasmparser::{FuncValidator, FunctionBody, Operator, ValType, ValidatorResources};
 
-use crate::function::{is_load, is_store};
+use crate::function::{is_load, is_store, nan_type};
 use crate::refusal::Refusal;
 
 /// A lower limit pins more ordinary code, and a higher one lets a guest's fuel last longer. See `journal/the-optimiser.md`.
 const MAX_WEIGHT: u32 = 64;
-/// The weight of a division, and of any instruction that takes or makes a float. Others weigh 1.
-const SLOW_WEIGHT: u32 = 16;
 
 /// The types of the results to pin, by the offsets of the instructions that make them.
 pub type Pins = BTreeMap<usize, ValType>;
@@ -224,10 +222,7 @@ impl Walk {
             _ if is_load(operator) => self.operands.push(slots[LAST_STORED]),
             _ => {
                 let Some(result) = result_type else { return };
-                let is_float = |it| matches!(it, Some(ValType::F32 | ValType::F64));
-                let is_slow =
-                    is_float(result_type) || is_float(operand_type) || is_division(operator);
-                let weight = inherited + if is_slow { SLOW_WEIGHT } else { 1 };
+                let weight = inherited + own_weight(operator, operand_type, result);
                 self.operands.push(self.values.add(weight, Source::Instruction(offset, result)));
             }
         }
@@ -292,10 +287,16 @@ impl Walk {
     }
 }
 
-fn is_division(operator: &Operator<'_>) -> bool {
+/// What one instruction weighs, given the types of its last operand and of its result.
+fn own_weight(operator: &Operator<'_>, operand: Option<ValType>, result: ValType) -> u32 {
     use Operator::*;
-    matches!(
-        operator,
-        I32DivS | I32DivU | I32RemS | I32RemU | I64DivS | I64DivU | I64RemS | I64RemU
-    )
+    let is_float = |it| matches!(it, ValType::F32 | ValType::F64);
+    match operator {
+        // Arithmetic on a denormal float is so slow that none may be repeated.
+        _ if nan_type(operator).is_some() => MAX_WEIGHT + 1,
+        I32Const { .. } | I64Const { .. } | F32Const { .. } | F64Const { .. } => 1,
+        I32DivS | I32DivU | I32RemS | I32RemU | I64DivS | I64DivU | I64RemS | I64RemU => 16,
+        _ if is_float(result) || operand.is_some_and(is_float) => 16,
+        _ => 1,
+    }
 }
