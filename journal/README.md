@@ -69,6 +69,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 
 - [The shell](the-shell.md): its threads, its allocator and its panics.
 - [Threads and wake-ups](threads-and-wake-ups.md): what a batch costs outside the kernel.
+- [The optimiser](the-optimiser.md): running optimised guests while fuel still bounds their time.
 - [Compiler options](compiler-options.md): what link-time and profile-guided optimisation gain, and what they cost a build.
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [Where the time goes](where-the-time-goes.md): how the limit moved after split firms, and what is left.

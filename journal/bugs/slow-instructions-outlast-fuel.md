@@ -15,7 +15,7 @@ Every instruction cost one unit, however long it could take. And the optimiser r
 ## Fix
 
 - **The optimiser is off.** To store each long computation where it is made was considered, but does not do. The optimiser also lifts code out of a branch that is never taken,
-  and runs it at each turn of an outer loop. That was reproduced, and had not ended after a minute.
+  and runs it at each turn of an outer loop. That was reproduced, and had not ended after a minute. It has since been [turned on again](../the-optimiser.md).
 - **Loads have an account of their own**, which starts with as much as the fuel. A load takes two units from it for each MiB of memory, and ten at most. A run has used the greater of the two accounts.
   To add that price to the fuel itself was tried first, and the balance of a large split firm then ran out of fuel.
 - **Arithmetic on floats costs 16.**
