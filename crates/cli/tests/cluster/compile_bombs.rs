@@ -3,7 +3,7 @@
 use crank_client::Method;
 use crank_client::api::Outcome;
 
-use crate::stage::{open_firm_on, problem, setup};
+use crate::stage::{crank, problem, setup};
 
 /// Within every count. Each of these conversions compiles to a dozen instructions, so it takes over a gigabyte.
 fn bomb() -> Vec<u8> {
@@ -15,13 +15,16 @@ fn bomb() -> Vec<u8> {
 }
 
 fn is_refused(limits: &[&str], named: &str) {
-    let mut cluster = setup(1, 1).shape(1, 1, 1).flags(limits).start().unwrap();
+    // The limits bind this app too, and Tidewater takes almost 8 s to compile on a busy machine.
+    let app = crank_forge::app_path("counter");
+    let mut cluster =
+        setup(1, 1).shape(1, 1, 1).without_app().app(app).flags(limits).start().unwrap();
     let before = cluster.wait_until_serving().unwrap().kernels[0].replicas[0].committed;
     let response = cluster.http(1, (Method::POST, "/v1/apps"), &[], bomb()).unwrap();
     let problem = problem(&response, 400, Outcome::Refused);
     assert!(problem.detail.contains(&format!("did not compile within {named}")), "{problem:?}");
     assert_eq!(cluster.describe().unwrap().kernels[0].replicas[0].committed, before);
-    open_firm_on(&cluster, 0);
+    assert_eq!(crank(&cluster, &["call", "counter/c", "add", "5"])["result"], 5);
 }
 
 #[test]
