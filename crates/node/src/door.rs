@@ -361,9 +361,13 @@ impl Pending {
         }
         *numbers += 1;
         self.tries += 1;
-        let retry_at = cx.now.steady + cx.config.timing.election * self.elections_to_wait();
         let way = term.map_or(Way::Direct, |_| cx.routes.way(kernel));
         let (first_hop, edition) = (way.first_hop(to), cx.routes.edition(kernel));
+        // Nothing is lost on the way to this node's own leader, and it says so if it loses track of a call.
+        let retry_at = match *self.operation {
+            Operation::Call(..) if to == cx.config.me && way == Way::Direct => self.deadline,
+            _ => cx.now.steady + cx.config.timing.election * self.elections_to_wait(),
+        };
         self.sent = Some(Sent { number: *numbers, first_hop, edition, term, retry_at });
         let slip = Slip {
             boot: cx.config.boot,

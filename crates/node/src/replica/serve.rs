@@ -19,9 +19,6 @@ use crate::revocations::is_missed_by;
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
 use crate::{Freshness, Instant, NodeId, Operation, Remark, Reply, Until};
 
-/// More requests than the batches in flight take from a kernel that is behind.
-const LONG_QUEUE: usize = 256;
-
 /// The forwards seen in the last term in which this replica led.
 ///
 /// A forward is taken only in the term that it names, and only once. Were a copy of it taken after
@@ -150,9 +147,18 @@ impl Replica {
             Operation::Call(request, Until::Finished) => intake.mark(request),
             _ => None,
         };
-        let since = cx.now.steady;
-        let waiter =
-            |until| Waiter { origin, until, since, date, sender, callee, mark, is_in_reserve };
+        let (since, ahead) = (cx.now.steady, intake.queued());
+        let waiter = |until| Waiter {
+            origin,
+            until,
+            since,
+            ahead,
+            date,
+            sender,
+            callee,
+            mark,
+            is_in_reserve,
+        };
         if let Some(saved) = intake.join(waiter(Until::Finished)) {
             self.respond(cx, origin, Response::Reply(saved));
             return Ok(());
@@ -227,13 +233,13 @@ impl Replica {
         self.lead.as_ref().is_some_and(|lead| {
             lead.intake.undecided() >= limits.queued_requests
                 || lead.intake.queued_bytes() >= limits.queued_bytes()
-                || is_stale(&lead.intake, cx)
+                || is_too_slow(lead, cx)
         })
     }
 
     /// Whether there is too much input only because of another principal or of calls to others, and some room in reserve.
     fn is_crowded_out(&self, cx: &Context, sender: Sender, callee: [Sender; 2]) -> bool {
-        let (Some(Lead { intake, .. }), limits) = (&self.lead, &cx.config.limits) else {
+        let (Some(lead @ Lead { intake, .. }), limits) = (&self.lead, &cx.config.limits) else {
             return false;
         };
         // Some always have less waiting than others, so by turns they would keep the queue too long for any answer to be in time.
@@ -247,7 +253,7 @@ impl Replica {
         let has_room = |halves: usize| {
             intake.undecided() < limits.queued_requests * (2 + halves) / 2
                 && intake.queued_bytes() < limits.queued_bytes() * (4 + halves) / 4
-                && !(is_stale(intake, cx) && intake.has_grown_by(halves))
+                && !(is_too_slow(lead, cx) && intake.has_grown_by(halves))
         };
         // A principal can call other actors too, so half of the reserve is for other principals alone.
         (has_room(2) && majority(intake.sample()).is_some_and(|hog| hog != sender))
@@ -267,11 +273,9 @@ impl Replica {
     }
 }
 
-/// Beyond half an election doors and clients send again, and a queue full of their copies never clears. A long queue that
-/// has stood for a quarter of that is no hiccup either.
-fn is_stale(intake: &Intake, cx: &Context) -> bool {
-    let patience = cx.config.timing.election / if intake.queued() > LONG_QUEUE { 8 } else { 2 };
-    intake.first_queued().is_some_and(|it| cx.since(it.since) > patience)
+/// Whether a newcomer would wait for over half an election timeout. After a whole one, doors on other nodes send copies.
+fn is_too_slow(lead: &Lead, cx: &Context) -> bool {
+    lead.intake.expected_wait(cx.now.steady, lead.credits.get()) > cx.config.timing.election / 2
 }
 
 /// Rules that a replica does not know stop it, so a leader logs none that it does not know itself.

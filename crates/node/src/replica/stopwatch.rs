@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use crank_kernel::BatchIndex;
 
+use super::leader::credits::Credits;
 use crate::beat::Beat;
 use crate::{Instant, Tally};
 
@@ -15,6 +16,7 @@ pub struct Stopwatch(VecDeque<Lap>);
 struct Lap {
     batch: BatchIndex,
     inputs: u32,
+    requests: usize,
     cut: Instant,
     saved: Option<Instant>,
     ran: Option<Instant>,
@@ -28,12 +30,26 @@ pub struct Progress {
 }
 
 impl Stopwatch {
-    pub fn cut(&mut self, batch: BatchIndex, inputs: usize, now: Instant) {
-        self.0.push_back(Lap { batch, inputs: inputs as u32, cut: now, saved: None, ran: None });
+    pub fn cut(&mut self, batch: BatchIndex, inputs: usize, requests: usize, now: Instant) {
+        self.0.push_back(Lap {
+            batch,
+            inputs: inputs as u32,
+            requests,
+            cut: now,
+            saved: None,
+            ran: None,
+        });
     }
 
     /// Notes how far the batches have got, and counts those that are through.
-    pub fn note(&mut self, progress: Progress, now: Instant, tally: &mut Tally, beat: &mut Beat) {
+    pub fn note(
+        &mut self,
+        progress: Progress,
+        now: Instant,
+        tally: &mut Tally,
+        beat: &mut Beat,
+        credits: &mut Credits,
+    ) {
         for lap in &mut self.0 {
             lap.saved = lap.saved.or((lap.batch <= progress.saved).then_some(now));
             lap.ran = lap.ran.or((lap.batch <= progress.ran).then_some(now));
@@ -41,6 +57,7 @@ impl Stopwatch {
         while let Some(lap) = self.0.pop_front_if(|lap| lap.batch <= progress.released) {
             let (saved, ran) = (lap.saved.unwrap_or(now), lap.ran.unwrap_or(now));
             beat.saved(lap.inputs, saved - lap.cut);
+            credits.released(lap.requests, now - saved);
             tally.saving.count(saved - lap.cut, lap.inputs);
             tally.running.count(ran - lap.cut, lap.inputs);
             tally.gate.count(now - saved.max(ran), lap.inputs);
@@ -52,8 +69,8 @@ impl Stopwatch {
 fn the_gate_is_timed_from_the_later_of_saving_and_running() {
     let ms = std::time::Duration::from_millis;
     let (mut stopwatch, mut tally) = (Stopwatch::default(), Tally::default());
-    stopwatch.cut(BatchIndex(1), 2, Instant(ms(10)));
-    stopwatch.cut(BatchIndex(2), 9, Instant(ms(10)));
+    stopwatch.cut(BatchIndex(1), 2, 0, Instant(ms(10)));
+    stopwatch.cut(BatchIndex(2), 9, 0, Instant(ms(10)));
     for (at_ms, reached) in [(11, [0, 2, 0]), (14, [1, 2, 0]), (15, [1, 2, 0]), (19, [2, 2, 1])] {
         let [saved, ran, released] = reached.map(BatchIndex);
         stopwatch.note(
@@ -61,6 +78,7 @@ fn the_gate_is_timed_from_the_later_of_saving_and_running() {
             Instant(ms(at_ms)),
             &mut tally,
             &mut Beat::default(),
+            &mut Credits::default(),
         );
     }
     assert_eq!(

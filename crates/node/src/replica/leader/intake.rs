@@ -1,6 +1,7 @@
 //! A leader's inputs, from their arrival to the last word on them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, Request, RequestId};
 use rustc_hash::FxHashMap;
@@ -32,6 +33,8 @@ pub struct Waiter {
     pub origin: Origin,
     pub until: Until,
     pub since: Instant,
+    /// How many were queued when it came.
+    pub ahead: usize,
     /// An input without one is not logged.
     pub date: Option<Date>,
     pub sender: Sender,
@@ -86,6 +89,14 @@ impl Intake {
     /// Clients' inputs that are in no batch yet.
     pub fn queued(&self) -> usize {
         self.queue.len()
+    }
+
+    /// How long a newcomer would wait for a batch, at the pace at which the queue has moved since its
+    /// first input came. The next batch takes up to `credits`.
+    pub fn expected_wait(&self, now: Instant, credits: usize) -> Duration {
+        let Some(first) = self.first_queued() else { return Duration::ZERO };
+        let moved = first.ahead + credits;
+        (now - first.since) * self.queued().max(moved) as u32 / moved as u32
     }
 
     /// The principals of some of what is undecided, each with the weight that it stands for.
@@ -218,13 +229,13 @@ impl Intake {
         }
     }
 
-    /// Forgets waiters from before this moment. A door that still cares has tried again since.
+    /// Forgets waiters whose try ended before this moment. A door that still cares has tried again since.
     pub fn forget_before(&mut self, moment: Instant) {
-        for (_, waiter) in self.attempts.extract_if(|_, waiter| waiter.since < moment) {
+        for (_, waiter) in self.attempts.extract_if(|_, waiter| waiter.origin.until < moment) {
             count(&mut self.callees, &waiter, -1);
         }
         self.running.retain(|_, waiters| {
-            waiters.retain(|waiter| waiter.since >= moment);
+            waiters.retain(|waiter| waiter.origin.until >= moment);
             !waiters.is_empty()
         });
         self.last_repeat.take_if(|since| *since < moment);

@@ -7,6 +7,7 @@ use crank_kernel::{
 };
 use rand_core::Rng;
 
+use super::credits::Credits;
 use super::intake::{Intake, Waiter};
 use super::jury::{Finding, Juror, Jury};
 use crate::beat::Backlog;
@@ -41,6 +42,7 @@ pub struct Lead {
     pub elected: Instant,
     pub intake: Intake,
     pub backlog: Backlog,
+    pub credits: Credits,
     pub reads: Reads,
     pub fences: Fences<Held>,
     pub listeners: Listeners,
@@ -107,6 +109,7 @@ impl Replica {
             elected: now,
             intake: Intake::default(),
             backlog: Backlog::default(),
+            credits: Credits::default(),
             reads: Reads::default(),
             fences: Fences::new(),
             listeners: Listeners::new(first),
@@ -214,7 +217,13 @@ impl Replica {
         self.gate.release(agreed.min(self.gate.ran()));
         let (ran, released) = (self.gate.ran(), self.gate.released());
         let progress = Progress { saved: committed, ran, released };
-        lead.stopwatch.note(progress, cx.now.steady, &mut cx.tally, &mut cx.beat);
+        lead.stopwatch.note(
+            progress,
+            cx.now.steady,
+            &mut cx.tally,
+            &mut cx.beat,
+            &mut lead.credits,
+        );
     }
 
     pub(in crate::replica) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
@@ -294,7 +303,7 @@ impl Replica {
             if checkpoint {
                 lead.checkpoint = last.next();
             }
-            let most = cx.beat.requests(&limits, &lead.backlog);
+            let most = cx.beat.requests(&limits, &lead.backlog).min(lead.credits.get());
             let accept = |input: &Input, waiter: &Waiter| {
                 cx.tally.gathering.count(now - waiter.since, 1);
                 let is_fresh = waiter
@@ -304,7 +313,8 @@ impl Replica {
                 is_fresh
             };
             let inputs = lead.intake.take(last.next(), limits.batch_bytes, most, accept);
-            lead.stopwatch.cut(last.next(), inputs.len(), now);
+            let requests = inputs.iter().filter(|it| matches!(it, Input::Request(_))).count();
+            lead.stopwatch.cut(last.next(), inputs.len(), requests, now);
             let fuel =
                 cx.beat.fuel(&limits, &lead.backlog, inputs.iter().map(messages_in).sum(), now);
             let seed = cx.random.next_u64();

@@ -1,5 +1,6 @@
 //! What a replica does only while it leads.
 
+pub mod credits;
 pub mod hog;
 pub mod intake;
 pub mod jury;

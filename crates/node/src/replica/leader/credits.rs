@@ -1,0 +1,40 @@
+//! How many clients' requests a leader puts into a batch.
+//!
+//! A request that is in the log must be run, by every replica and on every kernel that it reaches.
+//! If a leader logs requests faster than that, each hop takes longer until nothing is answered in
+//! time. So each released batch sets the credits of the next ones, by how long it waited for the
+//! kernels. The excess stays outside the log, where it is cheap to refuse.
+//!
+//! Nothing here depends on the network, the disk or other kernels, so a kernel that is far away or
+//! down takes no credits from requests that do not need it.
+
+use std::time::Duration;
+
+/// How long a saved batch may wait for a majority to run it. A settlement waits three such times.
+const TARGET: Duration = Duration::from_millis(40);
+/// Whatever else keeps a kernel busy, its clients get this many.
+const CREDITS_MIN: usize = 4;
+const CREDITS_MAX: usize = 320;
+
+/// The most requests that the next batch may take.
+pub struct Credits(usize);
+
+impl Default for Credits {
+    fn default() -> Self {
+        Self(CREDITS_MAX)
+    }
+}
+
+impl Credits {
+    pub fn get(&self) -> usize {
+        self.0
+    }
+
+    /// Learns from a batch with so many requests, which was released so long after it was saved.
+    pub fn released(&mut self, requests: usize, waited: Duration) {
+        let in_time = requests.max(1) as u128 * TARGET.as_micros() / waited.as_micros().max(1);
+        // One slow batch may have met a pause of the machine, and says little about the next.
+        let least = CREDITS_MIN.max(self.0 / 4);
+        self.0 = in_time.clamp(least as u128, CREDITS_MAX as u128) as usize;
+    }
+}
