@@ -10,7 +10,7 @@ use super::Replica;
 use super::executor::Asker;
 use super::fences::{Reader, Wish};
 use super::leader::hog::{Sender, majority};
-use super::leader::intake::{Intake, Origin, Waiter};
+use super::leader::intake::{Origin, Waiter};
 use super::leader::lead::Lead;
 use crate::context::Context;
 use crate::date::Date;

@@ -11,9 +11,9 @@
 use std::time::Duration;
 
 /// How long a saved batch may wait for a majority to run it. A settlement waits three such times.
-const TARGET: Duration = Duration::from_millis(40);
+const TARGET: Duration = Duration::from_millis(150);
 /// Whatever else keeps a kernel busy, its clients get this many.
-const CREDITS_MIN: usize = 4;
+const CREDITS_MIN: usize = 8;
 const CREDITS_MAX: usize = 320;
 
 /// The most requests that the next batch may take.
