@@ -207,9 +207,11 @@ impl Streams {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
-        let now = cx.now.steady;
-        for peer in self.peers(|stream| stream.acked < stream.sent && stream.probe_at <= now) {
+    /// Probes the streams whose acks are overdue. An ack takes about two of the peer's batches, and
+    /// while our own batches wait for `busy`, the peer's probably do too.
+    pub fn tick(&mut self, cx: &mut Context, busy: Duration) {
+        let (now, slack) = (cx.now.steady, (busy * 2).min(cx.config.timing.election));
+        for peer in self.peers(|it| it.acked < it.sent && it.probe_at + slack <= now) {
             cx.routes.want(peer, now);
             cx.remark(self.me, Remark::StreamStalled(peer));
             self.probe(cx, peer);

@@ -6,6 +6,7 @@ mod checkpoints;
 mod flips;
 mod group;
 mod messages;
+mod overload;
 mod panics;
 mod progress;
 mod revocations;

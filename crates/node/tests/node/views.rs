@@ -10,9 +10,9 @@ use crate::group::{Group, NODES, call};
 
 const BURST: u8 = 100;
 /// An empty script, as CBOR.
-const NOTHING: &[u8] = b"\x80";
+pub const NOTHING: &[u8] = b"\x80";
 
-fn with_puppets(limits: Limits) -> Group {
+pub fn with_puppets(limits: Limits) -> Group {
     let (mut group, module) = (Group::with_limits(limits), Bytes::from(crank_forge::app("probe")));
     let activate = Command::Activate { module: Hash::of(&module) };
     for command in [Command::Install { module }, activate] {

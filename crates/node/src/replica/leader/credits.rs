@@ -16,25 +16,45 @@ const TARGET: Duration = Duration::from_millis(150);
 const CREDITS_MIN: usize = 8;
 const CREDITS_MAX: usize = 320;
 
-/// The most requests that the next batch may take.
-pub struct Credits(usize);
+pub struct Credits {
+    requests: usize,
+    waited: Duration,
+}
 
 impl Default for Credits {
     fn default() -> Self {
-        Self(CREDITS_MAX)
+        Self { requests: CREDITS_MAX, waited: Duration::ZERO }
     }
 }
 
 impl Credits {
+    /// The most requests that the next batch may take.
     pub fn get(&self) -> usize {
-        self.0
+        self.requests
+    }
+
+    /// How long the last batch waited for the kernels.
+    pub fn waited(&self) -> Duration {
+        self.waited
     }
 
     /// Learns from a batch with so many requests, which was released so long after it was saved.
     pub fn released(&mut self, requests: usize, waited: Duration) {
         let in_time = requests.max(1) as u128 * TARGET.as_micros() / waited.as_micros().max(1);
         // One slow batch may have met a pause of the machine, and says little about the next.
-        let least = CREDITS_MIN.max(self.0 / 4);
-        self.0 = in_time.clamp(least as u128, CREDITS_MAX as u128) as usize;
+        let least = CREDITS_MIN.max(self.requests / 4);
+        self.requests = in_time.clamp(least as u128, CREDITS_MAX as u128) as usize;
+        self.waited = waited;
     }
+}
+
+#[test]
+fn credits_settle_at_what_the_kernels_run_in_time_and_return_at_once() {
+    let mut credits = Credits::default();
+    let mut run = |request_us: u64| {
+        credits.released(credits.get(), Duration::from_micros(request_us * credits.get() as u64));
+        credits.get()
+    };
+    assert_eq!([100, 5_000, 5_000, 5_000].map(&mut run), [CREDITS_MAX, 80, 30, 30]);
+    assert_eq!([1_000_000, 1_000_000, 100].map(&mut run), [CREDITS_MIN, CREDITS_MIN, CREDITS_MAX]);
 }

@@ -51,7 +51,8 @@ pub struct Waiter {
 pub struct Intake {
     /// Not yet in a batch. Packets and answers from outside carry on what was admitted before, so they never wait behind clients.
     packets: VecDeque<Input>,
-    queue: VecDeque<(Input, Waiter)>,
+    /// Each with its size, so that a refusal encodes nothing.
+    queue: VecDeque<(Input, usize, Waiter)>,
     queued_bytes: usize,
     /// In a batch, and neither saved nor refused yet.
     attempts: FxHashMap<Attempt, Waiter>,
@@ -83,7 +84,7 @@ impl Intake {
 
     /// The client that has waited longest for a batch.
     pub fn first_queued(&self) -> Option<&Waiter> {
-        self.queue.front().map(|(_, waiter)| waiter)
+        self.queue.front().map(|(.., waiter)| waiter)
     }
 
     /// Clients' inputs that are in no batch yet.
@@ -104,7 +105,7 @@ impl Intake {
         let stride = |length: usize| length.div_ceil(SAMPLE).max(1);
         let (of_queued, of_batched) = (stride(self.queue.len()), stride(self.attempts.len()));
         let queued = self.queue.iter().step_by(of_queued);
-        let queued = queued.map(move |(input, it)| (it.sender, of_queued * weight(size(input))));
+        let queued = queued.map(move |(_, bytes, it)| (it.sender, of_queued * weight(*bytes)));
         // The order of a hashed table is as good as a shuffle.
         let batched = self.attempts.values().take(SAMPLE).map(move |it| (it.sender, of_batched));
         queued.chain(batched)
@@ -139,7 +140,7 @@ impl Intake {
         if !waiter.is_in_reserve {
             self.full_weight = self.callees[0].weight();
         }
-        self.queue.push_back((input, waiter));
+        self.queue.push_back((input, bytes, waiter));
     }
 
     /// Whether the reserve has added so many quarters to what was undecided when the queue became full.
@@ -174,8 +175,8 @@ impl Intake {
             inputs.push(packet);
         }
         for _ in 0..max_requests {
-            let Some((input, waiter)) = self.queue.pop_front() else { break };
-            let (input_bytes, is_taken) = (size(&input), accept(&input, &waiter));
+            let Some((input, input_bytes, waiter)) = self.queue.pop_front() else { break };
+            let is_taken = accept(&input, &waiter);
             count(&mut self.callees, &waiter, i64::from(is_taken) - weight(input_bytes) as i64);
             if !is_taken {
                 self.queued_bytes -= input_bytes;
@@ -246,10 +247,10 @@ impl Intake {
     /// acks have been heard, so nobody would ask for them again.
     pub fn drop_queued(&mut self) -> impl Iterator<Item = Origin> {
         self.queued_bytes = self.packets.iter().map(size).sum();
-        for (input, waiter) in &self.queue {
-            count(&mut self.callees, waiter, -(weight(size(input)) as i64));
+        for (_, bytes, waiter) in &self.queue {
+            count(&mut self.callees, waiter, -(weight(*bytes) as i64));
         }
-        self.queue.drain(..).map(|(_, waiter)| waiter.origin)
+        self.queue.drain(..).map(|(.., waiter)| waiter.origin)
     }
 
     /// Everyone whose input is in a batch.

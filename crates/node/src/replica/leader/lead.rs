@@ -379,7 +379,7 @@ impl Replica {
         if calls {
             self.consensus.heartbeat();
         }
-        lead.streams.tick(cx);
+        lead.streams.tick(cx, lead.credits.waited());
         lead.take_idle_acks();
         lead.intake
             .forget_before(Instant(now.0.saturating_sub(timing.election * LONGEST_RETRY * 2)));

@@ -1,0 +1,86 @@
+//! A kernel that is sent more than it can do makes no further work for itself.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crank_kernel::{ActorId, Code, Key};
+use crank_node::{Event, Limits, Operation, Remark, Reply, Ticket};
+
+use crate::group::{Group, KERNEL, NODES, call};
+use crate::views::{NOTHING, with_puppets};
+
+const STEP: Duration = Duration::from_millis(10);
+
+/// Its kernel takes one call a step.
+fn slow_group() -> Group {
+    let limits = Limits { batch_bytes: 1, batches_in_flight: 1, ..Limits::default() };
+    let mut group = with_puppets(limits);
+    group.late_runs = Some(Vec::new());
+    group.replies.clear();
+    group
+}
+
+fn perform(key: usize) -> Operation {
+    call(|it| {
+        (it.actor, it.method) = (ActorId::new("puppet", "a"), "perform".into());
+        (it.key, it.argument) = (Key::Text(key.to_string()), NOTHING.into());
+    })
+}
+
+fn ask(group: &mut Group, keys: Range<usize>) {
+    keys.for_each(|key| group.ask(NODES[0], perform(key)));
+}
+
+#[test]
+fn calls_that_wait_at_their_leaders_own_node_are_not_sent_again() {
+    let mut group = slow_group();
+    ask(&mut group, 0..300);
+    group.wait_until("all have ended", |group| group.replies.len() == 300);
+    assert!(!group.remarks.iter().any(|(_, it)| matches!(it, Remark::ForwardedAgain)));
+    assert!(group.replies.iter().all(|it| matches!(it, Reply::Finished(_))));
+}
+
+#[test]
+fn a_call_is_not_run_if_its_deadline_passes_in_the_queue() {
+    let mut group = slow_group();
+    ask(&mut group, 0..60);
+    let (ticket, operation, patience) = (Ticket(u64::MAX), perform(60), STEP * 20);
+    let late = Event::Client { ticket, kernel: KERNEL, operation, age: Duration::ZERO, patience };
+    group.post(NODES[0], late);
+    group.pass(STEP * 200);
+
+    // Had it run, its key would be taken.
+    let Operation::Call(mut other, until) = perform(60) else { unreachable!() };
+    other.argument = b"\x81\x66Caller"[..].into();
+    let reply = group.perform(NODES[0], Operation::Call(other, until));
+    assert!(matches!(reply, Reply::Finished(_)), "{reply:?}");
+}
+
+#[test]
+fn a_surge_is_refused_before_the_queue_holds_more_than_can_be_answered_in_time() {
+    let mut group = slow_group();
+    for step in 0..50 {
+        ask(&mut group, 20 * step..20 * (step + 1));
+        group.pass(STEP);
+    }
+    let is_refusal =
+        |it: &&Reply| matches!(it, Reply::Refused(why) if why.code == Code::Overloaded);
+    let taken = 1_000 - group.replies.iter().filter(is_refusal).count();
+    assert!(taken < 300, "{taken} were taken, of which 100 run in a second");
+}
+
+#[test]
+fn batches_take_fewer_calls_while_they_wait_long_for_the_kernel() {
+    let mut group = with_puppets(Limits::default());
+    ask(&mut group, 0..2_000);
+    let mut answered = 0;
+    for _ in 0..7 {
+        group.replies.clear();
+        group.slow = Some(NODES[0]);
+        group.pass(STEP * 60);
+        (group.slow, group.late_runs) = (None, Some(group.late_runs.take().unwrap_or_default()));
+        group.pass(STEP);
+        answered = group.replies.len();
+    }
+    assert!((1..100).contains(&answered), "{answered} in the last run");
+}
