@@ -39,6 +39,12 @@ pub struct LagMeter {
 }
 
 impl Lag {
+    /// This lag and a further delay. One that is not known stays so.
+    pub fn plus(self, delay: Duration) -> Self {
+        let delay_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
+        if self == Self::default() { self } else { Self(self.0.saturating_add(delay_us)) }
+    }
+
     /// Whether a leader with this lag should give way to a follower with the other.
     pub fn is_much_worse_than(self, other: Self) -> bool {
         other != Self::default() && u64::from(self.0) > u64::from(other.0) * 2 + MARGIN_US

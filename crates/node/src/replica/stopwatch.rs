@@ -1,6 +1,7 @@
 //! Times a leader's batches on their way to the gate, by the clock readings that the node is given anyway.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crank_kernel::BatchIndex;
 
@@ -11,7 +12,19 @@ use crate::{Instant, Tally};
 /// Invariant: laps are in the order of their batches, none of which is released. So there are at most
 /// `batches_in_flight`.
 #[derive(Default)]
-pub struct Stopwatch(VecDeque<Lap>);
+pub struct Stopwatch {
+    laps: VecDeque<Lap>,
+    last: Waits,
+}
+
+/// What a released batch waited for once it was saved.
+#[derive(Clone, Copy, Default)]
+pub struct Waits {
+    /// For a majority's kernels, the leader's among them.
+    pub kernels: Duration,
+    /// The part of that after the leader's own kernel had run it.
+    pub followers: Duration,
+}
 
 struct Lap {
     batch: BatchIndex,
@@ -30,8 +43,12 @@ pub struct Progress {
 }
 
 impl Stopwatch {
+    pub fn last_waits(&self) -> Waits {
+        self.last
+    }
+
     pub fn cut(&mut self, batch: BatchIndex, inputs: usize, requests: usize, now: Instant) {
-        self.0.push_back(Lap {
+        self.laps.push_back(Lap {
             batch,
             inputs: inputs as u32,
             requests,
@@ -50,17 +67,18 @@ impl Stopwatch {
         beat: &mut Beat,
         credits: &mut Credits,
     ) {
-        for lap in &mut self.0 {
+        for lap in &mut self.laps {
             lap.saved = lap.saved.or((lap.batch <= progress.saved).then_some(now));
             lap.ran = lap.ran.or((lap.batch <= progress.ran).then_some(now));
         }
-        while let Some(lap) = self.0.pop_front_if(|lap| lap.batch <= progress.released) {
+        while let Some(lap) = self.laps.pop_front_if(|lap| lap.batch <= progress.released) {
             let (saved, ran) = (lap.saved.unwrap_or(now), lap.ran.unwrap_or(now));
             beat.saved(lap.inputs, saved - lap.cut);
-            credits.released(lap.requests, now - saved);
+            self.last = Waits { kernels: now - saved, followers: now - saved.max(ran) };
+            credits.released(lap.requests, self.last.kernels);
             tally.saving.count(saved - lap.cut, lap.inputs);
             tally.running.count(ran - lap.cut, lap.inputs);
-            tally.gate.count(now - saved.max(ran), lap.inputs);
+            tally.gate.count(self.last.followers, lap.inputs);
         }
     }
 }
@@ -85,5 +103,5 @@ fn the_gate_is_timed_from_the_later_of_saving_and_running() {
         [tally.running.sum, tally.saving.sum, tally.gate.sum],
         [1, 4, 5].map(|it| ms(2 * it))
     );
-    assert_eq!((tally.gate.counts.iter().sum::<u64>(), stopwatch.0.len()), (2, 1));
+    assert_eq!((tally.gate.counts.iter().sum::<u64>(), stopwatch.laps.len()), (2, 1));
 }

@@ -38,6 +38,9 @@ pub struct Group {
     waiting: Vec<(NodeId, Effect)>,
     /// If there is this list, each run's result waits in it for the next step of time.
     pub late_runs: Option<Vec<(NodeId, Event)>>,
+    /// These nodes' writes take so long.
+    pub write_times: BTreeMap<NodeId, Duration>,
+    unsynced: Vec<(Duration, NodeId, Event)>,
     /// These two nodes hear nothing from each other.
     pub cut: Option<[NodeId; 2]>,
     /// Each node's archive says this of its history when it seals a checkpoint, and zeros if it is not named.
@@ -91,6 +94,8 @@ impl Group {
             reading: None,
             waiting: Vec::new(),
             late_runs: None,
+            write_times: BTreeMap::new(),
+            unsynced: Vec::new(),
             cut: None,
             histories: BTreeMap::new(),
             kept: Vec::new(),
@@ -209,6 +214,8 @@ impl Group {
     fn settle(&mut self) {
         let now = self.now();
         self.events.extend(self.late_runs.iter_mut().flat_map(std::mem::take));
+        let synced = self.unsynced.extract_if(.., |(due, ..)| *due <= self.elapsed);
+        self.events.extend(synced.map(|(_, node, event)| (node, event)));
         for (node, effect) in std::mem::take(&mut self.waiting) {
             self.carry_out(node, effect);
         }
@@ -250,7 +257,11 @@ impl Group {
                 }
                 disk.entries.extend(write.entries);
                 disk.label = Some(write.label);
-                self.post(node, Event::Written(write.id));
+                let written = Event::Written(write.id);
+                match self.write_times.get(&node) {
+                    Some(&time) => self.unsynced.push((self.elapsed + time, node, written)),
+                    None => self.post(node, written),
+                }
             }
             Effect::Read(..) if self.reading == Some(node) => self.waiting.push((node, effect)),
             Effect::Read(_, index) => {

@@ -84,3 +84,19 @@ fn batches_take_fewer_calls_while_they_wait_long_for_the_kernel() {
     }
     assert!((1..100).contains(&answered), "{answered} in the last run");
 }
+
+#[test]
+fn a_leader_with_slow_writes_gives_way_unless_it_waits_for_its_followers_kernels() {
+    for are_followers_behind in [false, true] {
+        let mut group = with_puppets(Limits::default());
+        group.write_times = NODES.into_iter().zip([STEP * 5, STEP, STEP]).collect();
+        group.frozen = Some(NODES[2]);
+        for step in 0..400 {
+            group.slow = (are_followers_behind && step % 20 != 0).then_some(NODES[1]);
+            ask(&mut group, step..step + 1);
+            group.pass(STEP);
+        }
+        let gave_way = group.remarks.iter().any(|(_, it)| matches!(it, Remark::TooSlow));
+        assert_eq!(gave_way, !are_followers_behind);
+    }
+}

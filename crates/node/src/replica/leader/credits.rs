@@ -18,12 +18,11 @@ const CREDITS_MAX: usize = 320;
 
 pub struct Credits {
     requests: usize,
-    waited: Duration,
 }
 
 impl Default for Credits {
     fn default() -> Self {
-        Self { requests: CREDITS_MAX, waited: Duration::ZERO }
+        Self { requests: CREDITS_MAX }
     }
 }
 
@@ -33,18 +32,12 @@ impl Credits {
         self.requests
     }
 
-    /// How long the last batch waited for the kernels.
-    pub fn waited(&self) -> Duration {
-        self.waited
-    }
-
     /// Learns from a batch with so many requests, which was released so long after it was saved.
     pub fn released(&mut self, requests: usize, waited: Duration) {
         let in_time = requests.max(1) as u128 * TARGET.as_micros() / waited.as_micros().max(1);
         // One slow batch may have met a pause of the machine, and says little about the next.
         let least = CREDITS_MIN.max(self.requests / 4);
         self.requests = in_time.clamp(least as u128, CREDITS_MAX as u128) as usize;
-        self.waited = waited;
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Lead {
     pub jury: Jury,
     pub streams: Streams,
     pub succession: super::succession::Succession,
-    stopwatch: Stopwatch,
+    pub stopwatch: Stopwatch,
     /// When to send heartbeats and call the roll.
     pub next_heartbeat: Instant,
     /// When the gate last released a batch, or had none to release.
@@ -379,7 +379,7 @@ impl Replica {
         if calls {
             self.consensus.heartbeat();
         }
-        lead.streams.tick(cx, lead.credits.waited());
+        lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();
         lead.intake
             .forget_before(Instant(now.0.saturating_sub(timing.election * LONGEST_RETRY * 2)));

@@ -98,7 +98,10 @@ impl Replica {
                 (cx.lag.read(now, timing.election), |node| &lead.jury.juror(node).said);
             let willing =
                 |node: &NodeId| !said(*node).reluctant && !said(*node).lag.is_worse_than(lag);
-            let quicker = ready.clone().filter(|&node| lag.is_much_worse_than(said(node).lag));
+            // Followers whose kernels keep this leader waiting would lead no better, however soon they write.
+            let behind = lead.stopwatch.last_waits().followers;
+            let quicker =
+                ready.clone().filter(|&node| lag.is_much_worse_than(said(node).lag.plus(behind)));
             let quicker = quicker.filter(willing).min_by_key(|&node| said(node).lag);
             succession.slow_since = quicker.map(|_| succession.slow_since.unwrap_or(now));
             let is_slow =
