@@ -52,3 +52,40 @@ so a retry sent just before then is counted as unknown however fast the cluster 
 The count is still on the last line. Telling those from attempts that were left waiting needs the age of each, which the generator does not keep.
 An independent check found that too loose, and the first mark is back: see [replaced-tests-early.md](replaced-tests-early.md#the-benchmarks).
 Under it, at least those two runs are misses.
+
+## A surge that lasts
+
+Offered three times its saturation for 20 s, `c45a34cd` settled a sixth of what it can. The nodes' own timers showed where requests waited. With 64 kernels on
+two threads a node (a debug build on a crowded machine), a saved batch waited 535 ms for the leader's kernel and 496 more for a follower's, at every hop. Each kernel
+finished each batch, so none counted as behind, and each took 320 more requests. Doors then sent 1,500,000 copies, streams sent 207,000 probes, and 130 leaders gave way to followers that were as busy.
+
+| Change | Where |
+|---|---|
+| A batch takes only as many requests as the last one says can be run in 150 ms | `replica/leader/credits.rs` |
+| A request is refused if it would wait over 400 ms at the queue's pace. This replaces two limits on the queue's age | `replica/serve.rs` |
+| A call to a leader on the door's own node is not sent again on silence | `door.rs` |
+| A call is not logged after its door's deadline, as already held for commands | `date.rs` |
+| A busy leader waits longer before it probes a stream | `replica/streams.rs` |
+| A leader does not give way to followers whose kernels it waits for | `replica/leader/succession.rs` |
+
+They were measured only together: quick builds on a quiet machine of 32 cores, one run each unless three figures are given. The later build also had unrelated changes.
+
+| | `c45a34cd` | With the changes |
+|---|---|---|
+| `saturate-wide --seconds 8`, thousands a second | 76, 91, 88 | 101, 85, 84 |
+| Three nodes on six cores, uniform, clients that give up after 5 s: share of saturation in the surge's last 10 s | 16% | 64% |
+| The same: copies from doors; leaders that gave way | 1,722,343; 173 | 90,642; 2 |
+| `small-overload`: share of saturation | 15% | 21% |
+| The same: p99 of a refusal; elections | 358 ms; 480 | 62 ms; 100 |
+| The same, after the surge | Still collapsed 10 s later | About 90% of the usual rate after 2 s, but slow |
+| `small-cold-start`: slow seconds; given up | 6; 0, at 18,513 a second | 8; 848, at 21,385 |
+
+**What failed.** A target of 40 ms made batches so small that saturation fell from 9,200 to 5,000 a second on the crowded machine. With 150 ms it was 10,600.
+
+**What it costs.** A client that keeps a saturated cluster full now gets a few 429s: 323 in 8 s with 8,192 in flight, against none.
+
+**The target of 90% is missed.** What is known of the causes:
+
+- Refusing is still dear. Clients' retries made 5,200,000 attempts, and in a debug build the node's and the clients' threads took a third of the CPU. The Rust client also sends every third retry past the leader, where copies are still made.
+- On small machines, a sixth of single attempts still got neither a result nor a 429 in a second. That was not profiled. A leader's credits know nothing of the other kernels that its requests need, and a node does not know when a client gives up.
+- A leader with one replica on its machine still looks slower than its idle followers.

@@ -24,6 +24,33 @@ Only the chosen ones were built. The reasons against the others were not measure
 | "Usual" | The quiet seconds of the same run | A cold start has none |
 | | **A separate run, with the large firms split by hand** | Without the split, every workload would measure the cold start again |
 
+## What it shows of `c45a34cd`
+
+The quick build, with one run of each workload and not the worst of three. A quiet machine of 32 cores held 96 nodes. They saturate at 32,920 settlements a second,
+so the load is 18,513 requests, and the usual p99 is 47 ms. The generator and the delay line took 2.7 cores.
+
+| Workload | Figures |
+|---|---|
+| `small-cold-start` | Usual after 6 s, at worst 71 times usual, 17 elections. That is milder than on 320 machines, which never recovered |
+| `small-thin --seconds 8` | 52% answered, and 63,853 given up |
+| `small-overload` | 15% of saturation, 480 elections, and no recovery in 10 s |
+| `small-slow-cpu --seconds 12` | The lead went after 7.6 s |
+| `small-leader-paused` | A kernel was silent for 890 ms |
+
+The rest ran only shortened, on a crowded machine, with two kernels, half a core a node, 10,000 contracts and 3,000 requests a second.
+
+| Workload | Figures |
+|---|---|
+| `small-cold-stall` | No recovery in 5 s, and 1,933 given up |
+| `small-costly-actor` | It never split |
+| `small-hot-contract`; `small-hot-flood` | 46% of its best rate, and others waited 134 times usual; 89%, and nobody was refused |
+| `small-leader-killed`; `small-leader-cut-off` | Silent for 51 ms; 818 ms |
+| `small-slow-disk` | The lead went after 1.9 s |
+| `small-node-returns`; `small-rolling-restart` | Ready in 21 s; 23 s |
+| `small-log-unread` | 7,617 given up |
+| `small-memory-state`, `small-memory-quotas` | Nothing was refused, and a node died |
+| `many-kernels --kernels 128`, at 1,000 requests a second | 3.8 MiB an idle replica |
+
 ## What it does not show
 
 - Clients have no delay, and the delay line pays for receiving packets, which on a real machine the node does.

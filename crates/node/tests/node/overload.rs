@@ -66,7 +66,7 @@ fn a_surge_is_refused_before_the_queue_holds_more_than_can_be_answered_in_time()
     let is_refusal =
         |it: &&Reply| matches!(it, Reply::Refused(why) if why.code == Code::Overloaded);
     let taken = 1_000 - group.replies.iter().filter(is_refusal).count();
-    assert!(taken < 300, "{taken} were taken, of which 100 run in a second");
+    assert!(taken < 200, "{taken} were taken, of which 100 run in a second");
 }
 
 #[test]
