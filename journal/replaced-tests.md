@@ -376,12 +376,28 @@ Two replacements were tried: to add streams, and to fill four anew. Independent 
 
 `members::of_two_copies_of_one_disk_the_one_that_ran_first_stops` demanded that a copy displace a running original, which was [the bug](bugs/backup-drill-stops-cluster.md).
 The original is now paused while the copy starts, and must still stop once it wakes. `backups` covers an original that answers.
+An independent check read this: *the old demand was wrong, and the new one is as strict*. Neither version asked why the original ended, so the test now demands that from its log.
+
 ## Rot in a file that was set aside
 
 Seed 179 of the simulator failed once replicas [saved their hashes](restarts-and-builds.md), which changes the timing of every run. It rotted a file in `given-up/`, and then waited for a replica to mend it.
 No replica reads such a file, and no peer has a copy of it. The simulator still rots those files, with the same draws, and no longer waits for them. Every other file must be mended as before.
-Two of three drains now also take one or both steps of a clean stop before the same kill. *Neither change has had its independent check yet.*
+Two of three drains now also take one or both steps of a clean stop before the same kill. An independent check read both: *as strict*. The only such files that an archive reads again end in `-unreadable`,
+and those are still awaited. A drain that is killed at once is now a third of all drains. The simulator runs one build only, so it does not test a change of builds.
 
+## Repairs, founding, cluster identity and the shared store
+
+Read by an independent check.
+
+| Change | Verdict |
+|---|---|
+| Tests that repair after a loss, and both random operators, give `accept_repeat` | *As strict.* With it the kernel does what it did before, and every balance and key is demanded as before |
+| `nor_does_one_whose_first_attempt_has_only_asked_another_actor` is no longer expected to fail | *Stricter.* It keeps its steps, and also demands the refusal and the listed payment |
+| Clusters in tests start with `--auto-init`, and permanent failures exit with 2 | *As strict.* Nodes may still found by themselves after every fault, which is the harder case. Each test demands one exact status, and the same words |
+| The archive's tests say `Uploader` for `Courier` | *As strict.* A comparison after that renaming finds no line gone but imports |
+| Stand-ins for a node answer the client's probe | *As strict.* The scripted answers and the demands are the same |
+| Python's `a_call_is_refused_only_if_every_attempt_was` took a fresh call only for its first case | *It was looser, and no longer is.* A shared call is `unknown` once its key was read or one send was in doubt. Each of the four doubts now has a fresh call |
+| The node tests' group can stop nodes, keep checkpoints and run other builds | *As strict.* Older tests use none of these. A restart now drops the earlier process's late runs, as a real one does |
 
 ## The rule for awaits
 

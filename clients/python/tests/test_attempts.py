@@ -80,8 +80,10 @@ class Attempts(unittest.TestCase):
         fresh = Call("t", "i", "m")
         self.assertEqual(self.outcome(fresh, problem(503), problem(429), problem(401)), "refused")
         for doubt in HANG_UP, problem(504, "unknown"), (502, "{}"), (200, '{"resu'):
-            self.assertEqual(self.outcome(CALL, doubt, problem(503), problem(401)), "unknown")
-        self.assertEqual([headers["idempotency-key"] for headers, _ in self.got], [CALL.key] * 3)
+            # A call whose key has been read would be unknown whatever its attempts did.
+            fresh = Call("t", "i", "m")
+            self.assertEqual(self.outcome(fresh, doubt, problem(503), problem(401)), "unknown")
+        self.assertEqual([headers["idempotency-key"] for headers, _ in self.got], [fresh.key] * 3)
         self.assertEqual(uuid.UUID(CALL.key).version, 7)
         self.assertIsNone(self.got[0][0]["authorization"])
         self.assertEqual(self.outcome(CALL, HANG_UP, problem(422, "failed")), "failed")

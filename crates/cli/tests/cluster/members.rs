@@ -171,6 +171,7 @@ fn of_two_copies_of_one_disk_the_one_that_ran_first_stops() {
     cluster.resume(&[3]).unwrap();
     cluster.expect_to_end(&[3]);
     cluster.wait_until_ended(3).unwrap();
+    assert!(cluster.log(3).unwrap().contains("has taken its place"));
     assert!(is_open(&cluster, &firm));
 }
 
