@@ -34,7 +34,7 @@ pub(crate) enum Body {
     Group { stamp: rejoin::Stamp, reading: Reading, speech: Speech },
     /// Between replicas, about who has restarted and what its disk must hold. A member adds the build
     /// that it has voted with.
-    Rejoin(Box<rejoin::Hello>, Option<Build>),
+    Rejoin(Box<rejoin::Hello>, Option<Voter>),
     /// Between the replicas' archives.
     Archive(Bytes),
 
@@ -150,6 +150,14 @@ pub(crate) enum Vote {
     /// Only where a replica that runs this build has computed the same.
     IfSameAs(Build),
     Counts,
+}
+
+/// The build that a replica has voted with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Voter {
+    pub build: Build,
+    /// It has voted on no later batch.
+    pub through: BatchIndex,
 }
 
 /// What a leader tells a follower: what a majority agrees on.

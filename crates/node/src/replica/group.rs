@@ -7,9 +7,9 @@ use super::clock::Comparison;
 use crate::consensus::{Ballot, RaftMessage, Verb};
 use crate::context::Context;
 use crate::id::era_of;
-use crate::message::{Body, Reading, Speech};
+use crate::message::{Body, Reading, Speech, Voter};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
-use crate::{Build, NodeId, Position, Remark, Write, WriteId};
+use crate::{NodeId, Position, Remark, Write, WriteId};
 
 /// Election timeouts without a leader before a replica that has no kernel, or no vote, will stand. If its
 /// log is the longest, nobody else may be able to win, so it leads just long enough to pass that log on.
@@ -42,10 +42,12 @@ impl Replica {
         cx: &mut Context,
         from: NodeId,
         hello: &Hello,
-        voter: Option<Build>,
+        voter: Option<Voter>,
     ) {
         self.attendance.hear(cx, from);
-        self.votes.hear_peer(voter);
+        if let Some(voter) = voter {
+            self.votes.hear_peer(voter);
+        }
         if rejoin::is_source(&(from, hello.testimony.clone())) {
             self.sources.hear(cx, from);
         }
@@ -314,7 +316,10 @@ impl Replica {
         }
         let log = self.log_summary();
         while let Some((to, hello)) = self.rejoin.poll_hello(&log) {
-            let voter = self.votes.voter().filter(|_| !self.label.is_hollow && !self.is_left_out());
+            let voter = self
+                .votes
+                .voter(&self.consensus)
+                .filter(|_| !self.label.is_hollow && !self.is_left_out());
             cx.send(to, self.id, Body::Rejoin(Box::new(hello), voter));
         }
     }
@@ -325,6 +330,11 @@ impl Replica {
         let changes = self.consensus.advance(id);
         if changes.is_some() || self.label_changed || self.votes.needs_write() {
             let changes = changes.unwrap_or_default();
+            if !self.rejoin.is_caught_up()
+                && let Some(entry) = changes.entries.iter().find(|entry| !entry.batch.is_empty())
+            {
+                self.votes.lacked(entry.position.index);
+            }
             self.note_released();
             self.label.votes = self.votes.save_with(id);
             self.label.raft = self.consensus.memory();

@@ -45,9 +45,9 @@ impl SavedLog {
 
     /// Forgets which results a build has released, so that they may change. Says whether they were that build's.
     pub fn give_up_results_of(&mut self, build: Build) -> bool {
-        let label = self.label.as_deref().and_then(Label::decode);
-        let Some(label) = label.filter(|it| it.votes.are_of(build)) else { return false };
-        self.label = Some(Label { votes: SavedVotes::default(), ..label }.encode());
+        let Some(label) = self.label.as_deref().and_then(Label::decode) else { return false };
+        let Some(votes) = label.votes.without(build) else { return false };
+        self.label = Some(Label { votes, ..label }.encode());
         true
     }
 

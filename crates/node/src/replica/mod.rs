@@ -234,7 +234,7 @@ impl Replica {
         // First what is furthest along, for that is what clients wait for, and it makes room.
         self.count_votes(cx);
         self.pass_gate(cx);
-        if self.executor.has_kernel() {
+        if self.executor.has_kernel() && self.rejoin.is_caught_up() {
             self.votes.review(&self.gate, &self.consensus);
         }
 

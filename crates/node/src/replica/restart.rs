@@ -126,7 +126,7 @@ impl Replica {
 
     /// Why this replica does not serve, if it has run its whole log and waits for its results to be confirmed.
     pub(super) fn why_unconfirmed(&self) -> Option<String> {
-        let Vote::IfSameAs(earlier) = self.vote() else { return None };
+        let earlier = self.votes.earlier_build()?;
         let has_run_all = self.leader().is_some() && self.gate.ran() >= self.consensus.last().index;
         (self.executor.has_kernel() && has_run_all).then(|| {
             format!(

@@ -11,6 +11,8 @@
 //! - A clean stop or a halt saves the last vote. Any build that computes the same takes the earlier one's place.
 //!   So does one that catches up with a leader which has released a batch of its own term.
 //! - A replica that has lost its log assumes that it ran the build that its peers name.
+//! - A log that lacks batches at its start may be an old copy. Its last vote is dropped, and it may also have
+//!   run the build that its peers name.
 //!
 //! `journal/restarts-and-builds.md` has the other designs.
 
@@ -20,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::gate::Gate;
 use super::group::Mark;
 use crate::consensus::Consensus;
-use crate::message::Vote;
+use crate::message::{Vote, Voter};
 use crate::{Build, Position, WriteId};
 
 /// The part that is saved with every write.
@@ -30,6 +32,8 @@ pub struct SavedVotes {
     writer: Option<Build>,
     /// The build whose votes may be missing here.
     voter: Option<Build>,
+    /// Another such build, if this disk is an old copy.
+    possible_voter: Option<Build>,
     released: Option<Outcome>,
     /// If there is this, no later vote has counted.
     last_vote: Option<Outcome>,
@@ -57,14 +61,19 @@ pub struct Votes {
     dropped_at: BatchIndex,
     /// The log was lost, and `voter` is a guess.
     has_forgotten: bool,
+    /// Of the peers that have voted with another build than ours, the one whose votes may reach furthest.
+    other_voter: Option<Voter>,
     /// The process is about to end.
     is_closed: bool,
 }
 
 impl SavedVotes {
-    /// Whether they are those of this build.
-    pub fn are_of(&self, build: Build) -> bool {
-        self.voter == Some(build)
+    /// What is left without the votes of a build. Nothing if it has cast none.
+    pub fn without(self, build: Build) -> Option<Self> {
+        if self.voter == Some(build) {
+            return Some(Self { voter: self.possible_voter, ..Self::default() });
+        }
+        (self.possible_voter == Some(build)).then_some(Self { possible_voter: None, ..self })
     }
 
     /// Whether this build was the last to write.
@@ -83,6 +92,7 @@ impl Votes {
             leader: None,
             dropped_at: BatchIndex(0),
             has_forgotten,
+            other_voter: None,
             is_closed: false,
         }
     }
@@ -93,7 +103,11 @@ impl Votes {
         if !is_open || self.is_repeating(gate, log) {
             return Vote::Withheld;
         }
-        self.earlier_build().map_or(Vote::Counts, Vote::IfSameAs)
+        match self.earlier_builds() {
+            [None, None] => Vote::Counts,
+            [Some(one), Some(other)] if one != other => Vote::Withheld,
+            [Some(build), _] | [_, Some(build)] => Vote::IfSameAs(build),
+        }
     }
 
     /// Whether the kernel has yet to reach the last batch that this replica is known to have released.
@@ -101,14 +115,19 @@ impl Votes {
         self.saved.released.is_some_and(|it| it.entry.index > gate.ran() && it.is_in(log))
     }
 
-    /// The build whose votes may be missing from the disk.
-    pub fn voter(&self) -> Option<Build> {
-        self.saved.voter
+    /// What this replica tells its peers of its votes.
+    pub fn voter(&self, log: &Consensus) -> Option<Voter> {
+        let through = self.saved.last_vote.map_or(log.last().index, |it| it.entry.index);
+        Some(Voter { build: self.saved.voter?, through })
     }
 
-    /// The same, unless it is the one that runs.
+    /// A build whose votes may be missing from the disk, other than the one that runs.
     pub fn earlier_build(&self) -> Option<Build> {
-        self.saved.voter.filter(|&voter| voter != self.build)
+        self.earlier_builds().into_iter().flatten().next()
+    }
+
+    fn earlier_builds(&self) -> [Option<Build>; 2] {
+        [self.saved.voter, self.saved.possible_voter].map(|it| it.filter(|&it| it != self.build))
     }
 
     /// The released batch, among those run after `before`, that now has another hash.
@@ -130,9 +149,23 @@ impl Votes {
     }
 
     /// A peer names the build that it has voted with.
-    pub fn hear_peer(&mut self, voter: Option<Build>) {
+    pub fn hear_peer(&mut self, voter: Voter) {
         if self.has_forgotten && self.earlier_build().is_none() {
-            self.saved.voter = voter.or(self.saved.voter);
+            self.saved.voter = Some(voter.build);
+        }
+        if self.saved.voter != Some(voter.build)
+            && self.other_voter.is_none_or(|other| other.through < voter.through)
+        {
+            self.other_voter = Some(voter);
+        }
+    }
+
+    /// The log lacked this batch at its start. If the disk is an old copy, this replica may have voted on it.
+    pub fn lacked(&mut self, batch: BatchIndex) {
+        let other = self.other_voter.filter(|other| other.through >= batch);
+        self.saved.possible_voter = self.saved.possible_voter.or(other.map(|other| other.build));
+        if self.saved.last_vote.take().is_some() {
+            self.mark = Mark::Due;
         }
     }
 
@@ -144,6 +177,7 @@ impl Votes {
     }
 
     /// Compares what the kernel has computed with the earlier votes, if that is still open.
+    /// The log must have caught up, since only that shows whether it [lacked](Self::lacked) anything.
     pub fn review(&mut self, gate: &Gate, log: &Consensus) {
         if self.is_confirmed || self.is_closed {
             return;
@@ -159,6 +193,7 @@ impl Votes {
                 self.mark = Mark::Due;
             }
             (self.saved.voter, self.saved.last_vote) = (Some(self.build), None);
+            self.saved.possible_voter = None;
             (self.is_confirmed, self.has_forgotten) = (true, false);
         } else if self.saved.last_vote.take_if(is_void).is_some() {
             self.mark = Mark::Due;

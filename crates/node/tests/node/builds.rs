@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, Code, Hash, Key};
-use crank_node::{Build, Event, NodeId, Operation, ReplicaState, Reply, Stop};
+use crank_node::{Build, Event, NodeId, Operation, ReplicaState, Reply, SavedLog, Stop};
 use rand_core::{Rng, SeedableRng};
 
 use crate::group::{Group, NODES, OTHER_RULES, call};
@@ -282,4 +282,114 @@ fn no_order_of_calls_crashes_stops_and_builds_changes_a_released_hash() {
         mixed += u64::from(group.replies.iter().any(is_expired));
     }
     assert!(mixed > seeds / 20, "both sets of rules gave answers in only {mixed} runs");
+}
+
+/// Stops a node cleanly, copies its disk, and starts it again.
+fn back_up(group: &mut Group, node: NodeId) -> SavedLog {
+    stop(group, &[node]);
+    let copy = group.disks[&node].clone();
+    group.boot(node);
+    wait_until_serving(group, &NODES);
+    copy
+}
+
+#[test]
+fn a_backup_from_a_clean_stop_does_not_vote_as_if_that_stop_was_its_last() {
+    for quiet_ms in [0, 1500] {
+        let mut group = Group::start();
+        let backup = back_up(&mut group, NODES[1]);
+        stop(&mut group, &NODES[2..]);
+        assert_eq!(ask(&mut group, NODES[0]), Code::UnknownType);
+        let mut released = Released::default();
+        released.check(&group);
+        released.watch(&mut group, quiet_ms);
+        group.disks.insert(NODES[1], backup);
+        // The second start must remember what the first has found.
+        for _start in 0..2 {
+            start(&mut group, &NODES, OTHER_RULES);
+            released.watch(&mut group, 20_000);
+        }
+        start(&mut group, &NODES, OLD);
+        wait_until_serving(&mut group, &NODES);
+        released.check(&group);
+    }
+}
+
+/// Every disk is copied at a clean stop. Then the other rules answer a call.
+fn back_up_and_upgrade(group: &mut Group) -> (Released, BTreeMap<NodeId, SavedLog>) {
+    stop(group, &NODES);
+    let backups = group.disks.clone();
+    start(group, &NODES, OTHER_RULES);
+    wait_until_serving(group, &NODES);
+    assert_eq!(ask(group, NODES[0]), Code::KeyExpired);
+    let mut released = Released::default();
+    released.check(group);
+    (released, backups)
+}
+
+#[test]
+fn backups_from_before_an_upgrade_do_not_outvote_what_was_released_after_it() {
+    for quiet_ms in [0, 1500] {
+        let mut group = Group::start();
+        let (mut released, backups) = back_up_and_upgrade(&mut group);
+        released.watch(&mut group, quiet_ms);
+        group.disks.extend(backups.into_iter().take(2));
+        for _start in 0..2 {
+            start(&mut group, &NODES, OLD);
+            released.watch(&mut group, 20_000);
+        }
+        assert_all_say(&group, &NODES[..2], ReplicaState::CatchingUp, &OTHER_RULES.to_string());
+        // Only the operator knows which build served last.
+        for node in &NODES[..2] {
+            assert!(group.disks.get_mut(node).unwrap().give_up_results_of(OLD));
+        }
+        start(&mut group, &NODES, OTHER_RULES);
+        wait_until_serving(&mut group, &NODES);
+        released.check(&group);
+    }
+}
+
+#[test]
+fn a_build_that_halted_earlier_does_not_hold_up_a_replica_that_is_only_behind() {
+    let mut group = Group::start();
+    start(&mut group, &NODES[2..], OTHER_RULES);
+    wait_until_serving(&mut group, &NODES);
+    assert_eq!(ask(&mut group, NODES[0]), Code::UnknownType);
+    group.wait_until("it halts", |group| group.status(NODES[2]).state == ReplicaState::Halted);
+    group.kill(NODES[1]);
+    group.ask(NODES[0], telling_call(&group));
+    group.pass(Duration::from_millis(30));
+    start(&mut group, &NODES, OLD);
+    wait_until_serving(&mut group, &NODES);
+}
+
+#[test]
+#[should_panic(expected = "has changed")]
+fn backups_from_before_an_upgrade_that_was_taken_back_change_nothing() {
+    let mut group = Group::start();
+    group.checkpoints = Some(Default::default());
+    let (mut released, backups) = back_up_and_upgrade(&mut group);
+    stop(&mut group, &NODES);
+    start(&mut group, &NODES, OLD);
+    wait_until_serving(&mut group, &NODES);
+    group.disks.extend(backups.into_iter().take(2));
+    NODES[..2].iter().for_each(|&node| group.checkpoints.as_mut().unwrap().forget(node));
+    // The backups fetch the batches, and all restart before those have run.
+    group.loading = NODES[..2].to_vec();
+    start(&mut group, &NODES, OLD);
+    released.watch(&mut group, 3000);
+    group.loading.clear();
+    start(&mut group, &NODES, OLD);
+    released.watch(&mut group, 20_000);
+}
+
+#[test]
+fn a_backup_on_a_third_build_heeds_both_its_own_and_that_of_its_peers() {
+    let mut group = Group::start();
+    let (mut released, backups) = back_up_and_upgrade(&mut group);
+    group.disks.extend(backups.into_iter().take(2));
+    start(&mut group, &NODES[..2], SAME_RULES);
+    start(&mut group, &NODES[2..], OLD);
+    released.watch(&mut group, 20_000);
+    assert_all_say(&group, &NODES, ReplicaState::CatchingUp, "may have released");
 }

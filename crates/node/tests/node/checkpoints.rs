@@ -38,6 +38,10 @@ impl Checkpoints {
         sealed.insert(batch, records);
     }
 
+    pub fn forget(&mut self, node: NodeId) {
+        self.kept.remove(&node);
+    }
+
     pub fn keep(&mut self, node: NodeId, batch: BatchIndex) {
         self.kept.insert(node, (batch, self.sealed[&node][&batch].clone()));
     }
