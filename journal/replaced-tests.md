@@ -398,6 +398,8 @@ Read by an independent check.
 | Stand-ins for a node answer the client's probe | *As strict.* The scripted answers and the demands are the same |
 | Python's `a_call_is_refused_only_if_every_attempt_was` took a fresh call only for its first case | *It was looser, and no longer is.* A shared call is `unknown` once its key was read or one send was in doubt. Each of the four doubts now has a fresh call |
 | The node tests' group can stop nodes, keep checkpoints and run other builds | *As strict.* Older tests use none of these. A restart now drops the earlier process's late runs, as a real one does |
+| That group can also delay writes, for the tests of overload | *It only adds.* No older test sets a delay, and none has a changed limit or demand |
+| `compile_bombs` starts with the counter app, since Tidewater nearly overran the test's 8 s | *As strict about the bombs.* The module, both limits and the demands on the refusal and the log are the same. It no longer shows, in passing, that Tidewater compiles within those limits |
 
 ## The rule for awaits
 
