@@ -432,3 +432,22 @@ That check also changed `added_splits::but_it_destroys_one_that_has_always_been_
 Seven kernel tests and one of traces now give `accept_repeat`, as do both random operators. An independent check read this: *as strict*. No assertion changed, and with that flag the kernel does what it did before.
 The tests of a first attempt give no consent, so they also show that none is needed. `lost_tasks::nor_does_one_whose_first_attempt_has_only_asked_another_actor` keeps its demand, and adds the refusal.
 No random run meets the refusal.
+
+## The exact rule for undo
+
+These verdicts on 2dc38efe, a5fdfcee, 4261f908 and 8185b743 are those of an independent check, which read them. It did not run the simulator or the promises.
+
+| Change | Verdict |
+|---|---|
+| `lost_{doubts,together,traces,work}`, `backlogs`, `fetches` and `remedies` have the callee register each undo | *As strict.* The faults, waits and balances are the same. `remedies` no longer expects the undo of a stalled callee in its caller's list, since the caller never has it |
+| `lost_{batches,tasks,replies}` use a call that times out, or a join, in place of a one-way message with an undo | *As strict.* The task still waits for a late end across the loss. Their converted cases no longer send a one-way message |
+| `lost_books` expects 100 seats where it expected 110 | *As strict.* The old undo had no change. The hold must still be listed and ended |
+| `regrets` and `typescript` | *Stricter.* Cases that could either be right or stall must now fail cleanly, with exact amounts |
+| The tests of pairing in `undo`, and `bad_input::interludes`, are gone | *Rightly so.* Their handlers no longer build. `undo_property` demands the same of balances |
+| `rewrites` lets a row that is only migrated stall a failure, and drops the cases of reordered members and of a rollback | *Weaker, by design.* The kernel compares no rows. It had also dropped its only case that must still be `failed`, a row with the same bytes, which is back |
+| The ten reproductions, in `undo_cases` and `deliveries` | *As strict or stricter.* Most scripts demanded only that no money moves, and the tests name the outcome and the incidents. Three of them are `stalled`. `ts-undo-runs-out-of-fuel` keeps its 60 lines with a larger catalog, but runs on the tests' host and not on a cluster |
+| The simulator's sagas have new forms | *Stricter.* A script needs no pauses to count as one that must not stall. One with a one-way message may now stall, as the rule says |
+| The planted bug `undo-taken-for-wrong-call` gave way to `forgotten-undo-called-failed` | *Not the same kind.* Its code is gone, but no planted bug now sends an undo too often. `undo_property` catches such a bug |
+| The promises' teller and clerk, and promise D21 | *As strict.* The judges are unchanged, and each step must still be undone once. No undo there makes a call any more |
+| The cluster test's `regret` must now stall | *A different case.* It now has no undo. `a_saga_refunds_only_what_it_has_charged` still demands `failed` of a call that has one |
+| Twenty TypeScript undos may take 4 times the fuel of one, and not 2 | *As strict where it held.* `untouched` keeps 2. The 4 is for `looked`, which was an expected failure at 9. So that old bound is still not met, but the test fails if the fields are encoded again |

@@ -37,3 +37,24 @@ The options below were weighed by reasoning. Only the chosen design was built.
 **Tests.** `undo_cases` has the reproductions. `undo_property` generates handlers and runs each with a failure at every point. Each change adds its own power of four,
 so the sum of the balances shows an undo that was sent twice or without its change, also in a request that stalls.
 Its first version missed the planted bug `undo-lost-at-branch`, since few handlers ran at a branch. Now half begin by calling the nearest part of another ledger, and it finds that and `forgotten-undo-called-failed`.
+
+## An independent check
+
+It read the manual and the code, and found three faults. Each has a test that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| A reply that was held back for a failed migration handed its undos over at every delivery. A `failed` request sent one undo four times | The reopened call records that its undos were taken |
+| A step that named its undo and then declined without an error was refunded, in both languages. A `failed` request made 100 | The SDKs register an undo as its step ends, and only if the step changed a field or wrote a row. The kernel cannot decide that, since TypeScript stores its fields only as the crank ends |
+| Once callees had handed a task 4,096 undos, its own `undo_by` failed a request that would have succeeded | Undos that were received do not count against a handler's own |
+
+The property test had no statement for the second fault. Twelve more seeds now also decline, drop futures and pass the point of no return. After the fixes, 364 fresh seeds
+with those statements passed, 52 of them replayed through checkpoints too. Its first seed caught each of two planted bugs: a late reply that loses its undos,
+and a branch that keeps the home's undo beside its own. Destroy, quotas, calls to the outside and repairs were only read, and showed nothing.
+
+These limits remain:
+
+- An undo covers its whole step. If it reverses only one of the step's two changes, the request is `failed` and the other stays.
+- A step that stores the same row again, or removes an absent one, keeps its undo.
+- Undos that do not fit are dropped. The request stalls, but its incident does not list them.
+- If only the debit of a transfer has an undo, a caller's failure refunds it and leaves the credit. The request stalls, and the books are off until an operator acts.

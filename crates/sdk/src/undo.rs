@@ -4,14 +4,17 @@
 //! must know where a step ends only if a crank has several that write, so the usual crank says nothing.
 
 use std::cell::Cell;
+use std::mem::ManuallyDrop;
 
 use crate::call::Message;
 use crate::question::{Question, Tag};
 use crate::root;
 
 thread_local! {
-    /// Whether the kernel's current step has a write or an undo.
+    /// Whether the kernel's current step has a write.
     static IS_STEP_USED: Cell<bool> = const { Cell::new(false) };
+    /// The undos that the step under way has named.
+    static NAMED: Cell<ManuallyDrop<Vec<Message>>> = const { Cell::new(ManuallyDrop::new(Vec::new())) };
 }
 
 /// The bound of the forms of undo that were removed. Nothing implements it, so a use of one fails to build with this advice.
@@ -39,20 +42,37 @@ pub fn begin_step() {
     }
 }
 
+/// Registers the step's undos, unless it has written nothing that they could take back.
+#[inline(always)]
+pub fn end_step() {
+    let named = NAMED.take();
+    if !named.is_empty() {
+        tell_if_used(ManuallyDrop::into_inner(named));
+    }
+}
+
+#[inline(never)]
+fn tell_if_used(named: Vec<Message>) {
+    if IS_STEP_USED.get() {
+        named.into_iter().for_each(|undo| undo.tell(Tag::Undo));
+    }
+}
+
 /// The next crank begins with a new step.
 pub fn end_crank() {
     IS_STEP_USED.set(false);
 }
 
-/// Registers the undo of the step under way.
+/// Names an undo of the step under way.
 pub fn register(undo: Message) {
     assert!(
         root::is_lent(),
         "`undo_by` belongs with its change: inside a method that has `&mut self`, a constructor, \
          or the closure of `ctx.with`"
     );
-    IS_STEP_USED.set(true);
-    undo.tell(Tag::Undo);
+    let mut named = NAMED.take();
+    named.push(undo);
+    NAMED.set(named);
 }
 
 /// Makes changes that need no undo, or that register one for themselves alone.

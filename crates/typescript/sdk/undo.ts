@@ -4,7 +4,7 @@
 // The fields are stored once, as the crank ends, so `runtime/state.ts` is told where each callback begins and ends.
 
 import { Call, registerUndo } from "./call.ts";
-import { noteBare, noteCovered } from "./runtime/state.ts";
+import { changes, noteBare, noteCovered } from "./runtime/state.ts";
 import { Ask, begin, tell, waive } from "./runtime/wire.ts";
 
 let isInStep = false;
@@ -17,10 +17,12 @@ export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
   tell(begin(Ask.Step));
   isInStep = true;
   try {
+    const before = changes;
     const result = checkEnded(change());
-    // Only now, so that a callback which throws half way leaves no undo for all of it.
-    registerUndo(Ask.Undo, undo);
-    noteCovered(result);
+    // Only now, so that a callback which throws half way, or writes nothing, leaves no undo.
+    noteCovered(result, (hasChangedFields) => {
+      if (hasChangedFields || changes !== before) registerUndo(Ask.Undo, undo);
+    });
     return result;
   } finally {
     isInStep = false;

@@ -10,7 +10,7 @@ use crate::api::id::TaskId;
 use crate::apps::upgrade::unconverted;
 use crate::collections::encoding::decode_own;
 use crate::crank::Crank;
-use crate::crank::task::{OpenCall, Phase, Task, Wait};
+use crate::crank::task::{OpenCall, Phase, Purpose, Task, Wait};
 use crate::queue::message::{Body, CallName};
 
 impl Crank<'_> {
@@ -70,7 +70,8 @@ impl Crank<'_> {
         if let Some(failure) = unconverted(&run.end) {
             self.hold_back(actor, failure);
             task.early = early;
-            task.reopen(woken.unwrap_or(OpenCall::plain(ended, Wait::Reply)));
+            let call = OpenCall::plain(ended, Wait::Reply);
+            task.reopen(woken.unwrap_or(OpenCall { purpose: Purpose::HeldBack, ..call }));
             return Ok(());
         }
         self.conclude(task, run)

@@ -100,6 +100,8 @@ pub(crate) enum Purpose {
     EscrowChange,
     /// It asks the home for a hold.
     EscrowHold,
+    /// Its reply was held back and will be delivered again. The task has already taken that reply's undos.
+    HeldBack,
 }
 
 impl Wait {
@@ -130,7 +132,7 @@ impl Task {
     pub fn new(id: TaskId, message: Message, start: &Start<'_>, handle: Option<Handle>) -> Self {
         let Start { handover, origin, .. } = *start;
         let mut undos = Undos::default();
-        undos.receive(handover, Status::Due);
+        undos.receive(handover, Status::Received);
         Self {
             id,
             start: message,
@@ -201,7 +203,7 @@ impl Task {
 
     /// Whether so many more ids leave enough for the undo calls.
     pub fn has_ids_for(&self, count: usize) -> bool {
-        self.next_call as usize + count < u32::MAX as usize - 2 * TASK_CALLS_MAX
+        self.next_call as usize + count < u32::MAX as usize - 3 * TASK_CALLS_MAX
     }
 
     /// Who waits for each of its open calls.

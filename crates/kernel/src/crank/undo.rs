@@ -45,6 +45,8 @@ pub(crate) enum Status {
     UnheardChange(CallId),
     /// The same for a hold. Nobody could end that, so this is sent even if the handler succeeds.
     UnheardHold(CallId),
+    /// Another task has committed its change, and has handed it over.
+    Received,
 }
 
 impl Undo {
@@ -181,8 +183,12 @@ impl Undos {
     pub fn has_room_for(&self, more: &[Undo]) -> bool {
         // The change of a split actor must not need room that it would not need if the actor were whole.
         let count_max = TASK_CALLS_MAX * if more.iter().all(Undo::is_unheard) { 2 } else { 1 };
-        let bytes = || self.list.iter().chain(more).map(|undo| undo.message.len()).sum::<usize>();
-        self.list.len() + more.len() <= count_max && bytes() <= UNDO_BYTES_MAX
+        // A handler cannot see its callees' undos, so those must not make it fail for want of room for its own.
+        let is_received = |undo: &Undo| undo.status == Status::Received;
+        let counts_received = more.first().is_some_and(is_received);
+        let kept = self.list.iter().filter(|undo| counts_received || !is_received(undo));
+        let sizes = kept.chain(more).map(|undo| undo.message.len());
+        sizes.clone().count() <= count_max && sizes.sum::<usize>() <= UNDO_BYTES_MAX
     }
 
     /// Takes over from a crank that is being committed.
@@ -193,7 +199,7 @@ impl Undos {
                 Status::UnheardChange(call) | Status::UnheardHold(call) => {
                     crank.heard.binary_search(&call).is_err()
                 }
-                Status::Due | Status::AwaitsFetch(_) => true,
+                Status::Due | Status::Received | Status::AwaitsFetch(_) => true,
             });
         }
         self.list.append(&mut crank.list);
@@ -213,7 +219,8 @@ impl Undos {
             Verdict::Stalled(_) => return self.mark(),
         };
         match call.purpose {
-            Purpose::Plain => self.receive(handover, Status::Due),
+            Purpose::HeldBack => {}
+            Purpose::Plain => self.receive(handover, Status::Received),
             Purpose::EscrowChange => self.receive(handover, Status::UnheardChange(call.id)),
             Purpose::EscrowHold => self.receive(handover, Status::UnheardHold(call.id)),
             Purpose::UndoableFetch => {
@@ -232,7 +239,7 @@ impl Undos {
     pub fn receive(&mut self, handover: Handover<'_>, status: Status) {
         self.has_effects |= handover.has_effects;
         self.is_marked |= handover.is_marked;
-        if handover.undos.is_empty() || self.is_final && status == Status::Due {
+        if handover.undos.is_empty() || self.is_final && status == Status::Received {
             return;
         }
         let Ok(mut undos) = decode_own::<Vec<Undo>>(handover.undos) else { return self.mark() };
@@ -251,7 +258,8 @@ impl Undos {
         if self.list.is_empty() {
             return handover;
         }
-        let due = Vec::from_iter(self.list.extract_if(.., |undo| undo.status == Status::Due));
+        let is_due = |undo: &mut Undo| matches!(undo.status, Status::Due | Status::Received);
+        let due = Vec::from_iter(self.list.extract_if(.., is_due));
         handover.is_marked |= !self.list.is_empty();
         self.list.retain(Undo::is_for_unheard_hold);
         if let Some(buffer) = buffer {

@@ -20,6 +20,11 @@ fn touch(table: &str, change: u32) -> Fate {
 }
 
 #[test]
+fn a_row_that_is_written_back_in_the_same_bytes_is_no_change() {
+    touch("queues", 0).failure();
+}
+
+#[test]
 fn a_row_that_is_stored_anew_without_an_undo_makes_a_failure_stall() {
     for (table, change) in [("migrated", 0), ("migrated", 1), ("reordered", 1), ("queues", 1)] {
         touch(table, change).stall();

@@ -26,6 +26,7 @@ fn a_request_fails_only_if_each_change_was_undone_or_kept_and_otherwise_stalls()
     let places = ["field", "lid", "row"];
     let ways = [
         ("undone", Some(0.0)),
+        ("declined", Some(0.0)),
         ("kept", Some(1.0)),
         ("both", Some(2.0)),
         ("bare", None),

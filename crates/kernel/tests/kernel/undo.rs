@@ -258,3 +258,17 @@ fn undos_that_do_not_fit_a_reply_or_its_receiver_fail_no_request_but_make_a_fail
         assert_eq!(cluster.count(&b), before + 2);
     }
 }
+
+#[test]
+fn the_undos_of_callees_leave_room_for_a_handlers_own() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let most = vec![Call(b.clone(), vec![LargeUndos(4096, 0)]), Book(1), Sleep(1)];
+    let mut largest = vec![Call(b, vec![LargeUndos(1, 1_000_000)]); 16];
+    largest.extend([LargeUndos(1, 1_000_000), Book(1), Sleep(1)]);
+    for script in [most, largest] {
+        let before = cluster.count(&a);
+        cluster.tell(&a, &script);
+        cluster.perform(&a, &[script, vec![Refuse]].concat()).failure();
+        assert_eq!(cluster.count(&a), before + 1);
+    }
+}

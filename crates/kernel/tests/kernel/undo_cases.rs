@@ -79,6 +79,17 @@ fn a_charge_that_is_declined_in_a_join_is_not_refunded() {
 }
 
 #[test]
+fn a_step_that_names_its_undo_and_then_declines_is_not_refunded() {
+    for cash in [50, 1000] {
+        assert_eq!(attempt(&mut bank(cash, false), "try_charge"), CLEAN, "{cash}");
+    }
+    // A new actor is stored even if its step has changed nothing.
+    let mut cluster = bank(0, false);
+    assert_eq!(attempt(&mut cluster, "try_charge_of_nobody"), CLEAN);
+    assert_eq!(cluster.view::<i64>("wallet/new", "cash", &()), 0);
+}
+
+#[test]
 fn a_fee_of_zero_does_not_stall_a_failure() {
     assert_eq!(attempt(&mut bank(1000, false), "no_fee_then_charge"), CLEAN);
 }

@@ -12,7 +12,9 @@ use crate::cluster::Cluster;
 use crate::fate::Fate;
 use crate::network::Weather::{Calm, Stormy};
 
-const SEEDS: u64 = 40;
+const SEEDS: u64 = 52;
+/// The seeds from this one on also draw unusual statements.
+const USUAL_SEEDS: u64 = 40;
 const LEDGERS: usize = 3;
 /// An escrow change also moves a multiple of this, which is above all the powers of four.
 const UNIT: i64 = 1 << 48;
@@ -27,6 +29,8 @@ struct Generator<'a> {
     ledgers: &'a [String; LEDGERS],
     /// A careful author gives each change an undo, answers with no call open, and does nothing while a hold is open.
     is_careful: bool,
+    /// Whether it also drops futures, passes the point of no return, and declines after naming an undo.
+    is_unusual: bool,
     statements_left: u32,
     /// The sum of the powers of four so far.
     changes: i64,
@@ -61,6 +65,16 @@ impl Generator<'_> {
 
     fn statement(&mut self, depth: u32, may_be_branch: bool) -> Op {
         let is_sound = self.is_careful || self.random.random_bool(0.7);
+        if self.is_unusual && self.random.random_bool(0.2) {
+            match self.random.random_range(0..4) {
+                0 if !is_sound => return Op::NoReturn,
+                1 | 2 if !self.is_careful => {
+                    return Op::Abandon(self.block(depth + 1, may_be_branch));
+                }
+                _ if !may_be_branch => return Op::Decline(self.change()),
+                _ => {}
+            }
+        }
         // A branch has no fields or rows.
         let kinds = if may_be_branch { 2 } else { 0 }..if depth < 3 { 17 } else { 8 };
         match self.random.random_range(kinds) {
@@ -172,6 +186,7 @@ fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
                 random: StdRng::seed_from_u64(seed),
                 ledgers: &ledgers,
                 is_careful: seed % 3 == 0,
+                is_unusual: seed >= USUAL_SEEDS,
                 statements_left: 16,
                 changes: 0,
                 points: 0,

@@ -149,14 +149,24 @@ export function noteBare(): void {
   if (standing === Standing.Live && takeChange()) hasBareChange = true;
 }
 
-/** Whatever has changed has an undo, or needs none. In a constructor, that is the actor that was just `made`. */
-export function noteCovered(made?: unknown): void {
-  if (self === undefined && made instanceof scene.type.class) {
+/**
+ * Whatever has changed needs no undo, or gets one from `register`, which may throw. In a constructor, the change is the actor
+ * that was just `made`.
+ */
+export function noteCovered(made?: unknown, register?: (isChanged: boolean) => void): void {
+  const isMade = self === undefined && made instanceof scene.type.class;
+  if (isMade) {
     hasChanged((fields = made));
-    hasCoveredChange = isShared = true;
-  } else if (standing === Standing.Live && takeChange()) {
-    hasCoveredChange = true;
+    isShared = true;
   }
+  const isChanged = isMade || (standing === Standing.Live && takeChange());
+  try {
+    register?.(isChanged);
+  } catch (error) {
+    hasBareChange ||= isChanged;
+    throw error;
+  }
+  hasCoveredChange ||= isChanged;
 }
 
 /** Whether the fields have changed since this last looked. The stored bytes cannot tell, since other code may have written them. */

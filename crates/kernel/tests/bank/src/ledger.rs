@@ -1,5 +1,7 @@
 //! An actor that runs generated handlers. It keeps money in a field, in a row and in its escrow.
 
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use crankworks::{Answer, Call, Context, Map, Result, bail, join_all};
@@ -54,6 +56,12 @@ pub enum Op {
     Send(Target, Vec<Op>),
     /// Run several lists side by side in this task.
     Join(Vec<Vec<Op>>),
+    /// Start some statements, and drop them at their first wait.
+    Abandon(Vec<Op>),
+    /// Pass the point of no return.
+    NoReturn,
+    /// Name the undo of an addition to the field, and add nothing.
+    Decline(i64),
     /// Sleep for so many milliseconds.
     Sleep(u64),
     /// Emit an event that may stay after a failure.
@@ -161,6 +169,14 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
         Op::Join(parts) => {
             let ends = join_all(parts.into_iter().map(|ops| run_all(ctx, ops))).await;
             ends.into_iter().collect::<Result<()>>()?;
+        }
+        Op::Abandon(ops) => {
+            let mut work = Box::pin(run_all(ctx, ops));
+            poll_fn(|waker| Poll::Ready(_ = work.as_mut().poll(waker))).await;
+        }
+        Op::NoReturn => ctx.point_of_no_return(),
+        Op::Decline(amount) => {
+            ctx.with(|_| ctx.undo_by(ctx.me().add_to_field((-amount, false))))?
         }
         Op::Sleep(duration_ms) => ctx.sleep(ms(duration_ms)).await,
         Op::Note => ctx.keep_on_failure(|| ctx.emit("note", &())),

@@ -72,6 +72,8 @@ impl Shop {
                 let (small, large) = join(wallet.charge(1), wallet.charge(100)).await;
                 small.and(large)?;
             }
+            "try_charge" => _ = wallet.try_charge(100).await?,
+            "try_charge_of_nobody" => _ = ctx.actor::<Wallet>("new").try_charge(100).await?,
             "no_fee_then_charge" => {
                 wallet.charge(0).await?;
                 wallet.charge(100).await?;

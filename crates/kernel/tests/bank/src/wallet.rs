@@ -41,6 +41,12 @@ impl Wallet {
         self.charge_for_good(amount)
     }
 
+    /// Succeeds even if the charge is declined, which by then has named its undo.
+    #[internal(Shop)]
+    fn try_charge(&mut self, ctx: Context<Self>, amount: i64) -> bool {
+        self.charge(ctx, amount).is_ok()
+    }
+
     #[public]
     fn charge_for_good(&mut self, amount: i64) -> Result<()> {
         ensure!(self.cash >= amount, "declined");
@@ -106,11 +112,13 @@ impl Wallet {
 
     #[public]
     fn undo_at_another(&mut self, ctx: Context<Self>) {
+        self.cash -= 1;
         ctx.undo_by(ctx.actor::<Wallet>("other").refund(1));
     }
 
     #[public]
     fn undo_by_a_forbidden_method(&mut self, ctx: Context<Self>) {
+        self.points -= 1;
         ctx.undo_by(ctx.me().award());
     }
 

@@ -239,6 +239,10 @@ impl Puppet {
             Step::Book(amount) => Self::act(ctx, Step::Undoable(amount, vec![Step::Add(-amount)]))?,
             Step::Undoable(amount, undo) => ctx.with(|me| {
                 me.count += amount;
+                if amount == 0 {
+                    // A step keeps its undo only if it writes. No script has this row.
+                    me.rows.remove(&(u64::MAX - 7));
+                }
                 ctx.undo_by(ctx.me().perform(undo));
             })?,
             Step::LargeUndos(count, bytes) => {

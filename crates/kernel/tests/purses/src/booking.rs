@@ -47,7 +47,8 @@ macro_rules! version {
                 #[public]
                 #[overlapping]
                 async fn regret(ctx: Context<Self>) -> Result<()> {
-                    ctx.with(|_| {
+                    ctx.with(|purse| {
+                        purse.$map.remove(&0);
                         ($cancelled == 0).then(|| ctx.undo_by(ctx.me().linger(0)));
                     })?;
                     ctx.yield_now().await;

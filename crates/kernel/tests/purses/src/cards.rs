@@ -62,8 +62,9 @@ pub mod old {
                 "send" => other.receive(take()?).send(),
                 "return" => return take().map(Some),
                 "undo" => {
-                    let card = take()?;
-                    ctx.with(|_| ctx.undo_by(ctx.me().receive(card)))?;
+                    ctx.with(|it| {
+                        ctx.undo_by(ctx.me().receive(it.cards.take(&0).unwrap_or_default()));
+                    })?;
                     ctx.yield_now().await;
                 }
                 "wait and call" => {

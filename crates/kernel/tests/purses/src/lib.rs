@@ -120,6 +120,20 @@ macro_rules! purse {
                 Ok([ctx.with(|purse| purse.add(-2))?, one?, other?].concat())
             }
 
+            /// Has another purse add a coin with an undo, and then fails.
+            #[public]
+            #[overlapping]
+            async fn give_and_fail(ctx: Context<Self>, to: String) -> Result<()> {
+                ctx.actor::<Purse>(&to).add_undoable(1).await?;
+                crankworks::bail!("no, after all")
+            }
+
+            #[internal]
+            fn add_undoable(&mut self, ctx: Context<Self>, coins: i64) {
+                self.deposit(coins);
+                ctx.undo_by(ctx.me().add(-coins));
+            }
+
             /// The coins in the purse and in its pockets, and the deposits that each has counted.
             #[view]
             fn summary(&self) -> [i64; 4] {

@@ -7,12 +7,12 @@ const awaits = async (number: number) => void (await note(number));
 const returns = async (number: number) => note(number);
 const sends = async (number: number) => note(number).send();
 
-async function guarded(number: number): Promise<void> {
-  ctx.undoBy(ctx.me(Post).note(number), () => {});
+async function guarded(post: Post, number: number): Promise<void> {
+  ctx.undoBy(ctx.me(Post).note(number), () => post.steps++);
   await note(number + 1);
 }
 
-const WAYS: Record<string, () => unknown> = {
+const WAYS: Record<string, (post: Post) => unknown> = {
   awaitThenSend: () => [awaits(1), sends(2), returns(3), sends(4)],
   allThenSend: () => [Promise.all([note(1), note(2)]), sends(3)],
   mixed: () => Promise.all([note(1), awaits(2), note(3), sends(4), note(5).catch(() => {}), note(6)]),
@@ -34,8 +34,8 @@ const WAYS: Record<string, () => unknown> = {
     const [fourth, third, second, first] = [4, 3, 2, 1].map(note);
     return [first.send(), second.send(), Promise.all([third, fourth])];
   },
-  undone: () => Promise.all([guarded(1), guarded(3), note(5)]),
-  overtaken: () => Promise.all([note(1), sends(2), guarded(3)]),
+  undone: (post) => Promise.all([guarded(post, 1), guarded(post, 3), note(5)]),
+  overtaken: (post) => Promise.all([note(1), sends(2), guarded(post, 3)]),
 };
 
 class Basket {
@@ -65,10 +65,12 @@ const BODIES: Record<string, () => unknown> = {
 
 @actor
 export class Post {
+  steps = 0;
+
   @internal note(_number: number): void {}
 
   @method @overlapping async count(way: string): Promise<void> {
-    await WAYS[way]();
+    await WAYS[way](this);
   }
 
   @method @overlapping async put(body: string): Promise<void> {

@@ -24,6 +24,7 @@ export class Jar {
       if (how === "bare") add();
       if (how === "back") add(-1);
       if (how === "undone") undoable(place, add);
+      if (how === "declined") undoable(place, () => this.total() > 100 && add());
       if (how === "kept") ctx.keepOnFailure(add);
       if (how === "both") ctx.keepOnFailure(() => [add(), undoable(place, add), add()]);
       if (how === "half") swallow(() => undoable(place, () => [add(), ctx.keepOnFailure(() => {}), JSON.parse("")]));
