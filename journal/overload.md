@@ -64,7 +64,7 @@ finished each batch, so none counted as behind, and each took 320 more requests.
 | A batch takes only as many requests as the last one says can be run in 150 ms | `replica/leader/credits.rs` |
 | A request is refused if it would wait over 400 ms at the queue's pace. This replaces two limits on the queue's age | `replica/serve.rs` |
 | A call to a leader on the door's own node is not sent again on silence | `door.rs` |
-| A call is not logged after its door's deadline, as already held for commands | `date.rs` |
+| A call is not logged after its door's deadline, as already held for commands. **Removed again: see below** | `date.rs` |
 | A busy leader waits longer before it probes a stream | `replica/streams.rs` |
 | A leader does not give way to followers whose kernels it waits for | `replica/leader/succession.rs` |
 
@@ -81,6 +81,9 @@ They were measured only together: quick builds on a quiet machine of 32 cores, o
 | `small-cold-start`: slow seconds; given up | 6; 0, at 18,513 a second | 8; 848, at 21,385 |
 
 **What failed.** A target of 40 ms made batches so small that saturation fell from 9,200 to 5,000 a second on the crowded machine. With 150 ms it was 10,600.
+
+Dropping calls at their deadline failed the simulator's story `suspended_leader`. The deadline was reckoned in the kernel's time, and a node that woke a minute behind
+had a fresh call refused as late. That rule was removed with its test, after the figures above were taken. A second try should measure the wait on the leader's steady clock.
 
 **What it costs.** A client that keeps a saturated cluster full now gets a few 429s: 323 in 8 s with 8,192 in flight, against none.
 

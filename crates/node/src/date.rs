@@ -51,15 +51,12 @@ impl Date {
 
     /// Whether a batch with this time may carry the input.
     ///
-    /// A copy must reach the log while the key of the original is kept. Any input must also reach it
-    /// while its door still waits. After that an operator goes on to other commands, and a call would run for nobody.
+    /// A copy must reach the log while the key of the original is kept. A command must also reach it
+    /// while its door still waits, since the operator goes on to other commands after that.
     pub fn allows(self, input: &Input, time: Time, key_window_ms: u64) -> bool {
         let delay_ms = delay_max_ms(key_window_ms);
         let (Time(from), span_ms) = match input {
-            Input::Request(_) => {
-                let age_ms = self.taken.0.saturating_sub(self.given.0);
-                (self.given, delay_ms.min(age_ms.saturating_add(self.patience_ms)))
-            }
+            Input::Request(_) => (self.given, delay_ms),
             // It may be a deploy's last step, given long ago. The kernel checks that nothing overtook it.
             Input::Directive(_) => (self.taken, delay_ms.min(self.patience_ms)),
             _ => (self.taken, self.patience_ms),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crank_kernel::{ActorId, Code, Key};
-use crank_node::{Event, Limits, Operation, Remark, Reply, Ticket};
+use crank_node::{Limits, Operation, Remark, Reply};
 
 use crate::group::{Group, KERNEL, NODES, call};
 use crate::views::{NOTHING, with_puppets};
@@ -38,22 +38,6 @@ fn calls_that_wait_at_their_leaders_own_node_are_not_sent_again() {
     group.wait_until("all have ended", |group| group.replies.len() == 300);
     assert!(!group.remarks.iter().any(|(_, it)| matches!(it, Remark::ForwardedAgain)));
     assert!(group.replies.iter().all(|it| matches!(it, Reply::Finished(_))));
-}
-
-#[test]
-fn a_call_is_not_run_if_its_deadline_passes_in_the_queue() {
-    let mut group = slow_group();
-    ask(&mut group, 0..60);
-    let (ticket, operation, patience) = (Ticket(u64::MAX), perform(60), STEP * 20);
-    let late = Event::Client { ticket, kernel: KERNEL, operation, age: Duration::ZERO, patience };
-    group.post(NODES[0], late);
-    group.pass(STEP * 200);
-
-    // Had it run, its key would be taken.
-    let Operation::Call(mut other, until) = perform(60) else { unreachable!() };
-    other.argument = b"\x81\x66Caller"[..].into();
-    let reply = group.perform(NODES[0], Operation::Call(other, until));
-    assert!(matches!(reply, Reply::Finished(_)), "{reply:?}");
 }
 
 #[test]
