@@ -37,6 +37,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [dead-letter-pushed-out](dead-letter-pushed-out.md): Others' failures pushed a dead letter out.
 - [dead-plus-restart](dead-plus-restart.md): With one machine dead, a restart of another kept a kernel shut.
 - [deep-frames-stop-kernel](deep-frames-stop-kernel.md): A recursion overflowed the native stack, and every replica halted.
+- [demoted-member-says-serving](demoted-member-says-serving.md): A member that came back said `serving` before it knew of its demotion.
 - [deposit-half-made](deposit-half-made.md): In Rust, a deposit that failed had added some of its amounts.
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.

@@ -181,6 +181,8 @@ pub(crate) struct Verdict {
     pub blocked: Option<Obstacle>,
     /// The leader has had no testimony from this follower for long.
     pub is_unheard: bool,
+    /// The follower is demoted, or its promotion is not yet committed. Its own log may not show that yet.
+    pub is_demoted: bool,
     /// The last [revocation](crate::revocations) that every door must know of.
     pub revocation: u64,
     /// The leader wants a testimony, even one with no news.

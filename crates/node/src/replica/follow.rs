@@ -32,6 +32,7 @@ impl Replica {
             self.archived = verdict.archived;
             self.blocked = verdict.blocked;
             self.is_unheard = verdict.is_unheard;
+            self.may_be_demoted = verdict.is_demoted;
             self.demanded_revocation = verdict.revocation;
             self.leader_released = verdict.leading.map(|_| verdict.released);
             if let Some(time) = verdict.time {
@@ -121,10 +122,14 @@ impl Replica {
         Some(self.office.vacancy(cx)).filter(|it| is_member && *it > cx.config.timing.heartbeat * 2)
     }
 
+    pub(super) fn has_long_heard_no_leader(&self, cx: &Context) -> bool {
+        self.lead.is_none()
+            && self.office.silence(cx) > cx.config.timing.election * OUT_OF_TOUCH_AFTER
+    }
+
     /// Why its group cannot count on this replica, and what mends that. Whatever it was last told is then out of date.
     pub(super) fn out_of_touch(&self, cx: &Context) -> Option<String> {
-        let is_silent = self.office.silence(cx) > cx.config.timing.election * OUT_OF_TOUCH_AFTER;
-        if self.lead.is_none() && is_silent {
+        if self.has_long_heard_no_leader(cx) {
             let remedy = "; start the replicas that are down, or mend the links to them";
             Some(self.why_leaderless() + if self.members.demoted.is_none() { remedy } else { "" })
         } else if self.attendance.has_just_woken(cx)

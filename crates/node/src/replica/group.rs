@@ -207,6 +207,7 @@ impl Replica {
         if self.consensus.leads() && self.lead.is_none() {
             self.take_office(cx);
         } else if from_leader && self.consensus.leader() == Some(from) {
+            self.may_be_demoted |= self.has_long_heard_no_leader(cx);
             self.office.heard(cx, from);
             self.rejoin.led();
             self.sources.led();

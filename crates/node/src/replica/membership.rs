@@ -156,8 +156,12 @@ impl Replica {
 
     /// False from its demotion until its promotion is complete. Until then the group cannot spare another member.
     pub(super) fn has_its_vote(&self) -> bool {
-        let me = self.consensus.me();
-        [&self.members, self.committed_members()].iter().all(|it| it.demoted != Some(me))
+        !self.may_be_demoted && !self.is_demoted(self.consensus.me())
+    }
+
+    /// Whether this replica's log shows a member as demoted, or its promotion as not yet committed.
+    pub(super) fn is_demoted(&self, node: NodeId) -> bool {
+        [&self.members, self.committed_members()].iter().any(|it| it.demoted == Some(node))
     }
 
     pub(super) fn why_leaderless(&self) -> String {

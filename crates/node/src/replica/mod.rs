@@ -141,6 +141,8 @@ pub struct Replica {
     blocked: Option<Obstacle>,
     /// Whether the leader last said that it does not hear this replica.
     is_unheard: bool,
+    /// It has been out of touch or was called demoted, and no leader has since said that it has its vote.
+    may_be_demoted: bool,
     /// The last revocation that the leader has said every door must know of.
     demanded_revocation: u64,
     /// Whether there is news for the leader, and whether it has called the roll.
@@ -205,6 +207,7 @@ impl Replica {
             leader_released: None,
             blocked: None,
             is_unheard: false,
+            may_be_demoted: false,
             demanded_revocation: 0,
             owes_testimony: false,
             called: false,

@@ -103,6 +103,7 @@ impl Replica {
         self.rejoin.led();
         self.sources.led();
         self.is_unheard = false;
+        self.may_be_demoted = false;
         self.lead = Some(Lead {
             term,
             first,
@@ -451,6 +452,7 @@ impl Replica {
                 is_unheard: silence > cx.config.timing.election * OUT_OF_TOUCH_AFTER,
                 checkpoint: lead.jury.agreed_among(&juror.said.sealed),
                 hashes: lead.jury.hashes_for(peer, &self.gate, through),
+                is_demoted: self.is_demoted(peer),
                 leading: self.leading(),
                 released: self.gate.released(),
                 committed: self.consensus.last_committed(),
