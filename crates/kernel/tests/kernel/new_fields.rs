@@ -199,6 +199,30 @@ fn old_code_that_changes_no_field_does_not_overwrite_the_root_value() {
     cluster.assert_replays(1);
 }
 
+/// The versions are those of `purses/src/limits.rs`.
+fn assert_a_limit_stays_as_it_was_set([old, new]: [Vec<u8>; 2]) {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&old).unwrap();
+    cluster.call(PURSE, "add", &100).bytes();
+    cluster.deploy(&new).unwrap();
+    cluster.call(PURSE, "cap", &100).bytes();
+    assert_eq!(cluster.direct(0, Command::Activate { module: Hash::of(&old) }), Fate::Done);
+    cluster.call(PURSE, "add", &900).bytes();
+    assert_eq!(cluster.direct(0, Command::Activate { module: Hash::of(&new) }), Fate::Done);
+    assert_eq!(cluster.view::<u64>(PURSE, "allowance", &()), 100);
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn a_field_that_is_set_to_the_value_that_up_derives_is_stored() {
+    assert_a_limit_stays_as_it_was_set(b"OP".map(|version| build(version, 0)));
+}
+
+#[test]
+fn a_field_that_is_set_to_the_value_that_up_derives_is_stored_in_typescript() {
+    assert_a_limit_stays_as_it_was_set(["limits/old", "limits/new"].map(build_project));
+}
+
 /// Each of the two migrations adds three digits, and one of them allows removal.
 #[test]
 fn each_migration_of_a_chain_answers_for_its_own_fields() {

@@ -8,6 +8,7 @@ mod escrowed;
 mod fees;
 mod first;
 mod hidden;
+mod limits;
 mod others;
 mod pages;
 mod savings;
@@ -57,6 +58,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'L' => ("migrated", Registered::of::<savings::migrated::Purse>()),
         b'M' => ("first_allows", Registered::of::<savings::first_allows::Purse>()),
         b'N' => ("second_allows", Registered::of::<savings::second_allows::Purse>()),
+        b'O' => ("unlimited", Registered::of::<limits::old::Purse>()),
+        b'P' => ("limited", Registered::of::<limits::new::Purse>()),
         b'S' => ("whole", Registered::of::<escrowed::whole::Purse>()),
         b'T' => ("splitting", Registered::of::<escrowed::splitting::Purse>()),
         b'a' => ("plain", Registered::of::<fees::plain::Purse>()),
