@@ -14,7 +14,6 @@ use crate::checkpoint::chain::Link;
 use crate::collections::encoding::{Word, decode_own};
 use crate::crank::Crank;
 use crate::crank::effects::Effects;
-use crate::crank::isolation::{self, Isolation};
 use crate::crank::reader::{Halt, run_guest};
 use crate::crank::task::{Due, Phase, Task, Wait};
 use crate::crank::writer::Writer;
@@ -120,8 +119,8 @@ impl Crank<'_> {
         };
         self.account(task);
         self.commit_writes()?;
-        let access = &self.work.effects.access;
-        isolation::commit(&mut self.state.tasks, run.name, access, &mut task.isolation);
+        let counters = self.state.tasks.write_counters();
+        counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
         if self.trace.is_some() {
             self.note_cancelled_timers();
         }
@@ -297,11 +296,6 @@ impl Writer<'_, '_> {
         cause: Cause<'_>,
         image: Option<&Image>,
     ) -> Result<Result<Option<Image>, Failure>, Fault> {
-        if self.task.isolation != Isolation::Unwatched
-            && let Some(conflict) = isolation::check_callers(&mut self)?
-        {
-            return Ok(Err(conflict));
-        }
         let Self { program, actor, name, .. } = self;
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(&mut self.crank.work.entry, cause, &mut self.crank.fuel)?;

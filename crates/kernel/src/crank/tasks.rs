@@ -11,7 +11,7 @@ use crate::admission::usage::{Account, Usage};
 use crate::api::id::TaskId;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::table::HashedTable;
-use crate::crank::isolation::{Isolation, WriteCounters};
+use crate::crank::isolation::WriteCounters;
 use crate::crank::task::{Phase, Task};
 use crate::queue::message::{Body, Message, Waiter};
 use crate::{Fault, Hash};
@@ -40,8 +40,7 @@ impl Tasks {
 
     pub fn insert(&mut self, mut task: Arc<Task>) {
         if let Some(actor) = watched_by(&task) {
-            Arc::make_mut(&mut task).isolation =
-                self.write_counters.begin_wait(actor, task.isolation);
+            Arc::make_mut(&mut task).isolation = self.write_counters.begin_wait(actor);
         }
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
@@ -62,19 +61,7 @@ impl Tasks {
         Some(task)
     }
 
-    /// Replaces one watch of a waiting task by another.
-    pub fn set_watch(&mut self, id: TaskId, watch: Isolation) {
-        let mut task = self.table.remove(&id).expect("a watcher waits");
-        assert!(task.isolation.is_watching() && watch.is_watching(), "watchers are counted");
-        Arc::make_mut(&mut task).isolation = watch;
-        self.table.insert(&id, task);
-    }
-
-    pub fn write_counters(&self) -> &WriteCounters {
-        &self.write_counters
-    }
-
-    pub fn write_counters_mut(&mut self) -> &mut WriteCounters {
+    pub fn write_counters(&mut self) -> &mut WriteCounters {
         &mut self.write_counters
     }
 

@@ -13,7 +13,7 @@ use crate::apps::shape::Lens;
 use crate::collections::encoding::{append, decode_own, encode};
 use crate::collections::stored::Stored;
 use crate::crank::Crank;
-use crate::crank::isolation::{self, ESCROW_MAPS};
+use crate::crank::isolation::{self, ESCROW_MAPS, Isolation};
 use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
 use crate::crank::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::crank::undo::{Status, Undo};
@@ -151,7 +151,7 @@ impl Answers for Writer<'_, '_> {
                 return Ok(0);
             }
             Ask::Locate(actor) => append(answer, &self.locate(actor)?),
-            Ask::Watch => append(answer, &self.task.isolation.is_overtaken()),
+            Ask::Watch => append(answer, &(self.task.isolation == Isolation::Overtaken)),
             Ask::CheckConflict => return Ok(0),
             Ask::Kernels => append(answer, &self.crank.state.mail.slots.kernels),
             Ask::Forward(envelope) => {

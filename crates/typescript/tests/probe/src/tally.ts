@@ -97,14 +97,6 @@ export class Tally {
     this.rows.set("a", 10);
   }
 
-  @method @isolated async deposit(amount: number): Promise<void> {
-    await ctx.me(Tally).set(this.count + amount);
-  }
-
-  @method set(count: number): void {
-    this.count = count;
-  }
-
   @method earn(): void {
     ctx.escrow.deposit({ cash: this.count + 1 });
   }
