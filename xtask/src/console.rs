@@ -46,8 +46,8 @@ pub fn lint() -> Result<()> {
     run(&mut npm(FOLDER, &["run", "--silent", "lint"]))
 }
 
-/// Runs its tests, on the programs in `target/debug`.
-pub fn test() -> Result<()> {
+/// Installs a browser for its tests, unless there is one.
+pub fn install_browser() -> Result<()> {
     let runs = |browser: &&str| read(&mut command(browser, &["--version"])).is_ok();
     if std::env::var_os("CHROMIUM").is_none() && !BROWSERS.iter().any(runs) {
         let packages =
@@ -60,5 +60,10 @@ pub fn test() -> Result<()> {
                 "the console's tests need Chromium: install it, or give its path in CHROMIUM",
             )?;
     }
+    Ok(())
+}
+
+/// Runs its tests, on the programs in `target/debug`.
+pub fn test() -> Result<()> {
     run(&mut npm(FOLDER, &["test", "--silent"]))
 }

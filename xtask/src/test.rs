@@ -1,16 +1,22 @@
-//! `cargo xtask test`: everything that CI runs, cheapest first.
+//! `cargo xtask test`: everything that CI runs.
 //!
-//! All of it uses the `dev` profile and the whole workspace's features, so that each dependency is
-//! compiled once.
+//! It first lints and builds, and then tests. No step keeps many cores busy for long, so the steps of
+//! each half run side by side. All use the `dev` profile and the whole workspace's features, so that
+//! each dependency is compiled once.
 
+use std::process::Command;
 use std::thread::{self, available_parallelism};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use crank_forge::{APPS_ARE_BUILT, Toolchain};
 
-use crate::shell::{cargo, command, read, run};
+use crate::shell::{cargo, command, read, root, run};
 
 /// What a test that starts a cluster is counted as. `.config/nextest.toml` says the same.
-const CORES_PER_CLUSTER: usize = 4;
+const CORES_PER_CLUSTER: usize = 3;
+
+/// With fewer cores, the suites run one after another, so that no cluster is starved.
+const CORES_FOR_ALL_SUITES: usize = 24;
 
 const EVERYTHING: [&str; 2] = ["--workspace", "--locked"];
 
@@ -27,30 +33,32 @@ impl Options {
     pub fn run(self) -> Result<()> {
         install("fmt", "rustfmt")?;
         install("clippy", "clippy")?;
+        // The server embeds the console, so that comes before anything that compiles the server.
+        side_by_side([check_format, crate::console::build])?;
         if self.lints_only {
-            return lint();
+            return side_by_side([lint_rust, lint_scripts]);
         }
-        // The apps are built one by one, each on one core, so the rest is made ready meanwhile.
-        thread::scope(|scope| {
-            let apps = scope.spawn(build_apps);
-            let rest = lint().and_then(|()| prepare_tests());
-            rest.and(apps.join().expect("building an app does not panic"))
-        })?;
-        run_tests()?;
-        let bench_tests = ["-B", "-m", "unittest", "discover", "tests"];
-        run(command("python3", &bench_tests).current_dir(crate::shell::root().join("bench")))?;
-        check_promises()?;
-        crate::console::test()
+        side_by_side([
+            build_tests,
+            build_apps,
+            lint_rust,
+            lint_scripts,
+            check_dependencies,
+            install_programs,
+        ])?;
+        test()
     }
 }
 
-fn lint() -> Result<()> {
-    run(&mut cargo(&["fmt", "--all", "--check"]))?;
-    crate::scripts::lint()?;
-    crate::console::lint()?;
-    crate::console::build()?;
-    let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
-    run(clippy.args(EVERYTHING).args(["--", "-D", "warnings"]))
+/// Runs every step to its end, each on its own thread, and reports all that failed.
+fn side_by_side(steps: impl IntoIterator<Item: FnOnce() -> Result<()> + Send>) -> Result<()> {
+    let failures: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = steps.into_iter().map(|step| scope.spawn(step)).collect();
+        let results = threads.into_iter().map(|it| it.join().expect("a step does not panic"));
+        results.filter_map(Result::err).map(|error| format!("{error:#}")).collect()
+    });
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
 }
 
 fn has(subcommand: &str) -> bool {
@@ -65,42 +73,101 @@ fn install(subcommand: &str, component: &str) -> Result<()> {
         .with_context(|| format!("`cargo {subcommand}` is missing: install {component}"))
 }
 
+fn check_format() -> Result<()> {
+    run(&mut cargo(&["fmt", "--all", "--check"]))
+}
+
+/// Clippy has a folder of its own, since Cargo lets one command at a time use a folder.
+fn lint_rust() -> Result<()> {
+    let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
+    run(clippy.args(EVERYTHING).args(["--target-dir", "target/clippy", "--", "-D", "warnings"]))
+}
+
+fn lint_scripts() -> Result<()> {
+    crate::scripts::lint()?;
+    crate::console::lint()
+}
+
+/// Advisories come and go with no change here, and CI may have no way to their database.
+fn check_dependencies() -> Result<()> {
+    crate::dependencies::Options { offline: true }.run()
+}
+
+fn build_tests() -> Result<()> {
+    run(cargo(&["build", "--bins", "--tests", "--target-dir", "target"]).args(EVERYTHING))
+}
+
 /// Tests would build these themselves, but against their time limits.
 fn build_apps() -> Result<()> {
     let packages = read(cargo(&["tree", "--depth", "0", "--prefix", "none"]).args(EVERYTHING))?;
     let names = packages.lines().filter_map(|line| line.split(' ').next());
-    for app in names.filter_map(|package| package.strip_suffix("-actors")) {
-        eprintln!("==> app {app}");
-        crank_forge::build_app(app, true)?;
-    }
-    Ok(())
+    let apps = names.filter_map(|package| package.strip_suffix("-actors"));
+    Toolchain::find_or_install()?;
+    side_by_side(apps.map(|app| {
+        move || {
+            crank_forge::build_app(app, false).with_context(|| format!("app {app}"))?;
+            eprintln!("==> built app {app}");
+            Ok(())
+        }
+    }))
 }
 
-fn prepare_tests() -> Result<()> {
-    // Advisories come and go with no change here, and CI may have no way to their database.
-    crate::dependencies::Options { offline: true }.run()?;
+fn install_programs() -> Result<()> {
     crank_forge::pypi_programs(crank_forge::MOTO)?;
     crank_forge::pypi_programs(crank_forge::DUCKDB)?;
     crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
     crank_forge::pypi_programs(crank_forge::DEPLOY_CHECKERS)?;
+    // Only one program at a time can use apt, and the toolchain may come from there too.
+    Toolchain::find_or_install()?;
+    crate::console::install_browser()?;
     crank_forge::debian_programs("prometheus")?;
-    run(cargo(&["build", "--bins", "--tests"]).args(EVERYTHING))
+    Ok(())
 }
 
-fn run_tests() -> Result<()> {
-    if has("nextest") {
-        run(cargo(&["test", "--doc"]).args(EVERYTHING))?;
-        return run(cargo(&["nextest", "run"]).args(EVERYTHING));
+fn test() -> Result<()> {
+    if !has("nextest") {
+        return test_with_cargo().and_then(|()| test_from_outside());
     }
-    // Cargo's own runner cannot tell a cluster from a unit test, so it takes each for a cluster.
-    let at_once = available_parallelism()?.get().div_ceil(CORES_PER_CLUSTER).to_string();
-    run(cargo(&["test", "--no-fail-fast"]).args(EVERYTHING).env("RUST_TEST_THREADS", at_once))
+    let suites = [test_documentation, test_in_process, test_clusters, test_from_outside];
+    if available_parallelism()?.get() < CORES_FOR_ALL_SUITES {
+        return suites.into_iter().try_for_each(|suite| suite());
+    }
+    side_by_side(suites)
 }
 
-/// The independent check, on the programs that the tests have just built.
-fn check_promises() -> Result<()> {
-    run(cargo(&["build", "--bins", "--tests", "--target-dir", "target"]).args(EVERYTHING))?;
+/// Cargo's own runner cannot tell a cluster from a unit test, so it takes each for a cluster.
+fn test_with_cargo() -> Result<()> {
+    let at_once = available_parallelism()?.get().div_ceil(CORES_PER_CLUSTER).to_string();
+    run_suite(cargo(&["test", "--no-fail-fast"]).env("RUST_TEST_THREADS", at_once))
+}
+
+fn test_documentation() -> Result<()> {
+    run_suite(cargo_on_spare_cores().args(["test", "--doc"]))
+}
+
+fn test_in_process() -> Result<()> {
+    run_suite(cargo_on_spare_cores().args(["nextest", "run", "--profile", "in-process"]))
+}
+
+fn test_clusters() -> Result<()> {
+    run_suite(&mut cargo(&["nextest", "run", "--profile", "clusters"]))
+}
+
+/// Real nodes mostly wait, but hold elections if they get no core when they want one. Work that has no
+/// clock runs at the lowest priority, and takes what they leave.
+fn cargo_on_spare_cores() -> Command {
+    command("nice", &["-n", "19", "cargo"])
+}
+
+fn run_suite(cargo: &mut Command) -> Result<()> {
+    run(cargo.args(EVERYTHING).args(["--target-dir", "target"]).env(APPS_ARE_BUILT, "true"))
+}
+
+/// The benchmarks' scripts, the independent check and the console, on the programs in `target/debug`.
+fn test_from_outside() -> Result<()> {
+    let bench_tests = ["-B", "-m", "unittest", "discover", "tests"];
+    run(command("python3", &bench_tests).current_dir(root().join("bench")))?;
     let programs = ["--crank", "target/debug/crank", "--tidewater", "target/debug/tidewater"];
     let mut check = command("python3", &["-B", "checks/promises/run", "--quick"]);
-    run(check.args(programs))
+    run(check.args(programs)).and(crate::console::test())
 }

@@ -27,7 +27,7 @@ pub use build::{Build, workspace_of};
 pub use error::{At, Error};
 pub use process::{cache_folder, lock_folder, run};
 pub use pypi::{DEPLOY_CHECKERS, DUCKDB, MOTO, PYTHON_CLIENT_TOOLS, pypi_programs};
-pub use repository::{app, app_path, build_app};
+pub use repository::{APPS_ARE_BUILT, app, app_path, build_app};
 pub use toolchain::Toolchain;
 
 /// The only target that actors are built for.
