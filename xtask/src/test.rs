@@ -13,7 +13,7 @@ use crank_forge::{APPS_ARE_BUILT, Toolchain};
 use crate::shell::{cargo, command, read, root, run};
 
 /// What a test that starts a cluster is counted as. `.config/nextest.toml` says the same.
-const CORES_PER_CLUSTER: usize = 3;
+const CORES_PER_CLUSTER: usize = 4;
 
 /// With fewer cores, the suites run one after another, so that no cluster is starved.
 const CORES_FOR_ALL_SUITES: usize = 24;
