@@ -146,7 +146,11 @@ fn test_documentation() -> Result<()> {
 }
 
 fn test_in_process() -> Result<()> {
-    run_suite(cargo_on_spare_cores().args(["nextest", "run", "--profile", "in-process"]))
+    let cores = available_parallelism()?.get();
+    let at_once = if cores < CORES_FOR_ALL_SUITES { cores } else { cores / 2 };
+    let mut nextest = cargo_on_spare_cores();
+    nextest.args(["nextest", "run", "--profile", "in-process"]);
+    run_suite(nextest.arg(format!("--test-threads={at_once}")))
 }
 
 fn test_clusters() -> Result<()> {
