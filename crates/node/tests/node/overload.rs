@@ -6,7 +6,7 @@ use std::time::Duration;
 use crank_kernel::{ActorId, Code, Key};
 use crank_node::{Limits, Operation, Remark, Reply};
 
-use crate::group::{Group, KERNEL, NODES, call};
+use crate::group::{Group, NODES, call};
 use crate::views::{NOTHING, with_puppets};
 
 const STEP: Duration = Duration::from_millis(10);
