@@ -425,7 +425,7 @@ An independent check read these.
 | A row that is out while its task lacks room, ends or fails | No row can be out any more |
 | A rollback frees a held task, and an unread row may be removed | *The old demands were wrong*: each lost a confirmed field |
 
-That check also changed `added_splits::but_it_destroys_one_that_has_always_been_whole`, which demanded that old code destroys a confirmed coin. It now demands a failure, and success if the escrow is empty. Nobody else has checked this.
+That check also changed `added_splits::but_it_destroys_one_that_has_always_been_whole`, which demanded that old code destroys a confirmed coin. It now demands a failure, and success if the escrow is empty. That change has [a check of its own](#a-successor-a-deadline-and-a-faster-test-run).
 
 ## Repairs that may repeat
 
@@ -451,3 +451,22 @@ These verdicts on 2dc38efe, a5fdfcee, 4261f908 and 8185b743 are those of an inde
 | The promises' teller and clerk, and promise D21 | *As strict.* The judges are unchanged, and each step must still be undone once. No undo there makes a call any more |
 | The cluster test's `regret` must now stall | *A different case.* It now has no undo. `a_saga_refunds_only_what_it_has_charged` still demands `failed` of a call that has one |
 | Twenty TypeScript undos may take 4 times the fuel of one, and not 2 | *As strict where it held.* `untouched` keeps 2. The 4 is for `looked`, which was an expected failure at 9. So that old bound is still not met, but the test fails if the fields are encoded again |
+
+## A successor, a deadline and a faster test run
+
+An independent check compared these with c45a34cd. The verdicts are from reading: it built and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| In `slow_leader`, node 3 takes over where node 2 did | *As strict.* The leader picks the follower with the least measured lag. Their disks are alike, so either is right. The slow node still gives way, stays back and leads again, at the same steps |
+| `added_splits::but_it_destroys_one…` is reversed, in c06b3733 | *Stricter.* The old demand lost a confirmed coin, which must now survive. An actor with an empty escrow must still be destroyed after its hold has ended, and the coin in its field shows that it was |
+| `a_call_is_not_run_if_its_deadline_passes_in_the_queue` is gone, with its rule | *As strict.* Both came after c45a34cd. `date.rs` and the story `suspended_leader` are exactly as they were then, and the manual no longer makes the promise |
+| `cargo xtask test` runs its steps side by side, and builds the apps once | *As strict.* Every earlier step still runs, and each failure fails the run. The two nextest filters are exact opposites. No test starts unless every app has just been built |
+| A test in one process counts as hung after 45 minutes, and not 15 | *Looser in time only.* A hang still fails, but a test that takes 40 minutes now passes |
+| Cranelift, `regalloc2`, `wasmparser` and Wasmtime's translator are built without debug assertions and overflow checks | *Weaker.* The same tests run, but a module that trips only one of the compiler's own checks no longer fails them. That matters more now that the optimiser is on. The project's own crates keep both kinds of check |
+
+It also read 72540449, which keeps a member that came back from saying `serving`. No test changed. The new flag affects only the status, and a restarted node cannot say `serving` before a verdict. Three remarks, none reproduced:
+
+- A leader that is deposed while it is away does not assume that it is demoted, since `leave_office` resets the silence before that is looked at. It may say `serving` until the first verdict comes.
+- A verdict from before the demotion that arrives late clears the flag, until the next one.
+- `Verdict` has a new field, but `PROTOCOL` was not raised as its comment asks. That is harmless only if no earlier build of protocol 7 is in use.
