@@ -463,7 +463,7 @@ An independent check compared these with c45a34cd. The verdicts are from reading
 | `a_call_is_not_run_if_its_deadline_passes_in_the_queue` is gone, with its rule | *As strict.* Both came after c45a34cd. `date.rs` and the story `suspended_leader` are exactly as they were then, and the manual no longer makes the promise |
 | `cargo xtask test` runs its steps side by side, and builds the apps once | *As strict.* Every earlier step still runs, and each failure fails the run. The two nextest filters are exact opposites. No test starts unless every app has just been built |
 | A test in one process counts as hung after 45 minutes, and not 15 | *Looser in time only.* A hang still fails, but a test that takes 40 minutes now passes |
-| Cranelift, `regalloc2`, `wasmparser` and Wasmtime's translator are built without debug assertions and overflow checks | *Weaker.* The same tests run, but a module that trips only one of the compiler's own checks no longer fails them. That matters more now that the optimiser is on. The project's own crates keep both kinds of check |
+| Cranelift, `regalloc2`, `wasmparser` and Wasmtime's translator are built without debug assertions and overflow checks | *Weaker.* The same tests run, but a module that trips only one of the compiler's own checks no longer fails them. That matters more now that the optimiser is on. The project's own crates keep both kinds of check. **This change was therefore undone** |
 
 It also read 72540449, which keeps a member that came back from saying `serving`. No test changed. The new flag affects only the status, and a restarted node cannot say `serving` before a verdict. Three remarks, none reproduced:
 

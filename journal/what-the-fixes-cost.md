@@ -108,3 +108,14 @@ Followers' reads [lag behind a fence](bugs/follower-read-passes-fence.md). After
 | Disks and the shared store | Nothing but the format's number, and the batches and state that they hold |
 | Peers | Protocol 6: the orders `List` and `VouchAsListed` carry a list's number, listed incidents and calls out have their new fields, and a list of apps has the other releases' types |
 | HTTP | `POST .../list` and `POST .../vouch` need `?list=N`, and `as_listed` is gone. An empty key is refused |
+
+## With the exact rules and the sandbox's optimiser
+
+Three alternating runs of `bench/run saturate-wide --seconds 12`, on quick builds and 32 cores. The host was noisy in the first and third pair. Every answer was right.
+
+| | `c45a34cd` | `55f173b9` |
+|---|---|---|
+| Thousands settled a second | 65, 78, 67 | 62, 92, 82 |
+| µs of CPU a settlement | 410, 357, 380 | 340, 295, 317 |
+
+One run of the full `cargo xtask build` settled 87,000 a second at 323 µs, which is no better than the quick one. Its profile is still that of `72f2b53`.

@@ -13,6 +13,7 @@ A follower learned of its demotion only from its log, and counted as serving up 
 ## Fix
 
 The leader tells each follower whether it is demoted. One that has been out of touch assumes that it is, until a leader says otherwise.
+An independent check saw [two narrower windows](../replaced-tests.md#a-successor-a-deadline-and-a-faster-test-run) by reading. Neither has been reproduced or closed.
 
 ## Test
 
