@@ -9,7 +9,7 @@ A migration gives a purse of 100 coins a limit of 100. New code sets the limit t
 ## Cause
 
 This is from reading. An SDK stores an actor's fields only if they differ from what it was given, and it was given the result of `up`. So the stored value keeps its old shape, and `merge` never runs.
-No fix has been tried.
+No fix has been tested. One idea is that a type with a migration of its fields always stores them after a method that may change them.
 
 ## Tests
 

@@ -13,7 +13,7 @@ The rule checks a task's own effects. The write is made by another task, which w
 ## What was tried
 
 The commit "Try putting an isolated task's calls to its own actor under its watch" has a draft: the callee fails once a delivery outside its caller's watch has written.
-It was removed unfinished, with three tests in `awaits.rs` failing. One of those shows a real cost: a callee that only reads also fails. The other two were not diagnosed.
+It was removed unfinished, with three tests in `awaits.rs` failing. One of those shows a real cost: a callee that only reads also fails. In another the second deposit fails, but not as a conflict. The third, in TypeScript, probably runs its deposits in turn.
 
 ## Test
 
