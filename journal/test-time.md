@@ -2,7 +2,8 @@
 
 ## The problem
 
-`cargo xtask test` took 33 minutes on 32 cores at `c45a34cd`. The aim is 20, and **it is missed**. All figures here are single runs on a shared machine, most of them beside other builds.
+`cargo xtask test` took 33 minutes on 32 cores at `c45a34cd`. It now takes 23 with most dependencies and the apps already built, so an estimated 27 to 30 from nothing.
+The aim is 20, and **it is missed**. All figures here are single runs on a shared machine, most of them beside other builds.
 
 ## What was tried
 
@@ -13,7 +14,7 @@
 | A test does not ask Cargo again for an app that was just built | Kept. Each test process took a turn at one lock for that. Not timed by itself |
 | Tests without real nodes run beside those with them, at the lowest priority | Kept. The machine is then full from start to end, so the tests are bound by CPU |
 | Ten clusters at once, and 32 other tests | Undone. The host took back a third of the cores, and a request for history ran out of time |
-| Cranelift and its register allocator without their assertions | Undone, since [that checks less](replaced-tests.md#a-successor-a-deadline-and-a-faster-test-run). With it, all tests took 20 minutes after the build |
+| Cranelift and its register allocator without their assertions | Undone, since [that checks less](replaced-tests.md#a-successor-a-deadline-and-a-faster-test-run). All tests took 20 minutes after the build both with and without it, though the run with it shared the machine for a while |
 
 ## What remains
 
