@@ -3,13 +3,13 @@
 use std::fmt;
 use std::sync::Arc;
 
-use wasmtime::{Engine, InstancePre};
+use wasmtime::InstancePre;
 
+use crate::compiler::Compiler;
 use crate::imports::{self, Link};
 use crate::inspect::{Pristine, inspect};
 use crate::refusal::Refusal;
-use crate::rewrite::rewrite;
-use crate::{Fault, Host, Image, Optimize, Run, warm};
+use crate::{Fault, Host, Image, Run, warm};
 
 /// A module that was checked, rewritten and compiled. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -40,14 +40,13 @@ impl From<Refusal> for LoadError {
 }
 
 impl Module {
-    pub(crate) fn compile(
-        engine: &Engine,
-        optimize: Optimize,
+    pub(crate) fn load(
+        compiler: &Compiler,
         wasm: &[u8],
         hash: [u8; 32],
     ) -> Result<Self, LoadError> {
         let outline = inspect(wasm)?;
-        let linked = imports::link(engine, &rewrite(wasm, &outline, optimize)?)?;
+        let linked = imports::link(&compiler.compile(wasm, &outline, &hash)?)?;
         Ok(Self(Arc::new(Compiled { hash, linked, pristine: outline.pristine().into() })))
     }
 

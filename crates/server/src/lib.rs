@@ -34,7 +34,6 @@ mod outbound;
 mod peer;
 mod porch;
 mod privacy;
-mod program;
 mod pulse;
 mod restoring;
 mod runtime;

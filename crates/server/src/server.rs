@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{KernelId, Optimize, Sandbox};
+use crank_kernel::{KernelId, Optimize};
 use crank_node::{Config, Event, ReplicaStatus, Shards, Stop};
 use crank_storage::{Claim, Folder, FolderError, LogError, OnDamage};
 use tokio::net::TcpListener;
@@ -206,7 +206,7 @@ fn start(
     let on_damage = if is_lone { OnDamage::Refuse } else { OnDamage::SetAside };
     let (mut log, mut saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
     membership.complete_comeback(&mut log, &mut saved)?;
-    let build = crate::program::own_build()?;
+    let build = crank_node::Build(crank_code_cache::program_hash()?);
     tracing::info!("this program is build {build}");
     for (kernel, log) in &mut saved {
         if let Some(build) = settings.give_up_results_of.filter(|&it| log.give_up_results_of(it)) {
@@ -217,8 +217,8 @@ fn start(
     let boot = own.boot;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
     abort_on_panic();
-    let sandbox =
-        Sandbox::new(Optimize::Speed).map_err(|fault| StartError::Sandbox(fault.to_string()))?;
+    let sandbox = crank_code_cache::node_sandbox(Optimize::Speed, &settings.data_dir)
+        .map_err(|fault| StartError::Sandbox(fault.to_string()))?;
 
     // A node that has only just joined holds nothing yet, and may be given any number.
     let most = if hosted.is_empty() { placement.kernels().len() } else { hosted.len() };

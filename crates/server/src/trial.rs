@@ -49,6 +49,7 @@ impl Trial {
         }
         let mut module = Vec::new();
         io::stdin().read_to_end(&mut module)?;
+        // With no cache of machine code, since the point is what compiling costs.
         if let Err(error) = Sandbox::new(Optimize::Speed).map_err(io::Error::other)?.load(&module) {
             print!("{error}");
         }

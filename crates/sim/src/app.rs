@@ -27,7 +27,8 @@ impl App {
     /// # Panics
     /// If a kernel would not take it.
     pub fn new(module: Vec<u8>, optimize: Optimize) -> Self {
-        let sandbox = Sandbox::new(optimize).expect("this machine can run WebAssembly");
+        let sandbox =
+            crank_code_cache::sandbox(optimize).expect("this machine can run WebAssembly");
         Self::load(module, sandbox).expect("the module deploys")
     }
 

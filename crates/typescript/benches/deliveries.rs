@@ -7,7 +7,7 @@ mod rig;
 
 use std::time::Instant;
 
-use crank_sandbox::{End, Optimize, Sandbox};
+use crank_sandbox::{End, Optimize};
 use serde_json::{Value, json};
 
 use crate::rig::Delivery;
@@ -17,7 +17,7 @@ const RUNS_PER_ROUND: u32 = 20;
 fn main() {
     let wasm = rig::probe();
     let start = Instant::now();
-    let module = Sandbox::new(Optimize::Speed).unwrap().load(&wasm).unwrap();
+    let module = crank_code_cache::sandbox(Optimize::Speed).unwrap().load(&wasm).unwrap();
     println!("a module of {} KiB, compiled in {:.1?}", wasm.len() >> 10, start.elapsed());
 
     let (none, account) = (&Value::Null, &json!({"sent": 3, "cash": 1000}));

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result};
 use crank_audit::Export;
-use crank_kernel::{Optimize, Sandbox};
+use crank_kernel::Optimize;
 use crank_server::Offline;
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -31,7 +31,7 @@ impl Options {
         let Self { location, port, machine } = self;
         machine.yield_if_asked()?;
         let export = Export::at(&location).with_context(|| format!("cannot read {location}"))?;
-        let (sandbox, budget) = (Sandbox::new(Optimize::Speed)?, machine.budget());
+        let (sandbox, budget) = (crank_code_cache::sandbox(Optimize::Speed)?, machine.budget());
         runtime()?.block_on(async {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
             let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use anyhow::{Context, Result, bail};
 use crank_audit::{Auditor, Budget, Export, History, Live, Period};
 use crank_client::{Config, CredentialFlags};
-use crank_kernel::{BatchIndex, Optimize, Sandbox};
+use crank_kernel::{BatchIndex, Optimize};
 use rustix::process::{Resource, Rlimit, nice, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 
@@ -117,7 +117,7 @@ impl Machine {
         doing: &str,
         question: impl FnOnce(Auditor<'_>) -> T,
     ) -> Result<T> {
-        let (sandbox, budget) = (&Sandbox::new(Optimize::Speed)?, self.budget());
+        let (sandbox, budget) = (&crank_code_cache::sandbox(Optimize::Speed)?, self.budget());
         Ok(showing_progress(doing, |progress| {
             question(Auditor { history, sandbox, progress, budget })
         }))

@@ -13,7 +13,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use crank_kernel::{Optimize, Sandbox};
+use crank_kernel::Optimize;
 use crank_project::Project;
 use crank_sim::App;
 use serde_json::json;
@@ -73,7 +73,7 @@ pub fn simulate() -> Result<()> {
         (None, count) => Seeds::First(count),
     };
     // In a test, compiling the module takes longer than running it.
-    let sandbox = Sandbox::new(Optimize::None)?;
+    let sandbox = crank_code_cache::sandbox(Optimize::None)?;
     let app = App::load(read_module(&file)?, sandbox).map_err(anyhow::Error::msg)?;
     session::serve(&app, seeds)
 }

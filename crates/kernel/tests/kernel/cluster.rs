@@ -31,7 +31,8 @@ const RESEND_AFTER_BATCHES: u64 = 8;
 /// A kernel with fewer records and batches is compared with a restored one after every batch that does anything.
 const SMALL_KERNEL: usize = 300;
 
-pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| Sandbox::new(Optimize::Speed).unwrap());
+pub static SANDBOX: LazyLock<Sandbox> =
+    LazyLock::new(|| crank_code_cache::sandbox(Optimize::Speed).unwrap());
 
 /// Quotas so low that ordinary traffic shuts windows, makes vats busy and has senders parked.
 pub fn cramped(kernels: u32) -> Settings {

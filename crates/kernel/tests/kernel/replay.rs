@@ -102,7 +102,7 @@ impl Saved {
 
 #[test]
 fn at_another_optimisation_level() {
-    let sandbox = Sandbox::new(Optimize::None).unwrap();
+    let sandbox = crank_code_cache::sandbox(Optimize::None).unwrap();
     for (id, log) in (0..).zip(&*LOGS) {
         let mut kernel = genesis(id, &sandbox);
         log.iter().for_each(|entry| assert_repeats(&mut kernel, entry));

@@ -114,7 +114,7 @@ impl Group {
             boots: 0,
             nodes: BTreeMap::new(),
             events: VecDeque::new(),
-            sandbox: Sandbox::new(Optimize::None).unwrap(),
+            sandbox: crank_code_cache::sandbox(Optimize::None).unwrap(),
             elapsed: Duration::ZERO,
             tickets: 0,
         };

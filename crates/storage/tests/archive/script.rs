@@ -10,7 +10,8 @@ use crank_kernel::{
 use crank_node::archive::Recorded;
 use serde_json::{Value, json};
 
-pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| Sandbox::new(Optimize::None).unwrap());
+pub static SANDBOX: LazyLock<Sandbox> =
+    LazyLock::new(|| crank_code_cache::sandbox(Optimize::None).unwrap());
 
 static MODULE: LazyLock<Bytes> = LazyLock::new(|| crank_forge::app("tidewater").into());
 

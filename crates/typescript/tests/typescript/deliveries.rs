@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crank_abi::Ask;
 use crank_abi::FailureKind::{self, BadArgument, Error, Forbidden, OutOfFuel, Panic, Trap};
-use crank_sandbox::{End, Module, Optimize, Sandbox};
+use crank_sandbox::{End, Module, Optimize};
 use serde_json::{Value, json};
 
 use crate::actor::Actor;
@@ -13,7 +13,7 @@ use crate::rig::{Delivery, probe};
 const NONE: &Value = &Value::Null;
 
 fn load(wasm: &[u8], optimize: Optimize) -> Module {
-    Sandbox::new(optimize).unwrap().load(wasm).unwrap()
+    crank_code_cache::sandbox(optimize).unwrap().load(wasm).unwrap()
 }
 
 /// The place of the line that ends in this comment.

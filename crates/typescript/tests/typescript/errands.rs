@@ -1,7 +1,7 @@
 //! Work that a handler has begun runs to its end before the caller is answered.
 
 use crank_abi::Ask;
-use crank_sandbox::{Module, Optimize, Sandbox};
+use crank_sandbox::{Module, Optimize};
 use serde_json::{Value, json};
 
 use crate::actor::Actor;
@@ -16,7 +16,7 @@ fn run(module: &Module, method: &str) -> (Value, u32, Outcome) {
 
 #[test]
 fn a_handler_is_answered_for_only_once_all_its_work_has_ended() {
-    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
     for (method, debits, replies, result) in [
         ("caught", 1, 1, json!("caught")),
         ("each", 2, 2, json!([])),

@@ -2,7 +2,7 @@
 //!
 //! Conflicts between deliveries are tested on real kernels, in `crates/kernel/tests/kernel/awaits.rs`.
 
-use crank_sandbox::{Optimize, Sandbox};
+use crank_sandbox::Optimize;
 use serde_json::{Value, json};
 
 use crate::actor::Actor;
@@ -10,7 +10,7 @@ use crate::rig::probe;
 
 #[test]
 fn all_that_is_stored_before_a_wait_is_frozen_or_refused() {
-    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
     let ways = ["inherited", "hidden", "proxy", "prototype", "item", "entry", "optional"];
     for way in ways.into_iter().chain(["proxy gains", "revocable gains", "prototype gains"]) {
         let mut gauge = Actor::new(&module, "gauge");

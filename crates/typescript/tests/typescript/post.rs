@@ -1,7 +1,7 @@
 //! What leaves a handler is what it wrote, in that order.
 
 use crank_abi::{Ask, HttpRequest};
-use crank_sandbox::{Module, Optimize, Sandbox};
+use crank_sandbox::{Module, Optimize};
 use serde_json::{Value, json};
 
 use crate::actor::Actor;
@@ -24,7 +24,7 @@ fn sent(module: &Module, way: &str) -> Vec<u8> {
 
 #[test]
 fn no_message_overtakes_one_that_was_sent_or_awaited_before_it() {
-    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
     for (way, count) in [
         ("sendThenRace", 2),
         ("secondInList", 2),
@@ -41,7 +41,7 @@ fn no_message_overtakes_one_that_was_sent_or_awaited_before_it() {
 
 #[test]
 fn a_list_may_hold_calls_beside_a_request_or_an_undo() {
-    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
     for (way, count) in [("withRequest", 2), ("overtaken", 4)] {
         assert_eq!(sent(&module, way).len(), count, "{way}");
     }
@@ -49,7 +49,7 @@ fn a_list_may_hold_calls_beside_a_request_or_an_undo() {
 
 #[test]
 fn a_list_of_calls_and_helpers_is_sent_in_the_order_written() {
-    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
     for (way, count) in
         [("mixed", 6), ("nested", 4), ("overtaken", 4), ("spread", 6), ("untyped", 3)]
     {
@@ -59,7 +59,7 @@ fn a_list_of_calls_and_helpers_is_sent_in_the_order_written() {
 
 #[test]
 fn a_request_is_not_sent_with_less_than_its_body_holds() {
-    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
     let put = |body| Delivery::start("post.put", &Value::Null, &json!(body)).run(&module);
     for body in ["map", "set", "iterator", "promise", "call", "buffer", "nan", "date"] {
         assert!(put(body).result().unwrap_err().message.contains("JSON"), "{body}");

@@ -10,7 +10,7 @@ use crank_abi::{
     Address, Ask, CallId, Caller, Cause, Entry, Failure, FailureKind, Location, Rows, Scene,
     Totals, branch_id,
 };
-use crank_sandbox::{End, Host, Image, Module, Optimize, Sandbox, Stop};
+use crank_sandbox::{End, Host, Image, Module, Optimize, Stop};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -292,7 +292,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
     let project = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/shops");
     let script = crank_typescript::build(&project).unwrap_or_else(|error| panic!("{error}"));
     let modules = [crank_forge::app("shops"), std::fs::read(script).unwrap()]
-        .map(|wasm| Sandbox::new(Optimize::None).unwrap().load(&wasm).unwrap());
+        .map(|wasm| crank_code_cache::sandbox(Optimize::None).unwrap().load(&wasm).unwrap());
     let mut seen = BTreeSet::new();
     for seed in 0..15 {
         let mut random = StdRng::seed_from_u64(seed);

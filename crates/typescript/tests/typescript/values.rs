@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use crank_abi::{Ask, FailureKind};
 use crank_forge::lay;
-use crank_sandbox::{Module, Optimize, Sandbox};
+use crank_sandbox::{Module, Optimize};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -156,7 +156,10 @@ fn build(kinds: &[Kind]) -> Module {
     lay::file(&folder.path().join("package.json"), package).unwrap();
     lay::file(&folder.path().join("src/app.ts"), source.as_bytes()).unwrap();
     let module = crank_typescript::build(folder.path()).unwrap_or_else(|error| panic!("{error}"));
-    Sandbox::new(Optimize::None).unwrap().load(&std::fs::read(module).unwrap()).unwrap()
+    crank_code_cache::sandbox(Optimize::None)
+        .unwrap()
+        .load(&std::fs::read(module).unwrap())
+        .unwrap()
 }
 
 #[test]

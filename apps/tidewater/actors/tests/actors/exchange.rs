@@ -31,7 +31,7 @@ impl Exchange {
     /// The first of several kernels. The others never answer.
     pub fn first_of(kernels: u32) -> Self {
         static SANDBOX: LazyLock<Sandbox> =
-            LazyLock::new(|| Sandbox::new(Optimize::Speed).unwrap());
+            LazyLock::new(|| crank_code_cache::sandbox(Optimize::Speed).unwrap());
         let kernel = Kernel::new(KernelId(0), Settings::new(kernels), SANDBOX.clone());
         let mut exchange =
             Self { kernel, requests: 0, now_ms: 1, principal: "", deliveries: 0, fuel: 0 };

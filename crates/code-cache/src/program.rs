@@ -1,14 +1,18 @@
 //! Which build this process is.
-//!
-//! The hash of the program's own file covers the source, the libraries and the compiler, and nobody has to remember to change it.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
+use std::sync::OnceLock;
 
-use crank_node::Build;
 use xxhash_rust::xxh3::Xxh3Default;
 
-pub fn own_build() -> io::Result<Build> {
+/// The hash of the program's own file. It covers the source, the libraries and the compiler, and nobody has to
+/// remember to change it.
+pub fn program_hash() -> io::Result<u64> {
+    static HASH: OnceLock<u64> = OnceLock::new();
+    if let Some(&hash) = HASH.get() {
+        return Ok(hash);
+    }
     // On Linux this is the file that runs, even if an upgrade has just put another in its place.
     let file = File::open("/proc/self/exe").or_else(|_| File::open(std::env::current_exe()?))?;
     let (mut file, mut hasher) = (BufReader::with_capacity(256 << 10, file), Xxh3Default::new());
@@ -17,5 +21,5 @@ pub fn own_build() -> io::Result<Build> {
         let read = bytes.len();
         file.consume(read);
     }
-    Ok(Build(hasher.digest()))
+    Ok(*HASH.get_or_init(|| hasher.digest()))
 }

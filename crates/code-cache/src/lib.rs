@@ -1,0 +1,66 @@
+//! Keeps the machine code of modules on disk, so that a program compiles each once and not at every start.
+//!
+//! Whoever can write an entry can run code as this user. So the folder must be the user's alone, and it is
+//! never inside a data folder, which gets copied, backed up and restored. Nothing here can fail a load: without a
+//! usable folder or entry, the module is compiled. See `journal/code-cache.md`.
+
+mod disk_cache;
+mod folder;
+mod program;
+mod turn;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{env, path};
+
+use crank_sandbox::{Fault, Optimize, Sandbox};
+
+pub use program::program_hash;
+
+use crate::disk_cache::DiskCache;
+
+/// A sandbox that keeps its machine code in the user's cache folder.
+pub fn sandbox(optimize: Optimize) -> Result<Sandbox, Fault> {
+    sandbox_in(optimize, candidates().collect())
+}
+
+/// The same for a node, whose data folder the cache stays out of.
+pub fn node_sandbox(optimize: Optimize, data_folder: &Path) -> Result<Sandbox, Fault> {
+    sandbox_in(optimize, candidates().filter(|it| !lies_within(it, data_folder)).collect())
+}
+
+fn sandbox_in(optimize: Optimize, candidates: Vec<PathBuf>) -> Result<Sandbox, Fault> {
+    Ok(Sandbox::new(optimize)?.with_code_cache(Arc::new(DiskCache::new(candidates))))
+}
+
+/// The best first. A service's user often has no home that it can write to.
+fn candidates() -> impl Iterator<Item = PathBuf> {
+    let named = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    let usual = named.or_else(|| Some(env::home_dir()?.join(".cache")));
+    let temporary = format!("crankworks-code-{}", rustix::process::geteuid().as_raw());
+    let folders = usual.map(|it| it.join("crankworks/code")).into_iter();
+    folders.chain([env::temp_dir().join(temporary)]).filter(|it| it.is_absolute())
+}
+
+/// `inner` need not exist yet, and either may be reached through a link.
+fn lies_within(inner: &Path, outer: &Path) -> bool {
+    let Ok(outer) = outer.canonicalize().or_else(|_| path::absolute(outer)) else { return true };
+    inner.ancestors().any(|it| it.canonicalize().as_deref().unwrap_or(it).starts_with(&outer))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_inside_the_data_folder_is_found_also_through_a_link() {
+        let top = tempfile::tempdir().unwrap();
+        let (data, link) = (top.path().join("data"), top.path().join("link"));
+        std::fs::create_dir(&data).unwrap();
+        std::os::unix::fs::symlink(&data, &link).unwrap();
+        assert!(lies_within(&data.join(".cache/code"), &data));
+        assert!(lies_within(&link.join(".cache/code"), &data));
+        assert!(lies_within(&data.join(".cache/code"), &link));
+        assert!(!lies_within(&top.path().join("data-cache"), &data));
+    }
+}
