@@ -68,6 +68,5 @@ By reading, it found nothing wrong with rows, absent rows, ranges, timers, forwa
 These remain:
 
 - Two branches of one task can lose each other's update, as they could before. QuickJS does not say which branch is running, so no exact rule was found. The manual now says so.
-- A method can read, and in the same crank call its own actor with the value to store. Two can do that before either call runs. To catch it, the message would have to carry the counter, which was not built.
 - A wait behind `any` or inside a package still builds with no mark, and is isolated.
 - A getter or a proxy that the types hide throws at the wait. That is on every run, but not at the build.

@@ -50,4 +50,3 @@ No build can know whether old code will destroy an actor that has such rows, so 
 Chains of two migrations held, and now have a test. These remain:
 
 - With a `merge` that accepts every write, [a moved card](bugs/old-task-moves-and-blanks.md) still arrives thawed, and swapped rows exchange their new fields. The changelog and the build's advice led to just that `merge`. Both now warn of it.
-- New code that sets a root's field to the very value that `up` derives [stores nothing](bugs/derived-field-not-stored.md). If old code then changes what it is derived from, the field follows, though `merge` would have kept it.

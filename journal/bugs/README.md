@@ -40,6 +40,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [demoted-member-says-serving](demoted-member-says-serving.md): A member that came back said `serving` before it knew of its demotion.
 - [deposit-half-made](deposit-half-made.md): In Rust, a deposit that failed had added some of its amounts.
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
+- [derived-field-not-stored](derived-field-not-stored.md): A field that was set to the value that its migration derives was not stored.
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
 - [discarded-letter-runs](discarded-letter-runs.md): A dead letter ran after it was discarded.
@@ -252,6 +253,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
 - [seeds-never-know-themselves](seeds-never-know-themselves.md): Seeds that were written by name, or with spaces, waited for ever with no word of the cause.
+- [self-call-stores-a-stale-value](self-call-stores-a-stale-value.md): An isolated method could store a stale value by calling its own actor.
 - [set-aside-files-stay-away](set-aside-files-stay-away.md): Intact files did not come back from a folder that had been set aside.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
 - [shrink-check-cut-short](shrink-check-cut-short.md): A replica that was left alone let the others go before it had read its history.
@@ -375,10 +377,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [derived-field-not-stored](derived-field-not-stored.md): A field that is set to the value that its migration derives is not stored.
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
-- [self-call-stores-a-stale-value](self-call-stores-a-stale-value.md): An isolated method can store a stale value by calling its own actor.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -1,20 +1,28 @@
-# An isolated method can store a stale value by calling its own actor
+# An isolated method could store a stale value by calling its own actor
 
-Found by an independent check of [the rule for awaits](../awaits.md). It is open.
+Found by an independent check of [the rule for awaits](../awaits.md). It is fixed.
 
-## How it shows
+## How it showed
 
-Two isolated deposits each read a balance of 0, and call `ctx.me().set(0 + 100)`. Both call before either `set` runs, so neither has been overtaken. Both are confirmed, and the balance is 100.
+Two isolated deposits each read a balance of 0, and called `ctx.me().set(0 + 100)`. Both called before either `set` ran, so neither had been overtaken. Both were confirmed, and the balance was 100.
 
 ## Cause
 
-The rule checks a task's own effects. The write is made by another task, which watches nothing.
+The rule checked a task's own effects. The write was made by another task, which watched nothing.
 
-## What was tried
+## Fix
 
-The commit "Try putting an isolated task's calls to its own actor under its watch" has a draft: the callee fails once a delivery outside its caller's watch has written.
-It was removed unfinished, with three tests in `awaits.rs` failing. One of those shows a real cost: a callee that only reads also fails. In another the second deposit fails, but not as a conflict. The third, in TypeScript, probably runs its deposits in turn.
+The callee begins with a copy of its caller's watch, and the usual rule does the rest. An SDK does not send a write that changes nothing, so a method that its own actor has called asks for a check before each write.
 
-## Test
+| Rejected | Why |
+|---|---|
+| Fail the callee at its next crank, whatever it does (the commit "Try putting an isolated task's calls to its own actor under its watch") | A callee that only reads failed, and one with a hold could not end it. It also needed two more states, and a walk over the callers in every crank |
+| Count the call itself as a write | A plain method could still write between the call and its delivery |
+| Run the callee before any other delivery | It breaks the order of sends, and does not cover a callee that waits |
 
-`awaits::of_two_tasks_that_write_by_calling_their_own_actor_one_fails` is expected to fail.
+The price: of two calls to its own actor that an isolated method joins, and that both write, the second meets a conflict. So it would if they were made in turn.
+A send or a forward has no watch, since a method with no await could make the same one.
+
+## Tests
+
+`awaits::of_two_tasks_that_write_by_calling_their_own_actor_one_fails`, the three after it, and `the_same_holds_in_typescript`.

@@ -38,6 +38,17 @@ impl Crank {
         self.stamped
     }
 
+    /// Whether the caller is the running actor.
+    #[inline(always)]
+    pub fn is_called_by_itself(&self) -> bool {
+        let own = (self.actor_type, self.id);
+        match (self.stamped, &self.kept) {
+            (Some(crank_abi::Caller::Actor(from)), _) => (from.actor_type, from.id) == own,
+            (None, Some(Caller::Actor { actor_type, id })) => (&**actor_type, &**id) == own,
+            _ => false,
+        }
+    }
+
     pub fn caller(&self) -> Caller {
         let caller = self.stamped.map(Caller::from).or_else(|| self.kept.clone());
         caller.expect("every handler was started by someone")

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use crank_abi::Ask;
 
 use crate::call::Message;
-use crate::{crank, host};
+use crate::{crank, host, root};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -48,9 +48,15 @@ pub(crate) fn note_call(message: &Message) {
 /// The handler is about to change something. This ends the crank if that is a conflict.
 #[inline(always)]
 pub fn check_conflict() {
-    if STAGE.get() == Stage::Watching {
+    if STAGE.get() == Stage::Watching || may_have_callers_watch() {
         ask_for_check();
     }
+}
+
+/// A method that its own actor has called may be under its caller's watch, which only the kernel knows.
+#[inline(always)]
+fn may_have_callers_watch() -> bool {
+    crank::with(|crank| crank.is_called_by_itself()) && !root::is_view()
 }
 
 #[cold]

@@ -56,12 +56,17 @@ pub trait OldWrites: Migration {
 pub struct Step {
     pub(crate) convert: fn(&[u8], Direction<'_>),
     describe: fn() -> crank_abi::Migration,
+    is_of_root: bool,
 }
 
 impl Step {
     /// The entry for one migration.
     pub const fn of<M: OldWrites>() -> Self {
-        Self { convert: convert::<M>, describe: describe::<M> }
+        Self { convert: convert::<M>, describe: describe::<M>, is_of_root: M::MAP.is_none() }
+    }
+
+    pub(crate) fn is_of_root(&self) -> bool {
+        self.is_of_root
     }
 
     /// Its part of the manifest.

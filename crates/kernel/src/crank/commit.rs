@@ -119,7 +119,7 @@ impl Crank<'_> {
         };
         self.account(task);
         self.commit_writes()?;
-        let counters = self.state.tasks.write_counters();
+        let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
         if self.trace.is_some() {
             self.note_cancelled_timers();

@@ -7,8 +7,11 @@
 //! Only tasks that wait are counted. So a task's own writes never overtake it, and an actor that no waiting task
 //! watches has no counter. A counter is kept under the actor's name, apart from its state, so it outlives a `destroy`.
 //! An overlapping method never asks to watch.
+//!
+//! A task could also act on what it has read by calling its own actor. So the task that answers such a call begins with
+//! its caller's watch, whatever its own mark, as it would if it were called as a plain function.
 
-use crank_abi::{Ask, Envelope, Failure, FailureKind};
+use crank_abi::{Address, Ask, Envelope, Failure, FailureKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
@@ -16,8 +19,11 @@ use crate::actors::ActorName;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::table::Table;
 use crate::crank::reader::Halt;
+use crate::crank::task::{Phase, Task, open_start};
+use crate::crank::tasks::Tasks;
 use crate::crank::writer::Writer;
 use crate::escrow::branches::ESCROW;
+use crate::queue::message::{Handle, Waiter};
 
 /// The maps in which the escrow library keeps its books.
 pub(crate) const ESCROW_MAPS: [&str; 8] = [
@@ -67,6 +73,11 @@ impl Isolation {
     pub fn is_watching(self) -> bool {
         matches!(self, Self::Watching { .. })
     }
+
+    /// What has become of a watch, now that its actor's counter stands here.
+    fn at(self, writes: u64) -> Self {
+        if self == (Self::Watching { writes }) { self } else { Self::Overtaken }
+    }
 }
 
 impl WriteCounters {
@@ -85,7 +96,7 @@ impl WriteCounters {
     pub fn end_wait(&mut self, actor: &ActorName, before: Isolation) -> Isolation {
         let Counter { writes, watchers } = *self.0.get(actor).expect("a watcher has a counter");
         self.0.set(actor, (watchers > 1).then(|| Counter { writes, watchers: watchers - 1 }));
-        if before == (Isolation::Watching { writes }) { before } else { Isolation::Overtaken }
+        before.at(writes)
     }
 
     /// Takes note of a crank that is committed, whose task stands at `task`.
@@ -111,6 +122,30 @@ impl Part for WriteCounters {
     fn list(&self, listing: &mut Listing) {
         self.0.list(listing);
     }
+}
+
+/// How a new task of this actor stands before its first crank.
+#[inline]
+pub(crate) fn inherit(tasks: &Tasks, task: &Task, actor: Address<'_>) -> Result<Isolation, Fault> {
+    let Some(Handle { vat, waiter: Waiter::Task(id, _) }) = task.handle else {
+        return Ok(Isolation::Unwatched);
+    };
+    let caller = if vat == task.start.lane.to { tasks.get(&id) } else { None };
+    let Some(caller) = caller.filter(|it| it.isolation != Isolation::Unwatched) else {
+        return Ok(Isolation::Unwatched);
+    };
+    Ok(match &caller.phase {
+        Phase::Waiting { actor: name, .. } if name.address() == Some(actor) => {
+            let counter = tasks.write_counters().0.get(name);
+            counter.map_or(Isolation::Overtaken, |it| caller.isolation.at(it.writes))
+        }
+        // Writes are not counted for a task that has failed, so its call must assume one.
+        Phase::Draining(_) if open_start(&caller.start)?.envelope.to == actor => {
+            Isolation::Overtaken
+        }
+        // A call to another actor, or an undo, which must run whatever has been written.
+        _ => Isolation::Unwatched,
+    })
 }
 
 /// Applies the rule to an ask that is about to be answered.

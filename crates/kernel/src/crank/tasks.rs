@@ -61,7 +61,11 @@ impl Tasks {
         Some(task)
     }
 
-    pub fn write_counters(&mut self) -> &mut WriteCounters {
+    pub fn write_counters(&self) -> &WriteCounters {
+        &self.write_counters
+    }
+
+    pub fn write_counters_mut(&mut self) -> &mut WriteCounters {
         &mut self.write_counters
     }
 

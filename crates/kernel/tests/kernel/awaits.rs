@@ -85,9 +85,7 @@ fn a_call_to_its_own_actor_is_a_read() {
     cluster.interleave(&a, &[Call(b, vec![Count])], &[Add(1)], &[Add(1)]).bytes();
 }
 
-/// See `journal/bugs/self-call-stores-a-stale-value.md`.
 #[test]
-#[should_panic(expected = "expected `failed`")]
 fn of_two_tasks_that_write_by_calling_their_own_actor_one_fails() {
     let (mut cluster, [a, ..]) = stage(Calm, 0);
     let script = [Count, Call(a.clone(), vec![Sleep(NAP_MS), Add(100)])];
@@ -98,6 +96,56 @@ fn of_two_tasks_that_write_by_calling_their_own_actor_one_fails() {
     first.bytes();
     second.failure();
     assert_eq!(cluster.count(&a), 100);
+}
+
+#[test]
+fn a_call_to_its_own_actor_has_the_callers_watch_however_it_comes_to_write() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let own = |script: &[Step]| Call(a.clone(), script.to_vec());
+    let late = [Sleep(NAP_MS), Add(100)];
+    let calls = [
+        own(&late),
+        own(&[Sleep(NAP_MS), Add(0)]),
+        own(&[own(&late)]),
+        own(&[Sleep(NAP_MS), Forward(a.clone(), vec![Add(100)])]),
+        Call(b, vec![Sleep(NAP_MS), Forward(a.clone(), vec![Add(100)])]),
+    ];
+    for call in &calls {
+        let before = cluster.count(&a);
+        let ticket = cluster.begin_solo(&a, &[Count, call.clone()]);
+        cluster.drain();
+        cluster.tell(&a, &[Add(1)]);
+        cluster.pass_time(NAP_MS);
+        assert!(cluster.wait(ticket).failure().message.contains("conflict"), "{call:?}");
+        assert_eq!(cluster.count(&a), before + 1, "{call:?}");
+    }
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn such_a_call_meets_no_conflict_if_it_only_reads_or_nobody_else_writes() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let reads = cluster.begin_solo(&a, &[Count, Call(a.clone(), vec![Sleep(NAP_MS), Count])]);
+    cluster.drain();
+    cluster.tell(&a, &[Add(1)]);
+    cluster.pass_time(NAP_MS);
+    cluster.wait(reads).bytes();
+    let writes = cluster.begin_solo(&a, &[Add(1), Call(a.clone(), vec![Add(1), Sleep(5), Add(1)])]);
+    cluster.wait(writes).bytes();
+    assert_eq!(cluster.count(&a), 4);
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn a_send_or_a_forward_to_its_own_actor_arrives_whatever_has_been_written() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let add = || vec![Sleep(NAP_MS), Add(1)];
+    let script = [Count, Send(a.clone(), add()), Forward(a.clone(), add())];
+    let ticket = cluster.begin_solo(&a, &script);
+    cluster.tell(&a, &[Add(1)]);
+    cluster.pass_time(NAP_MS);
+    cluster.wait(ticket).bytes();
+    assert_eq!(cluster.count(&a), 3);
 }
 
 #[test]
@@ -241,6 +289,17 @@ fn the_same_holds_in_typescript() {
     }
     for way in ["readsLate", "onlyReads", "endsHold"] {
         assert_eq!(run("alone", way, "change"), None, "{way}");
+    }
+
+    // Both deposits call before either value is stored, and the two values are the same.
+    for method in ["deposit", "depositInside"] {
+        let tally = format!("tally/{method}");
+        let deposits = [(); 2].map(|()| cluster.start(&tally, method, &100));
+        cluster.drain();
+        cluster.pass_time(NAP_MS);
+        let [first, second] = deposits.map(|ticket| cluster.wait(ticket));
+        first.bytes();
+        assert!(second.failure().message.contains("conflict"), "{method}");
     }
 
     // Work that a constructor leaves behind is overtaken, and overtakes, like any other.

@@ -199,7 +199,7 @@ fn old_code_that_changes_no_field_does_not_overwrite_the_root_value() {
     cluster.assert_replays(1);
 }
 
-/// The versions are those of `purses/src/limits.rs`. See `journal/bugs/derived-field-not-stored.md`.
+/// The versions are those of `purses/src/limits.rs`.
 fn assert_a_limit_stays_as_it_was_set([old, new]: [Vec<u8>; 2]) {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&old).unwrap();
@@ -214,13 +214,11 @@ fn assert_a_limit_stays_as_it_was_set([old, new]: [Vec<u8>; 2]) {
 }
 
 #[test]
-#[should_panic(expected = "the limit has changed")]
 fn a_field_that_is_set_to_the_value_that_up_derives_is_stored() {
     assert_a_limit_stays_as_it_was_set(b"OP".map(|version| build(version, 0)));
 }
 
 #[test]
-#[should_panic(expected = "the limit has changed")]
 fn a_field_that_is_set_to_the_value_that_up_derives_is_stored_in_typescript() {
     assert_a_limit_stays_as_it_was_set(["limits/old", "limits/new"].map(build_project));
 }

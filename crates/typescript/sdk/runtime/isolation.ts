@@ -16,6 +16,19 @@ let stage = Stage.Overlapping;
 /** Whether another delivery has written the actor since this handler, which is isolated, first read it. */
 export let isOvertaken = false;
 
+/** Whether the handler may be under its caller's watch, and so be overtaken without having heard of it. */
+let mayHaveCallersWatch = false;
+
+/** The handler was called by its own actor. */
+export function noteOwnCaller(): void {
+  mayHaveCallersWatch = true;
+}
+
+/** The handler is about to take an object out of the fields. Unless it has heard how it stands, that counts as a write. */
+export function checkShare(): void {
+  if (mayHaveCallersWatch) checkConflict();
+}
+
 /** Isolates the rest of the task. */
 export function isolate(): void {
   if (stage === Stage.Overlapping) stage = Stage.Unread;
@@ -32,12 +45,13 @@ export function watch(): void {
   const start = begin(Ask.Watch);
   ask(start);
   isOvertaken = readByte() === 1;
+  mayHaveCallersWatch = false;
   seek(start);
 }
 
 /** The handler is about to change something. This ends the crank if that is a conflict. */
 export function checkConflict(): void {
-  if (isOvertaken) tell(begin(Ask.CheckConflict));
+  if (isOvertaken || mayHaveCallersWatch) tell(begin(Ask.CheckConflict));
 }
 
 const refuse = () => (checkConflict(), false);

@@ -42,6 +42,8 @@ export interface ActorType {
   readonly tables: string[];
   readonly methods: Map<string, Method>;
   readonly migrations: { migration: Migration<unknown, unknown>; before: Codec; after: Codec }[];
+  /** Whether one of those is of its fields. */
+  readonly migratesFields: boolean;
 }
 
 export interface Method extends Target {
@@ -104,6 +106,7 @@ export function register(actorClass: Class, description: Description): void {
       before: compile(before),
       after: compile(after),
     })),
+    migratesFields: description.migrations.some(({ table }) => table === undefined),
   });
 }
 

@@ -9,7 +9,7 @@ import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
 import { hasChanged, same } from "./engine.ts";
 import { checkPlain, freeze } from "./freeze.ts";
-import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
+import { checkConflict, checkShare, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { Ask, at, begin, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
@@ -31,6 +31,8 @@ let beforeLength = -1;
 let isBeginning = false;
 /** Whether the handler has given a field another value, since `takeChange` last looked. */
 let isSet = false;
+/** Whether it has assigned to a field in this crank, even the value that was there. */
+let isAssigned = false;
 /** Whether it has an object of the fields in hand, which it can change unseen. Only then are they compared. */
 let isShared = false;
 /** Whether this crank has changed them with an undo or a waiver, and whether with neither. */
@@ -125,8 +127,10 @@ export function save(waits: boolean): void {
   if (waits || hasCoveredChange) scene.onMember = checkPlain;
   writeValue(scene.type.state, fields, "state");
   scene.onMember = undefined;
+  // The fields that a crank is given may be a migration's result, which is not what is stored.
+  const mayBeUnstored = scene.type.migratesFields && (isAssigned || isShared);
   // Even if the two kinds of change have cancelled out, only one of them would be undone.
-  if (isAsStored(start + 4) && !(hasBareChange && hasCoveredChange)) return seek(start);
+  if (isAsStored(start + 4) && !mayBeUnstored && !(hasBareChange && hasCoveredChange)) return seek(start);
   if (hasBareChange) return tell(start);
   if (hasCoveredChange) return waive(() => tell(start));
   // A new actor or field is stored even if it is as it began: the call may have set those very values, and a later
@@ -179,7 +183,7 @@ function takeChange(): boolean {
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
   if (isShared) hasChanged(undefined);
-  isSet = isShared = hasCoveredChange = hasBareChange = false;
+  isSet = isAssigned = isShared = hasCoveredChange = hasBareChange = false;
   if (self !== undefined) scene.type.fields.forEach(letGo);
 }
 
@@ -211,6 +215,7 @@ const WATCH: ProxyHandler<any> = {
     if (!use(name)) return Reflect.set(target, name, value, receiver);
     checkAlive();
     share(value);
+    isAssigned = true;
     if (!isShared && !Object.is(target[name], value)) isSet = true;
     return Reflect.set(target, name, value);
   },
@@ -225,6 +230,7 @@ function assumeWrite(): void {
 
 function share(value: unknown): void {
   if (isShared || typeof value !== "object" || value === null) return;
+  checkShare();
   isShared = true;
   hasChanged(fields);
 }

@@ -97,6 +97,24 @@ export class Tally {
     this.rows.set("a", 10);
   }
 
+  @method @isolated async deposit(amount: number): Promise<void> {
+    await ctx.me(Tally).setCount(this.count + amount);
+  }
+
+  @method @isolated async depositInside(amount: number): Promise<void> {
+    await ctx.me(Tally).setLevel(this.dials[0].level + amount);
+  }
+
+  @method @overlapping async setCount(count: number): Promise<void> {
+    await ctx.sleep(1);
+    this.count = count;
+  }
+
+  @method @overlapping async setLevel(level: number): Promise<void> {
+    await ctx.sleep(1);
+    this.dials[0].level = level;
+  }
+
   @method earn(): void {
     ctx.escrow.deposit({ cash: this.count + 1 });
   }
