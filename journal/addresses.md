@@ -15,7 +15,18 @@ reasoned about, not built.
 
 The id comes from `/healthz` before the first request. Taking it from the first answer would save a round trip, but a first call whose answer is lost
 could then be repeated elsewhere. All given addresses are probed at once. The others get 250 ms after the first has answered, so a silent one
-costs that much once, and addresses of two clusters are an error and not a race. An address of another cluster that answers more than 250 ms sooner than the rest still wins.
+costs that much once, and addresses of two clusters are an error and not a race.
+
+No rule is both exact and available here, because a slow address cannot be told from a dead one:
+
+| Rule | Why not |
+|---|---|
+| Wait for every address | One dead machine in the list stops every new client |
+| Require a majority of the addresses to agree | Exact, since two clients with one list can never choose differently. But of two addresses neither may be down, and "one is enough" is promised |
+| Pass over a silent address only if the cluster that answered advertises it | The first bug here was a cluster that advertised another's address |
+| **Go on after 250 ms, but keep listening.** When a late address names another cluster, every further request fails with `mixed_clusters` | Chosen. The mistake is no longer silent, though the first requests, or a whole short command, have gone to the quicker cluster |
+
+Only the probes of the start count. An address that was down then, and is used by another cluster later, must not stop a healthy client.
 
 A client never takes a new id, though a restore gives one. "All my addresses now agree on another cluster" is also what a closed tunnel and a new
 `crank dev` look like.

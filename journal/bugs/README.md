@@ -23,6 +23,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [clients-repeat-timeouts-at-once](clients-repeat-timeouts-at-once.md): The Python and TypeScript clients repeated a call at once after a full node's timeout.
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
 - [conflict-taken-for-written](conflict-taken-for-written.md): A write that S3 refused with 409 counted as done.
+- [connecting-bound-by-request-timeout](connecting-bound-by-request-timeout.md): A client with a short request timeout could not reach a slow cluster.
 - [console-forgets-key](console-forgets-key.md): The console applied a call twice, or called it refused, after it had ended unknown.
 - [console-orders-have-no-key](console-orders-have-no-key.md): The console sent a resume or a rollback without a key.
 - [copied-key-called-refused](copied-key-called-refused.md): A call whose key was handed on as text was called `refused` after it took effect.

@@ -6,6 +6,7 @@ import os
 import pickle
 import socket
 import threading
+import time
 import unittest
 import uuid
 from collections.abc import Callable
@@ -136,6 +137,43 @@ class Attempts(unittest.TestCase):
         urls = [self.serve((200, line(0)), of_cluster=name).node for name in "ab"]
         with mock.patch("crankworks._probe.STRAGGLER_LIMIT_S", 180), Client(urls) as client:
             self.assertRaisesRegex(Error, r"refused \(mixed_clusters", client.call, "t", "i", "m")
+
+    def slow_to_probe(self, cluster_id: str) -> tuple[str, threading.Event, list[str]]:
+        """A node that answers no probe until the event is set. It lists the paths that it got."""
+        go, paths = threading.Event(), list[str]()
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                paths.append(self.path)
+                go.wait()
+                head = f"HTTP/1.0 200 X\r\ncrank-cluster: {cluster_id}\r\n\r\n"
+                self.wfile.write((head + line(0)).encode())
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        for end in server.server_close, server.shutdown, go.set:
+            self.addCleanup(end)
+        return f"http://127.0.0.1:{server.server_port}", go, paths
+
+    def test_a_probe_outlives_the_requests_that_cannot_wait_for_it(self) -> None:
+        url, go, paths = self.slow_to_probe("a")
+        with Client(url, timeout_s=180) as client:
+            for _ in range(3):
+                self.assertRaisesRegex(Error, "unreachable", client.wait, "r", timeout_s=0.05)
+            go.set()
+            self.assertEqual(client.wait("r").result, 1)
+        self.assertEqual(paths, ["/healthz", "/v1/requests/r"])
+
+    def test_an_address_that_names_another_cluster_late_stops_the_client(self) -> None:
+        (quick, at_once, _), (slow, at_last, _) = self.slow_to_probe("a"), self.slow_to_probe("b")
+        at_once.set()
+        with Client([quick, slow], timeout_s=180) as client:
+            client.read("t", "i", "v")
+            at_last.set()
+            deadline = time.monotonic() + 180
+            with self.assertRaisesRegex(Error, "mixed_clusters"):
+                while time.monotonic() < deadline:
+                    client.read("t", "i", "v")
 
     def test_a_silent_address_is_sent_no_call(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -5,12 +5,9 @@
 
 import * as http from "node:http";
 import * as https from "node:https";
-import { setTimeout as sleep } from "node:timers/promises";
 import { type Problem, problemIn, Setback, unanswered, unsent, willPass } from "./answer.js";
-import { CLUSTER, clusterOf, probeAll } from "./probe.js";
+import { CLUSTER, clusterOf, CONNECT_LIMIT_MS, Probes } from "./probe.js";
 
-/** A machine that is gone does not even refuse a connection. */
-const CONNECT_LIMIT_MS = 3000;
 /** A node allows each principal 256. More requests than this wait their turn. Streams of events never do. */
 const CONNECTIONS_MAX = 128;
 
@@ -30,8 +27,8 @@ export class Nodes {
   readonly #bearer: Record<string, string>;
   readonly #agents: Record<"pooled" | "endless", { plain: http.Agent; secure: https.Agent }>;
   readonly #attemptLimitMs: number;
+  readonly #probes: Probes;
   #cluster: string | undefined;
-  #probing: Promise<void> | undefined;
   #hasProbed = false;
   #isClosed = false;
 
@@ -50,6 +47,8 @@ export class Nodes {
     });
     const pooled = agents({ keepAlive: true, maxSockets: CONNECTIONS_MAX });
     this.#agents = { pooled, endless: agents({}) };
+    const health = { method: "GET", target: "/healthz", isEndless: true } as const;
+    this.#probes = new Probes(this.#urls, (url) => this.#request(url, health));
   }
 
   close(): void {
@@ -65,10 +64,9 @@ export class Nodes {
   }
 
   /** Learns which cluster the URLs lead to. */
-  async #probe(limitMs: number): Promise<void> {
-    const health = { method: "GET", target: "/healthz", isEndless: true } as const;
-    const ask = (url: string) => this.#request(url, health);
-    const { answering, cluster } = await probeAll(this.#urls, ask, limitMs);
+  async #probe(limitMs: number, signal?: AbortSignal): Promise<void> {
+    const { answering, cluster } = await this.#probes.wait(limitMs, signal);
+    if (this.#hasProbed) return;
     if (!answering.includes(this.current)) this.current = answering[0]!;
     [this.#cluster, this.#hasProbed] = [cluster, true];
   }
@@ -95,12 +93,8 @@ export class Nodes {
     // The probe and the wait for a connection count too.
     const beganMs = performance.now();
     if (!message.isEndless) silenceMs = Math.min(silenceMs, this.#attemptLimitMs);
-    if (!this.#hasProbed) {
-      this.#probing ??= this.#probe(silenceMs).finally(() => (this.#probing = undefined));
-      // Another request may have begun it, with more time than this one has.
-      await Promise.race([this.#probing, sleep(silenceMs, null, { signal: message.signal, ref: false })]);
-      if (!this.#hasProbed) throw new Setback(unsent("no address answers"));
-    }
+    if (!this.#hasProbed) await this.#probe(silenceMs, message.signal);
+    this.#probes.check();
     const url = this.current;
     const isSecure = url.startsWith("https:");
     const request = this.#request(url, message);

@@ -5,28 +5,78 @@ import { type Problem, Setback, unsent } from "./answer.js";
 
 /** Every response names its cluster in this header. A node refuses a request that names another. */
 export const CLUSTER = "crank-cluster";
-/** Once one address has answered, the others have this much longer. */
+/** A machine that is gone does not even refuse a connection. */
+export const CONNECT_LIMIT_MS = 3000;
+/** Once one address has answered, the others are awaited this much longer. */
 const STRAGGLER_LIMIT_MS = 250;
+/** A probe outlives the request that began it, whose own limit may be too short for one. */
+const PROBE_LIMIT_MS = 30_000;
 
 export function clusterOf(response: IncomingMessage): string | undefined {
   return response.headers[CLUSTER]?.toString();
 }
 
-/** The URLs that answer, and their cluster's id. Throws if none does, or if they disagree. */
-export async function probeAll(
-  urls: readonly string[],
-  probe: (url: string) => ClientRequest,
-  limitMs: number,
-): Promise<{ answering: string[]; cluster?: string }> {
-  const answers: { url: string; cluster?: string }[] = [];
-  const urlByCluster = new Map<string, string>();
-  const failures: Problem[] = [];
-  const requests = urls.map((url) => ({ url, request: probe(url) }));
-  const stop = () => {
-    for (const { request } of requests) request.destroy(new Error("it did not answer in time"));
-  };
-  const timers = [setTimeout(stop, limitMs)];
-  const ends = requests.map(async ({ url, request }) => {
+/** What the addresses have said so far. */
+export class Probes {
+  readonly #running = new Map<string, ClientRequest>();
+  readonly #clusters = new Map<string, string | undefined>();
+  /** Each is called when there is nothing more to wait for. */
+  readonly #waiting = new Set<() => void>();
+  #isDecided = false;
+  #failure: Problem | undefined;
+  #mixed: Problem | undefined;
+
+  constructor(
+    private readonly urls: readonly string[],
+    private readonly probe: (url: string) => ClientRequest,
+  ) {}
+
+  /** Throws once two addresses have named different clusters, however late the second was. */
+  check(): void {
+    if (this.#mixed) throw new Setback(this.#mixed);
+  }
+
+  /** The URLs that answer, and their cluster's id. Throws if none does, or if they disagree. */
+  async wait(limitMs: number, signal?: AbortSignal): Promise<{ answering: string[]; cluster?: string }> {
+    for (const url of this.urls) {
+      if (!this.#running.has(url) && !this.#clusters.has(url)) void this.#ask(url, this.probe(url));
+    }
+    if (!this.#isDecided) await this.#change(limitMs, signal);
+    this.check();
+    if (!this.#isDecided) {
+      const silent = [...this.#running.keys()].join(", ");
+      throw new Setback(silent ? unsent(`there is no answer from ${silent}`) : this.#failure!);
+    }
+    // One that names no cluster may be waiting to join.
+    const cluster = [...this.#clusters.values()].find((it) => it !== undefined);
+    return { answering: [...this.#clusters].filter((it) => it[1] === cluster).map(([url]) => url), cluster };
+  }
+
+  async #change(limitMs: number, signal?: AbortSignal): Promise<void> {
+    signal?.throwIfAborted();
+    await new Promise<void>((resolve) => {
+      const wake = () => {
+        clearTimeout(timer);
+        signal?.removeEventListener("abort", wake);
+        this.#waiting.delete(wake);
+        // A probe that nobody waits for must not keep the process alive.
+        if (this.#waiting.size === 0) this.#running.forEach((request) => request.socket?.unref());
+        resolve();
+      };
+      const timer = setTimeout(wake, limitMs);
+      signal?.addEventListener("abort", wake);
+      this.#waiting.add(wake);
+    });
+    signal?.throwIfAborted();
+  }
+
+  async #ask(url: string, request: ClientRequest): Promise<void> {
+    this.#running.set(url, request);
+    const giveUp = () => request.destroy(new Error("it did not answer in time"));
+    const timers = [
+      setTimeout(giveUp, PROBE_LIMIT_MS).unref(),
+      setTimeout(() => request.socket?.connecting && giveUp(), CONNECT_LIMIT_MS).unref(),
+    ];
     try {
       const response = await new Promise<IncomingMessage>((resolve, reject) => {
         request.on("response", resolve).on("error", reject).end();
@@ -34,24 +84,26 @@ export async function probeAll(
       response.destroy();
       // A proxy may keep `/healthz` to itself, and says 5xx if it has no node.
       if (response.statusCode! >= 500) throw new Error(`status ${response.statusCode}`);
-      const cluster = clusterOf(response);
-      if (cluster !== undefined) urlByCluster.set(cluster, url);
-      answers.push({ url, cluster });
-      timers.push(setTimeout(stop, STRAGGLER_LIMIT_MS));
+      this.#note(url, clusterOf(response));
+      setTimeout(() => this.#conclude(), STRAGGLER_LIMIT_MS).unref();
     } catch (error) {
-      failures.push(unsent(`${url}: ${error}`));
+      this.#failure = unsent(`${url}: ${error}`);
     }
-  });
-  await Promise.all(ends);
-  timers.forEach(clearTimeout);
-
-  if (answers.length === 0) throw new Setback(failures[0]!);
-  if (urlByCluster.size > 1) {
-    const both = [...urlByCluster.values()].join(" and ");
-    const detail = `${both} are different clusters; give addresses of one`;
-    throw new Setback({ status: 409, code: "mixed_clusters", outcome: "refused", detail });
+    timers.forEach(clearTimeout);
+    this.#running.delete(url);
+    if (this.#running.size === 0) this.#conclude();
   }
-  // One that names no cluster may be waiting to join.
-  const [cluster] = urlByCluster.keys();
-  return { answering: answers.filter((it) => it.cluster === cluster).map((it) => it.url), cluster };
+
+  #note(url: string, cluster: string | undefined): void {
+    const [other] = [...this.#clusters].find((it) => it[1] && cluster && it[1] !== cluster) ?? [];
+    this.#clusters.set(url, cluster);
+    if (other === undefined) return;
+    const detail = `${other} and ${url} are different clusters; give addresses of one`;
+    this.#mixed ??= { status: 409, code: "mixed_clusters", outcome: "refused", detail };
+  }
+
+  #conclude(): void {
+    this.#isDecided = this.#clusters.size > 0;
+    for (const wake of this.#waiting) wake();
+  }
 }

@@ -86,6 +86,44 @@ test("addresses of two clusters are refused", async (context) => {
   await assert.rejects(client.send(CALL), { outcome: "refused", code: "mixed_clusters" });
 });
 
+/** A node that answers no probe until `go` is called. It lists the paths that it got. */
+async function slowToProbe(cluster: string) {
+  const paths: string[] = [];
+  let go = () => {};
+  const released = new Promise<void>((resolve) => (go = resolve));
+  const server = createServer(async (request, response) => {
+    paths.push(request.url!);
+    await released;
+    response.writeHead(200, { "crank-cluster": cluster }).end('{"request":"r","result":1}');
+  });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  server.on("connection", (socket) => socket.unref());
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, go, paths };
+}
+
+test("a probe outlives the requests that cannot wait for it", async () => {
+  const { url, go, paths } = await slowToProbe("a");
+  const client = new Client({ urls: url, timeoutMs: 180_000 });
+  for (let count = 0; count < 3; count++) {
+    await assert.rejects(client.wait("r", { timeoutMs: 50 }), { code: "unreachable" });
+  }
+  go();
+  assert.equal((await client.wait("r")).result, 1);
+  assert.deepEqual(paths, ["/healthz", "/v1/requests/r"]);
+});
+
+test("an address that names another cluster late stops the client", { timeout: 180_000 }, async () => {
+  const [quick, slow] = await Promise.all([slowToProbe("a"), slowToProbe("b")]);
+  quick.go();
+  const client = new Client({ urls: [quick.url, slow.url], timeoutMs: 180_000 });
+  await client.read("t", "i", "v");
+  slow.go();
+  const readOn = async () => {
+    for (;;) await client.read("t", "i", "v");
+  };
+  await assert.rejects(readOn, { code: "mixed_clusters" });
+});
+
 test("a silent address is sent no call", async () => {
   const server = createServer().on("connection", (socket) => socket.unref());
   await once(server.listen(0, "127.0.0.1").unref(), "listening");

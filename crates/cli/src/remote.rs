@@ -37,7 +37,8 @@ impl Remote {
 
     /// A client that finds leaders and retries.
     pub async fn client(&self) -> Result<Client> {
-        let connected = Client::connect(self.config()?.timeout(self.timeout())).await;
+        let config = self.config()?.timeout(self.timeout()).connect_timeout(self.timeout());
+        let connected = Client::connect(config).await;
         // However the greeting ended, the request itself was never sent.
         let unsent = |Error { problem, .. }| match problem.outcome {
             Outcome::Refused => problem,

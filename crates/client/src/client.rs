@@ -10,7 +10,7 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
 use crate::pipeline::Told;
@@ -23,6 +23,12 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 /// Describing the cluster takes a node no durable step, so it is soon worth asking another.
 const GET_LIMIT: Duration = Duration::from_secs(3);
 
+/// How long connecting may take, unless requests have longer still.
+const CONNECT_LIMIT: Duration = Duration::from_secs(30);
+/// While it connects, a client asks so many nodes for their routes, and as many more after each pause.
+const INFORMANTS: usize = 3;
+const INFORMANTS_PAUSE: Duration = Duration::from_secs(1);
+
 /// About half of what a small machine can send.
 pub const PACKETS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
@@ -34,6 +40,9 @@ pub struct Config {
     pub nodes: Vec<Endpoint>,
     /// How long to keep trying one request: 30 seconds unless changed.
     pub timeout: Duration,
+    /// How long [`Client::connect`] may take. By default that is 30 seconds, or `timeout` if it is longer:
+    /// connecting takes several round trips, which a limit for one request need not allow.
+    pub connect_timeout: Option<Duration>,
     /// The most packets that it sends in a second, to all nodes together. Beyond that, requests wait a
     /// moment to share one.
     pub packets_per_s: NonZeroU32,
@@ -44,15 +53,16 @@ pub struct Config {
 pub struct Client {
     routes: Arc<Routes>,
     timeout: Duration,
-    /// Ends with the last clone.
-    _refresher: Arc<JoinSet<()>>,
+    /// They end with the last clone.
+    _tasks: Arc<JoinSet<()>>,
 }
 
 impl Config {
     /// Starts from one URL, or several with commas between them.
     pub fn new(urls: &str) -> Result<Self, TransportError> {
         let nodes = urls.split(',').map(str::parse).collect::<Result<_, _>>()?;
-        Ok(Self { nodes, timeout: Duration::from_secs(30), packets_per_s: PACKETS_PER_S })
+        let timeout = Duration::from_secs(30);
+        Ok(Self { nodes, timeout, connect_timeout: None, packets_per_s: PACKETS_PER_S })
     }
 
     /// Sets the token to show to every node, and the authority to require of it.
@@ -65,36 +75,27 @@ impl Config {
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
+
+    /// Sets how long [`Client::connect`] may take.
+    pub fn connect_timeout(self, timeout: Duration) -> Self {
+        Self { connect_timeout: Some(timeout), ..self }
+    }
 }
 
 impl Client {
     /// Learns the cluster's id and routes. Fails if no address answers, or if they are of different clusters.
     pub async fn connect(config: Config) -> Result<Self, Error> {
-        let given = Endpoint::of_one_cluster(&config.nodes);
-        let answering = Probe::all(&given, config.timeout).await?;
+        let limit = config.connect_timeout.unwrap_or(config.timeout.max(CONNECT_LIMIT));
+        let (deadline, given) = (Instant::now() + limit, Endpoint::of_one_cluster(&config.nodes));
+        let (answering, stragglers) = Probe::all(&given, limit).await?;
         let routes = Arc::new(Routes::new(&answering, &given, config.packets_per_s));
-        let mut last = Problem::unsent("no node was named");
-        // A few at a time: one may be paused, and a list may name hundreds.
-        for nodes in answering.chunks(3).cycle().take(answering.len().div_ceil(3) * 3) {
-            let mut asked = JoinSet::new();
-            for (node, _) in nodes {
-                let (routes, node) = (routes.clone(), node.clone());
-                asked.spawn(async move { routes.refresh(&node).await });
-            }
-            while let Some(Ok(refreshed)) = asked.join_next().await {
-                match refreshed {
-                    Ok(()) => return Ok(Self::with_routes(routes, config.timeout)),
-                    Err(problem) => last = problem,
-                }
-            }
-        }
-        Err(last.into())
-    }
+        let late = |_| Problem::unsent("no node described the cluster in time");
+        timeout_at(deadline, learn_routes(&routes, &answering)).await.map_err(late)??;
 
-    fn with_routes(routes: Arc<Routes>, timeout: Duration) -> Self {
-        let mut refresher = JoinSet::new();
-        refresher.spawn(routes.clone().keep_fresh());
-        Self { routes, timeout, _refresher: Arc::new(refresher) }
+        let mut tasks = JoinSet::new();
+        tasks.spawn(routes.clone().keep_fresh());
+        tasks.spawn(routes.clone().await_stragglers(stragglers));
+        Ok(Self { routes, timeout: config.timeout, _tasks: Arc::new(tasks) })
     }
 
     /// The same client and connections, with another limit on how long it keeps trying.
@@ -121,6 +122,7 @@ impl Client {
     }
 
     async fn attempt(&self, request: &Request, retries: u32, deadline: Instant) -> Told {
+        self.routes.check_cluster()?;
         request.begin_attempt();
         let told = self.routes.choose(request.actor(), retries).attempt(request, deadline).await;
         if told.as_ref().is_err_and(|problem| problem.outcome == Outcome::Refused) {
@@ -188,8 +190,9 @@ impl Client {
         Ok(self.retry(self.timeout, attempt).await?.0?)
     }
 
-    pub(crate) fn any_node(&self) -> Endpoint {
-        self.routes.any().endpoint().clone()
+    pub(crate) fn any_node(&self) -> Result<Endpoint, Problem> {
+        self.routes.check_cluster()?;
+        Ok(self.routes.any().endpoint().clone())
     }
 
     async fn json<T: DeserializeOwned>(
@@ -213,6 +216,7 @@ impl Client {
         (key, body): (&str, &Bytes),
         deadline: Instant,
     ) -> Result<Response, Problem> {
+        self.routes.check_cluster()?;
         let link = self.routes.any();
         let node = link.endpoint();
         let headers = [("idempotency-key", key)];
@@ -246,6 +250,28 @@ impl Client {
             }
             sleep(pause).await;
             now = Instant::now();
+        }
+    }
+}
+
+/// Takes the routes of the first node to give them. One may be paused, and a list may name hundreds, so
+/// they are asked a few at a time. None is given up for being slow, since all may be.
+async fn learn_routes(routes: &Arc<Routes>, nodes: &[(Endpoint, Probe)]) -> Result<(), Problem> {
+    let mut rounds = nodes.chunks(INFORMANTS).cycle().take(nodes.len().div_ceil(INFORMANTS) * 3);
+    let (mut asked, mut last) = (JoinSet::new(), Problem::unsent("no node was named"));
+    loop {
+        for (node, _) in rounds.next().unwrap_or_default() {
+            let (routes, node) = (routes.clone(), node.clone());
+            asked.spawn(async move { routes.refresh(&node).await });
+        }
+        if asked.is_empty() {
+            return Err(last);
+        }
+        while let Ok(Some(Ok(refreshed))) = timeout(INFORMANTS_PAUSE, asked.join_next()).await {
+            match refreshed {
+                Ok(()) => return Ok(()),
+                Err(problem) => last = problem,
+            }
         }
     }
 }

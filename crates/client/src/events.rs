@@ -126,8 +126,10 @@ impl Events {
                     Some(cursor) => format!("{}&after={}", self.path, escape(cursor)),
                     None => self.path.clone(),
                 };
-                let open = |_, deadline| Stream::open(self.client.any_node(), &path, deadline);
-                self.stream = Some(self.client.retry(OPENING_LIMIT, open).await?.0);
+                let (client, path) = (&self.client, &path);
+                let open =
+                    |_, end| async move { Stream::open(client.any_node()?, path, end).await };
+                self.stream = Some(client.retry(OPENING_LIMIT, open).await?.0);
                 continue;
             };
             match stream.next(&mut self.cursor).await {

@@ -121,7 +121,7 @@ impl Gateway {
             return Ok(current);
         }
         let addresses = self.addresses.lock().clone();
-        let (first, _) = Probe::all(&addresses, limit).await?.swap_remove(0);
+        let (first, _) = Probe::all(&addresses, limit).await?.0.swap_remove(0);
         Ok(self.current.lock().insert(first).clone())
     }
 }

@@ -46,8 +46,13 @@ const SILENT_TICKS: u32 = 3;
 const DEAD_AFTER: Duration = Duration::from_secs(12);
 /// A node whose `/healthz` takes this much longer than it first did is gone. A wrong verdict costs only retries.
 const PROBE_LIMIT: Duration = Duration::from_millis(600);
-/// An address that has never answered has this long for each probe. The pauses between them grow to as much.
-const TRIAL_LIMIT: Duration = Duration::from_secs(3);
+/// The pauses between probes of an address that has never answered grow to this.
+const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
+/// The same for one that has.
+const RETURN_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// While a link is down, each probe has twice as long as one that ran out of time, so that a slow node is
+/// reached in the end. At this limit they start over, since a lost packet is soon worth sending again.
+const PROBE_LIMIT_MAX: Duration = Duration::from_secs(10);
 /// Lines that may wait for a node that has stopped reading. Further requests back off instead.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 
@@ -173,13 +178,21 @@ impl Line {
     }
 
     async fn try_out(self: Arc<Self>) {
-        let mut pause = TICK;
+        self.accept(self.until_it_answers(TICK, TRIAL_PAUSE_MAX).await);
+    }
+
+    async fn until_it_answers(&self, mut pause: Duration, pause_max: Duration) -> Probe {
+        let mut limit = self.probe_limit();
         loop {
-            match Probe::of(&self.endpoint, TRIAL_LIMIT).await {
-                Ok(probe) => return self.accept(probe),
-                Err(_) => sleep(pause).await,
+            let began = Instant::now();
+            match Probe::of(&self.endpoint, limit).await {
+                Ok(probe) => return probe,
+                Err(_) if limit >= PROBE_LIMIT_MAX => limit = self.probe_limit(),
+                Err(_) if began.elapsed() >= limit => limit *= 2,
+                Err(_) => {}
             }
-            pause = (pause * 2).min(TRIAL_LIMIT);
+            sleep(pause).await;
+            pause = (pause * 2).min(pause_max);
         }
     }
 
@@ -205,14 +218,9 @@ impl Line {
             pipeline.expect("only this task takes the link down").abandon(&problem);
             self.shared.doubted.notify_one();
 
-            let mut pause = Duration::from_millis(if shut_out { 500 } else { 10 });
-            loop {
-                sleep(pause).await;
-                if self.is_healthy().await {
-                    break;
-                }
-                pause = (pause * 2).min(Duration::from_millis(500));
-            }
+            let pause = if shut_out { RETURN_PAUSE_MAX } else { Duration::from_millis(10) };
+            sleep(pause).await;
+            self.until_it_answers(pause, RETURN_PAUSE_MAX).await;
             *self.pipeline.lock() = Some(Pipeline::default());
         }
     }
@@ -300,8 +308,12 @@ impl Line {
     }
 
     async fn is_healthy(&self) -> bool {
+        Probe::of(&self.endpoint, self.probe_limit()).await.is_ok()
+    }
+
+    fn probe_limit(&self) -> Duration {
         let usual = self.reached.get().map_or(Duration::ZERO, |probe| probe.latency);
-        Probe::of(&self.endpoint, usual.min(TRIAL_LIMIT) + PROBE_LIMIT).await.is_ok()
+        usual.min(TRIAL_PAUSE_MAX) + PROBE_LIMIT
     }
 
     fn with_pipeline<T>(&self, work: impl FnOnce(&mut Pipeline) -> T) -> T {

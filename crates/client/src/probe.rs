@@ -12,7 +12,7 @@ use crate::api::Problem;
 use crate::endpoint::CLUSTER;
 use crate::{Endpoint, Response};
 
-/// Once one address has answered, the others have this much longer.
+/// Once one address has answered, the others are awaited this much longer.
 const STRAGGLER_LIMIT: Duration = Duration::from_millis(250);
 /// A node that owes a response is probed this often, and is given up if a probe takes this long.
 const WATCH_PAUSE: Duration = Duration::from_secs(1);
@@ -27,6 +27,13 @@ pub(crate) struct Probe {
     pub latency: Duration,
 }
 
+/// The probes that were not awaited, because another address had answered.
+pub(crate) struct Stragglers {
+    chosen: Endpoint,
+    probes: JoinSet<(usize, Result<Probe, Problem>)>,
+    endpoints: Vec<Endpoint>,
+}
+
 impl Probe {
     /// Fails unless the address answers in time, and not for a cluster other than the endpoint's.
     pub async fn of(endpoint: &Endpoint, limit: Duration) -> Result<Self, Problem> {
@@ -38,7 +45,7 @@ impl Probe {
         let Response { status, headers, .. } =
             response.map_err(|error| Problem::unsent(error.to_string()))?;
         let cluster = headers.get(CLUSTER).cloned();
-        if cluster.as_ref().zip(endpoint.cluster()).is_some_and(|(found, ours)| found != ours) {
+        if is_foreign(endpoint, cluster.as_ref()) {
             let detail = format!("{endpoint} now answers for another cluster");
             return Err(Problem::conflict("wrong_cluster", detail));
         }
@@ -60,7 +67,7 @@ impl Probe {
     pub async fn all(
         endpoints: &[Endpoint],
         limit: Duration,
-    ) -> Result<Vec<(Endpoint, Self)>, Problem> {
+    ) -> Result<(Vec<(Endpoint, Self)>, Stragglers), Problem> {
         let mut probes = JoinSet::new();
         for (place, endpoint) in endpoints.iter().cloned().enumerate() {
             probes.spawn(async move { (place, Self::of(&endpoint, limit).await) });
@@ -87,16 +94,41 @@ impl Probe {
         agree_on_cluster(&answering)?;
         // One that names no cluster may be waiting to join.
         answering.sort_by_key(|(_, probe)| probe.cluster.is_none());
-        Ok(answering)
+        let (chosen, endpoints) = (answering[0].0.clone(), endpoints.to_vec());
+        Ok((answering, Stragglers { chosen, probes, endpoints }))
     }
+}
+
+impl Stragglers {
+    /// Waits for them all, and fails if one answers for another cluster than the chosen address did.
+    pub async fn agree(mut self) -> Result<(), Problem> {
+        while let Some(Ok((place, probe))) = self.probes.join_next().await {
+            let is_foreign = match probe {
+                Ok(Probe { cluster, .. }) => is_foreign(&self.chosen, cluster.as_ref()),
+                Err(problem) => problem.code == "wrong_cluster",
+            };
+            if is_foreign {
+                return Err(mixed_clusters(&self.chosen, &self.endpoints[place]));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_foreign(endpoint: &Endpoint, found: Option<&HeaderValue>) -> bool {
+    found.zip(endpoint.cluster()).is_some_and(|(found, ours)| found != ours)
+}
+
+fn mixed_clusters(one: &Endpoint, other: &Endpoint) -> Problem {
+    let detail = format!("{one} and {other} are different clusters; give addresses of one");
+    Problem::conflict("mixed_clusters", detail)
 }
 
 fn agree_on_cluster(answering: &[(Endpoint, Probe)]) -> Result<(), Problem> {
     let mut named = answering.iter().filter_map(|(at, probe)| Some((at, probe.cluster.as_ref()?)));
     let Some((first, cluster)) = named.next() else { return Ok(()) };
     if let Some((other, _)) = named.find(|(_, other)| *other != cluster) {
-        let detail = format!("{first} and {other} are different clusters; give addresses of one");
-        return Err(Problem::conflict("mixed_clusters", detail));
+        return Err(mixed_clusters(first, other));
     }
     first.learn_cluster(cluster);
     Ok(())

@@ -8,7 +8,7 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crank_abi::{Address, VatRule};
@@ -22,19 +22,22 @@ use crate::Endpoint;
 use crate::api::{Apps, Cluster, Problem};
 use crate::link::{Link, Shared};
 use crate::metronome::Metronome;
-use crate::probe::Probe;
+use crate::probe::{Probe, Stragglers};
 
 /// Leaders also move without any error that would tell us, since the old one forwards.
 const REFRESH_PERIOD: Duration = Duration::from_secs(3);
 /// However many requests fail, the cluster is asked about itself no more often than this.
 const REFRESH_GAP: Duration = Duration::from_millis(150);
-/// A node that takes longer than this to describe the cluster is passed over.
-const REFRESH_LIMIT: Duration = Duration::from_secs(2);
+/// A node that takes longer than this to describe the cluster is passed over. The next has twice as long.
+const REFRESH_LIMIT_MIN: Duration = Duration::from_secs(2);
+const REFRESH_LIMIT_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(crate) struct Routes {
     table: RwLock<Table>,
     shared: Arc<Shared>,
+    /// Set if an address that was given has answered late, and for another cluster.
+    mixed: OnceLock<Problem>,
 }
 
 #[derive(Debug, Default)]
@@ -68,7 +71,18 @@ impl Routes {
         for endpoint in given {
             table.link_to(endpoint.clone(), &shared);
         }
-        Self { table: RwLock::new(table), shared }
+        Self { table: RwLock::new(table), shared, mixed: OnceLock::new() }
+    }
+
+    /// Fails once the given addresses have turned out to be those of two clusters.
+    pub fn check_cluster(&self) -> Result<(), Problem> {
+        self.mixed.get().map_or(Ok(()), |problem| Err(problem.clone()))
+    }
+
+    pub async fn await_stragglers(self: Arc<Self>, stragglers: Stragglers) {
+        if let Err(problem) = stragglers.agree().await {
+            self.mixed.get_or_init(|| problem);
+        }
     }
 
     /// The kernel that hosts an actor, if its type is in the list of apps.
@@ -101,6 +115,7 @@ impl Routes {
     }
 
     pub async fn keep_fresh(self: Arc<Self>) {
+        let mut limit = REFRESH_LIMIT_MIN;
         loop {
             sleep(REFRESH_GAP).await;
             // After the pause, so that a command which makes one call probes no further address.
@@ -109,7 +124,13 @@ impl Routes {
                 let _ = timeout(REFRESH_PERIOD, self.shared.doubted.notified()).await;
             }
             let informant = self.table.read().informant();
-            if self.refresh(informant.endpoint()).await.is_err() {
+            let refreshed = timeout(limit, self.refresh(informant.endpoint())).await;
+            limit = if refreshed.is_ok() {
+                REFRESH_LIMIT_MIN
+            } else {
+                REFRESH_LIMIT_MAX.min(limit * 2)
+            };
+            if !matches!(refreshed, Ok(Ok(()))) {
                 self.doubt();
             }
         }
@@ -117,19 +138,24 @@ impl Routes {
 
     /// Takes the routes that one node knows.
     pub async fn refresh(&self, from: &Endpoint) -> Result<(), Problem> {
-        let (cluster, apps) =
-            tokio::join!(fetch::<Cluster>(from, "/v1/cluster"), fetch::<Apps>(from, "/v1/apps"));
-        let cluster = cluster?;
+        let leaders = async { fetch(from, "/v1/cluster").await.map(|it| self.take_up(it, from)) };
+        // Apart from the leaders, since listing the apps can take longer while a kernel is down.
+        let types = async {
+            if let Ok(Apps { apps, .. }) = fetch(from, "/v1/apps").await {
+                let rules = apps.iter().flat_map(|app| app.manifest.vat_rules());
+                self.table.write().types.extend(rules);
+            }
+        };
+        tokio::join!(leaders, types).0
+    }
+
+    fn take_up(&self, cluster: Cluster, from: &Endpoint) {
         let mut table = self.table.write();
-        if let Ok(apps) = apps {
-            table.types.extend(apps.apps.iter().flat_map(|app| app.manifest.vat_rules()));
-        }
         // A node that is cut off finds all the others down, and its routes all lead to itself.
         let sees_most =
             2 * cluster.nodes.iter().filter(|node| node.up).count() > cluster.nodes.len();
         if !sees_most && !table.kernels.is_empty() {
-            self.doubt();
-            return Ok(());
+            return self.doubt();
         }
         let mut nodes = HashMap::new();
         for node in cluster.nodes {
@@ -147,7 +173,6 @@ impl Routes {
             replicas: kernel.replicas.iter().filter_map(|replica| link(replica.node)).collect(),
         });
         table.kernels = hosts.collect();
-        Ok(())
     }
 }
 
@@ -190,6 +215,5 @@ fn any_up(links: &[Arc<Link>]) -> Option<Arc<Link>> {
 }
 
 async fn fetch<T: DeserializeOwned>(from: &Endpoint, path: &str) -> Result<T, Problem> {
-    let response = timeout(REFRESH_LIMIT, from.get(path)).await;
-    response.map_err(|_| Problem::unsent(format!("{from} does not answer")))??.json()
+    from.get(path).await?.json()
 }

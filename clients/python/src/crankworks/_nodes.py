@@ -4,7 +4,6 @@ import codecs
 import os
 import random
 import ssl
-import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -14,7 +13,7 @@ from pathlib import Path
 import httpx
 
 from ._answer import Problem, Setback, parse, problem_in, unanswered, unsent
-from ._probe import CLUSTER, probe_all
+from ._probe import CLUSTER, Probes
 
 # A machine that is gone does not even refuse a connection.
 CONNECT_LIMIT_S = 3.0
@@ -48,7 +47,7 @@ class Nodes:
         self._attempt_limit_s = timeout_s / 2 if len(self._urls) > 1 else float("inf")
         self._cluster: str | None = None
         self._has_probed = False
-        self._probing: dict[int, threading.Lock] = {}
+        self._probes = Probes(self._urls)
 
     def close(self) -> None:
         for client in self._clients():
@@ -70,6 +69,7 @@ class Nodes:
         """One exchange whose status is good. All that goes wrong, also later, is a `Setback`."""
         if not self._has_probed:
             limit_s = self._probe(limit_s)
+        self._probes.check()
         if not message.is_endless:
             limit_s = min(limit_s, self._attempt_limit_s)
         url = self.current
@@ -100,23 +100,12 @@ class Nodes:
     def _probe(self, limit_s: float) -> float:
         """Learns which cluster the URLs lead to, and returns what is left of the time."""
         deadline = time.monotonic() + limit_s
-
-        def left_s() -> float:
-            return max(0.001, deadline - time.monotonic())
-
-        # A child must not wait for a lock that was held when it was forked.
-        lock = self._probing.setdefault(os.getpid(), threading.Lock())
-        if not lock.acquire(timeout=limit_s):
-            raise Setback(unsent("no address answers"))
-        try:
-            if not self._has_probed:
-                answering, self._cluster = probe_all(self._clients()[0], self._urls, left_s())
-                if self.current not in answering:
-                    self.current = random.choice(answering)
-                self._has_probed = True
-        finally:
-            lock.release()
-        return left_s()
+        answering, cluster = self._probes.wait(self._clients()[0], limit_s)
+        if not self._has_probed:
+            if self.current not in answering:
+                self.current = random.choice(answering)
+            self._cluster, self._has_probed = cluster, True
+        return max(0.001, deadline - time.monotonic())
 
     def blame(self, url: str, problem: Problem) -> None:
         """Of many requests that one node lets down, only the first moves the client on."""

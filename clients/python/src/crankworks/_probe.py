@@ -1,9 +1,10 @@
 """Asks addresses whether they answer, and for which cluster, before any request is sent."""
 
-import queue
+import os
 import threading
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 import httpx
 
@@ -11,52 +12,83 @@ from ._answer import Problem, Setback, unsent
 
 # Every response names its cluster in this header. A node refuses a request that names another.
 CLUSTER = "crank-cluster"
-# Once one address has answered, the others have this much longer.
+# Once one address has answered, the others are awaited this much longer.
 STRAGGLER_LIMIT_S = 0.25
+# A probe outlives the request that began it, whose own limit may be too short for one.
+PROBE_LIMIT_S = 30.0
 
 
-def probe_all(
-    client: httpx.Client, urls: Sequence[str], limit_s: float
-) -> tuple[list[str], str | None]:
-    """The URLs that answer, and their cluster's id. Raises if none does, or if they disagree."""
-    if client.is_closed:
-        raise RuntimeError("the client is closed")
-    results: queue.SimpleQueue[tuple[str, Problem | str | None]] = queue.SimpleQueue()
+@dataclass
+class Running:
+    """The probes of one process. A child has neither its parent's threads nor its lock."""
 
-    def ask(url: str) -> None:
-        results.put((url, _probe(client, url, limit_s)))
-
-    for url in urls:
-        # As a daemon, or a silent address would hold up the program's exit.
-        threading.Thread(target=ask, args=[url], daemon=True).start()
-    clusters: dict[str, str | None] = {}
-    failure = unsent(f"there is no answer from {', '.join(urls)}")
-    deadline = time.monotonic() + limit_s
-    for _ in urls:
-        try:
-            url, result = results.get(timeout=max(0, deadline - time.monotonic()))
-        except queue.Empty:
-            break
-        if isinstance(result, Problem):
-            failure = result
-        else:
-            clusters[url] = result
-            deadline = min(deadline, time.monotonic() + STRAGGLER_LIMIT_S)
-    if not clusters:
-        raise Setback(failure)
-    named = {cluster: url for url, cluster in clusters.items() if cluster is not None}
-    if len(named) > 1:
-        detail = " and ".join(named.values()) + " are different clusters; give addresses of one"
-        raise Setback(Problem(status=409, code="mixed_clusters", outcome="refused", detail=detail))
-    # One that names no cluster may be waiting to join.
-    ours = next(iter(named), None)
-    return [url for url, cluster in clusters.items() if cluster == ours], ours
+    urls: set[str] = field(default_factory=set)
+    changed: threading.Condition = field(default_factory=threading.Condition)
 
 
-def _probe(client: httpx.Client, url: str, limit_s: float) -> Problem | str | None:
+class Probes:
+    """What the addresses have said so far."""
+
+    def __init__(self, urls: Sequence[str]) -> None:
+        self._urls = urls
+        self._running: dict[int, Running] = {}
+        self._clusters: dict[str, str | None] = {}
+        self._first_answer_at = float("inf")
+        self._failure: Problem | None = None
+        self._mixed: Problem | None = None
+
+    def check(self) -> None:
+        """Raises once two addresses have named different clusters, however late the second was."""
+        if self._mixed is not None:
+            raise Setback(self._mixed)
+
+    def wait(self, client: httpx.Client, limit_s: float) -> tuple[list[str], str | None]:
+        """The URLs that answer, and their cluster's id. Raises if none does, or if they disagree."""
+        if client.is_closed:
+            raise RuntimeError("the client is closed")
+        deadline = time.monotonic() + limit_s
+        running = self._running.setdefault(os.getpid(), Running())
+        with running.changed:
+            for url in set(self._urls) - running.urls - self._clusters.keys():
+                running.urls.add(url)
+                # As a daemon, or a silent address would hold up the program's exit.
+                threading.Thread(target=self._ask, args=[client, url, running], daemon=True).start()
+            while running.urls and (now := time.monotonic()) < self._decided_at():
+                if now >= deadline:
+                    raise Setback(unsent(f"there is no answer from {', '.join(running.urls)}"))
+                running.changed.wait(min(deadline, self._decided_at()) - now)
+            self.check()
+            if not self._clusters:
+                raise Setback(self._failure or unsent("no address answers"))
+            # One that names no cluster may be waiting to join.
+            ours = next(filter(None, self._clusters.values()), None)
+            return [url for url, cluster in self._clusters.items() if cluster == ours], ours
+
+    def _decided_at(self) -> float:
+        return self._first_answer_at + STRAGGLER_LIMIT_S
+
+    def _ask(self, client: httpx.Client, url: str, running: Running) -> None:
+        result = _probe(client, url)
+        with running.changed:
+            running.urls.remove(url)
+            running.changed.notify_all()
+            if isinstance(result, Problem):
+                self._failure = result
+                return
+            self._clusters[url] = result
+            self._first_answer_at = min(self._first_answer_at, time.monotonic())
+            named = {cluster: url for url, cluster in self._clusters.items() if cluster}
+            if len(named) > 1:
+                both = " and ".join(named.values())
+                detail = f"{both} are different clusters; give addresses of one"
+                code = "mixed_clusters"
+                self._mixed = Problem(status=409, code=code, outcome="refused", detail=detail)
+
+
+def _probe(client: httpx.Client, url: str) -> Problem | str | None:
     try:
-        response = client.get(url + "/healthz", timeout=limit_s)
-    except (httpx.RequestError, httpx.InvalidURL) as error:
+        response = client.get(url + "/healthz", timeout=PROBE_LIMIT_S)
+    except (httpx.RequestError, httpx.InvalidURL, RuntimeError) as error:
         return unsent(f"{url}: {error!r}")
     # A proxy may keep `/healthz` to itself, and says 5xx if it has no node.
     if response.is_server_error:
