@@ -57,11 +57,12 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="CrankNodeRestarting", instance="a"}'}
 
-  - name: an outage, a full disk and a halt
+  - name: an outage, a full disk, short memory and a halt
     interval: 1m
     input_series:
       - {series: 'crank_control_outage{job="crank", instance="a"}', values: 0 1x4}
       - {series: 'crank_node_disk_short{job="crank", instance="a"}', values: 0 1x4}
+      - {series: 'crank_node_memory_short{job="crank", instance="a"}', values: 0 1x4}
       - {series: 'crank_replica_halted{job="crank", instance="a", kernel="0"}', values: 0 1x4}
     promql_expr_test:
       - expr: *firing
@@ -72,6 +73,7 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="CrankOutage", instance="a"}'}
           - {value: 1, labels: '{alertname="CrankDiskShort", instance="a"}'}
+          - {value: 1, labels: '{alertname="CrankMemoryShort", instance="a"}'}
           - {value: 1, labels: '{alertname="CrankReplicaHalted", instance="a", kernel="0"}'}
 
   - name: a drain is stuck only if nothing leaves

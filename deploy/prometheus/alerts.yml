@@ -51,6 +51,13 @@ groups:
           summary: "{{ $labels.instance }} is short of room, and refuses input"
           action: "Free some, or drain it."
 
+      - alert: CrankMemoryShort
+        expr: crank_node_memory_short > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is short of memory, and its kernels refuse to grow"
+          action: "Give it more memory, or add nodes to take some of its replicas."
+
       - alert: CrankDrainStuck
         expr: crank_node_replicas > 0 and changes(crank_node_replicas[15m]) == 0 and crank_node_draining == 1
         for: 15m

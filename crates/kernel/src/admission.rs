@@ -6,6 +6,7 @@ pub mod floods;
 pub mod jams;
 pub mod keys;
 pub mod limits;
+pub mod memory;
 pub mod results;
 pub mod room;
 pub mod usage;

@@ -3,6 +3,7 @@
 pub mod batch;
 pub mod id;
 pub mod members;
+pub mod memory;
 pub mod output;
 pub mod packet;
 pub mod problem;

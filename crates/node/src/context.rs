@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crank_kernel::{KernelId, Time};
+use crank_kernel::{KernelId, Memory, Time};
 use rand_pcg::Pcg64Mcg;
 
 use crate::beat::Beat;
@@ -28,6 +28,7 @@ pub struct Context {
     /// The nodes that had been removed from the cluster when an operator last vouched.
     pub removed: BTreeSet<NodeId>,
     pub disk_full: bool,
+    pub memory: Memory,
     pub draining: bool,
     pub effects: Vec<Effect>,
     /// Messages from this node to itself, which take the same path as any other but for the wire.
@@ -54,6 +55,7 @@ impl Context {
             woke_at: None,
             removed: BTreeSet::new(),
             disk_full: false,
+            memory: Memory::Enough,
             draining: false,
             effects: Vec::new(),
             loopback: VecDeque::new(),

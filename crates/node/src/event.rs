@@ -41,6 +41,8 @@ pub enum Event {
     Read(KernelId, Entry),
     /// The disk has run short of room, or has room again.
     DiskFull(bool),
+    /// The process now has so much memory left.
+    Memory(crank_kernel::Memory),
     /// A [`Run`](crate::Run) was performed.
     Ran(Ran),
     /// An [`Outbound`](crate::Outbound) call has ended.

@@ -131,6 +131,7 @@ pub(crate) struct Testimony {
     pub held: BatchIndex,
     pub halted: bool,
     pub disk_full: bool,
+    pub memory: crank_kernel::Memory,
     /// It could lead at once.
     pub fit: bool,
     pub lag: Lag,

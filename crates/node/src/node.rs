@@ -108,6 +108,7 @@ impl Node {
             Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
             Event::Removed(nodes) => self.cx.removed.extend(nodes),
             Event::DiskFull(full) => self.cx.disk_full = full,
+            Event::Memory(memory) => self.cx.memory = memory,
             Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),
             Event::Fetched { kernel, term, fetched } => {
                 self.with(kernel, |replica, _| replica.take_fetched(term, *fetched))

@@ -29,6 +29,7 @@ mod crash;
 mod custody;
 mod http;
 mod listen;
+mod memory;
 mod metrics;
 mod outbound;
 mod peer;

@@ -225,6 +225,7 @@ fn start(
     let shards = Shards::new(&placement, me, settings.threads.shards.min(most).max(1));
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
+    crate::memory::watch(inbox.clone(), Arc::clone(&metrics))?;
     let custody = Custody::open(&settings, me, &map)?;
     restore((&settings, &map, &own), (folder, &custody), &sandbox, &mut saved)?;
     let (archives, histories) =

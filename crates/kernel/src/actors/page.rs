@@ -52,6 +52,10 @@ pub(super) struct Page<'a> {
 }
 
 impl<'a> Value<'a> {
+    pub fn size(self) -> usize {
+        self.bytes.len()
+    }
+
     #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { checksum: xxh3_64(bytes) as u32, bytes }

@@ -91,8 +91,9 @@ impl Crank<'_> {
         let own = image.filter(|_| grows).map_or(0, |image| task.weight_with(image, effects));
 
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();
+        let of_memory = self.shortage_of_memory(task);
         let of_tasks = || grows.then(|| self.shortage_for_tasks(task.origin, new, own)).flatten();
-        of_letters.or_else(of_tasks).filter(|_| !self.is_escrows(task))
+        of_memory.or(of_letters).or_else(of_tasks).filter(|_| !self.is_escrows(task))
     }
 
     /// The escrow's one-way messages and timers must not fail, and add next to nothing.

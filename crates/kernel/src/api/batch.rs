@@ -7,8 +7,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::{append, decode_own};
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Packet, Release, Remedy,
-    Revision, Time, Vat,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Release,
+    Remedy, Revision, Time, Vat,
 };
 
 /// One entry of a kernel's log.
@@ -28,6 +28,8 @@ pub struct Batch {
     pub seed: u64,
     /// Whether every replica takes a checkpoint after this batch. It changes no result.
     pub checkpoint: bool,
+    /// How much memory the replicas have left, and so what may grow.
+    pub memory: Memory,
     /// Taken in, in this order, before the first crank.
     pub inputs: Vec<Input>,
 }

@@ -82,6 +82,8 @@ pub const NAME_BYTES_MAX: usize = 255;
 pub(crate) const ROW_KEY_BYTES_MAX: usize = 1024;
 /// An actor's value that is larger is a record of another kind, so this decides roots.
 pub(crate) const PAGED_VALUE_BYTES_MAX: usize = 1024;
+/// What a stored value weighs besides its bytes, when [memory](crate::admission::memory) is short.
+pub(crate) const VALUE_ENTRY_BYTES: i64 = 64;
 /// A failure's message is cut to this length.
 pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
 /// A range scan stops once it has gathered this much.

@@ -36,8 +36,11 @@ impl Chain {
     ) -> Self {
         let mut chain = Self(Vec::with_capacity(BYTES_AN_INPUT * batch.inputs.len().clamp(2, 128)));
         prefetch(chain.0.spare_capacity_mut());
-        let Batch { members, time, fuel, seed, inputs, checkpoint: _ } = batch;
-        chain.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, inputs));
+        let Batch { members, time, fuel, seed, memory, inputs, checkpoint: _ } = batch;
+        chain.add(
+            Link::Inputs,
+            &(rules, before, kernel, index, members, time, fuel, seed, memory, inputs),
+        );
         chain
     }
 

@@ -7,7 +7,7 @@ use crate::checkpoint::chain::Chain;
 use crate::crank::effects::Effects;
 use crate::crank::lookahead::Needs;
 use crate::queue::message::Message;
-use crate::{Event, Fetch, Notice, Packet};
+use crate::{Event, Fetch, Memory, Notice, Packet};
 
 /// What the batch under way has produced, and the buffers that its cranks share.
 pub(crate) struct Work {
@@ -15,6 +15,7 @@ pub(crate) struct Work {
     pub claims: std::vec::IntoIter<Claim>,
     pub needs: Needs,
     pub seed: u64,
+    pub memory: Memory,
     pub chain: Chain,
     pub notices: Vec<Notice>,
     pub events: Vec<Event>,

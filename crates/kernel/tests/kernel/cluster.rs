@@ -80,6 +80,7 @@ pub struct Cluster {
     pub weather: Weather,
     /// The budget of every batch, in place of the weather's.
     pub fuel: Option<u64>,
+    pub memory: crank_kernel::Memory,
     pub time: Time,
     pub random: StdRng,
     pub settings: Settings,
@@ -136,6 +137,7 @@ impl Cluster {
             network: Network::default(),
             weather,
             fuel: None,
+            memory: Default::default(),
             time: START,
             random: StdRng::seed_from_u64(seed),
             settings: settings.clone(),
@@ -364,7 +366,8 @@ impl Cluster {
         inputs.extend(packets.into_iter().map(Input::Packet));
 
         let (fuel, seed) = (self.fuel.unwrap_or(fuel), self.random.random());
-        let batch = Batch { time: self.time, fuel, seed, inputs, ..Batch::default() };
+        let batch =
+            Batch { time: self.time, fuel, seed, memory: self.memory, inputs, ..Batch::default() };
         let outputs = member.kernel.run(&batch).unwrap();
         assert_eq!((outputs.batch, outputs.hash), (member.kernel.batch(), member.kernel.hash()));
         if !batch.inputs.is_empty() || outputs.fuel_used > 0 {

@@ -100,6 +100,7 @@ impl Replica {
             held: self.keeper.held(),
             halted: self.label.halt.is_some(),
             disk_full: cx.disk_full,
+            memory: cx.memory,
             fit: has_kernel && self.is_fit(cx) && self.rejoin.is_caught_up() && !self.is_behind(),
             lag: cx.lag.read(cx.now.steady, cx.config.timing.election),
             reluctant: cx.now.steady < self.reluctant_until,

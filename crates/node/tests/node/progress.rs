@@ -75,3 +75,24 @@ fn a_kernel_that_refuses_input_for_lack_of_room_says_so_and_names_the_disks() {
     fill(&mut group, false);
     group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
 }
+
+#[test]
+fn batches_say_short_for_any_member_and_full_only_for_the_leader_or_a_majority() {
+    use crank_kernel::Memory::{Enough, Full, Short};
+    let mut group = Group::start();
+    for (levels, expected) in [
+        ([Enough, Enough, Short], Short),
+        ([Enough, Full, Enough], Short),
+        ([Enough, Full, Full], Full),
+        ([Full, Enough, Enough], Full),
+        ([Enough, Enough, Enough], Enough),
+    ] {
+        for (node, level) in NODES.into_iter().zip(levels) {
+            group.post(node, crank_node::Event::Memory(level));
+        }
+        group.pass(std::time::Duration::from_secs(1));
+        assert!(matches!(group.perform(NODES[2], command()), Reply::Done(_)));
+        let last = group.tail(NODES[0]).unwrap().pop().unwrap();
+        assert_eq!(crank_kernel::Batch::decode(&last.batch).unwrap().memory, expected);
+    }
+}

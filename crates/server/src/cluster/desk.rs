@@ -146,10 +146,11 @@ impl Desk {
         }
         let replicas = self.inbox.status().await;
         let certificate_left_s = peers.certificate_overdue_s();
-        let (reading, is_disk_short) =
-            (self.metrics.pulse.latest(), self.metrics.disk_short.load(Relaxed));
+        let reading = self.metrics.pulse.latest();
+        let is_short_of_room = self.metrics.disk_short.load(Relaxed)
+            || self.metrics.memory.lock().0 != crank_kernel::Memory::Enough;
         let fetched = self.metrics.files_fetched.lock().clone();
-        NodeStatus { version, replicas, reading, certificate_left_s, is_disk_short, fetched }
+        NodeStatus { version, replicas, reading, certificate_left_s, is_short_of_room, fetched }
     }
 
     async fn intervene(

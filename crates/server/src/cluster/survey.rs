@@ -42,7 +42,8 @@ pub struct NodeStatus {
     pub reading: Reading,
     /// The seconds that its certificate has left, if it should have been renewed long ago.
     pub certificate_left_s: Option<u64>,
-    pub is_disk_short: bool,
+    /// On its disk or in its memory.
+    pub is_short_of_room: bool,
     /// How many files each archive has fetched from its peers, if any.
     pub fetched: BTreeMap<KernelId, u64>,
 }
@@ -169,7 +170,7 @@ impl Survey {
     }
 
     pub fn short_of_room(&self) -> impl Iterator<Item = NodeId> {
-        self.0.iter().filter(|(_, status)| status.is_disk_short).map(|(&node, _)| node)
+        self.0.iter().filter(|(_, status)| status.is_short_of_room).map(|(&node, _)| node)
     }
 
     pub fn fetched(&self, node: NodeId, kernel: KernelId) -> u64 {

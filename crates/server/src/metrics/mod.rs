@@ -4,7 +4,7 @@
 //! node's [`Tally`](crank_node::Tally). All else is looked up only when somebody asks for a [`Scrape`].
 
 mod page;
-mod process;
+pub mod process;
 mod scrape;
 
 use std::collections::BTreeMap;
@@ -43,6 +43,7 @@ pub struct Metrics {
     pub log_syncs: Timer,
     pub log_writes: Counter,
     pub disk_short: AtomicBool,
+    pub memory: Mutex<(crank_kernel::Memory, crate::memory::Usage)>,
     pub archive_failures: Counter,
     pub files_fetched: Mutex<BTreeMap<KernelId, u64>>,
     pub peer_messages_dropped: Counter,

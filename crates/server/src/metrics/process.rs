@@ -22,6 +22,11 @@ pub fn describe(page: &mut Page) {
     }
 }
 
+/// What counts against `ulimit -d`.
+pub fn data_bytes() -> Option<u64> {
+    field("/proc/self/status", "VmData:").map(|kib| kib as u64 * 1024)
+}
+
 fn times() -> Option<(f64, f64)> {
     let stat = fs::read_to_string("/proc/self/stat").ok()?;
     // proc(5) numbers the fields from 1. The second is the program's name, which may hold anything.

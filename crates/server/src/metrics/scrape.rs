@@ -102,10 +102,17 @@ impl Scrape<'_> {
             matches!(member.standing, Standing::Draining | Standing::Removing)
         });
         let is_short = metrics.disk_short.load(Relaxed);
+        let (memory, usage) = *metrics.memory.lock();
         for (name, help, sample) in [
             ("crank_node_replicas", "Replicas that it holds.", self.replicas.len() as u64),
             ("crank_node_draining", "1 if it is to be emptied.", is_draining.into()),
             ("crank_node_disk_short", "1 if its disk is short of room.", is_short.into()),
+            (
+                "crank_node_memory_short",
+                "1 if it refuses growth, and 2 if all requests.",
+                memory as u64,
+            ),
+            ("crank_node_memory_limit_bytes", "How large it could become.", usage.limit_bytes()),
             (
                 "crank_archive_failures_total",
                 "Failed tries at the shared store.",

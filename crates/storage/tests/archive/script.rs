@@ -56,6 +56,7 @@ pub fn script(id: KernelId, settings: Settings, batches: u64, trades: u64) -> Ve
         }
         let time = Time(1_800_000_000_000 + index * 1000);
         let batch = Batch {
+            memory: Default::default(),
             members: None,
             time,
             fuel: BATCH_FUEL,

@@ -321,7 +321,8 @@ impl Replica {
             let seed = cx.random.next_u64();
             let is_first = !std::mem::replace(&mut lead.has_named_members, true);
             let members = (checkpoint || is_first).then(|| Members::clone(&self.members));
-            let batch = Batch { members, time, fuel, seed, checkpoint, inputs };
+            let memory = lead.memory(cx, &self.members);
+            let batch = Batch { members, time, fuel, seed, checkpoint, memory, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
             (lead.last_cut, lead.stirred) = (now, now);
             for (query, origin) in lead.reads.ride() {

@@ -5,4 +5,5 @@ pub mod hog;
 pub mod intake;
 pub mod jury;
 pub mod lead;
+mod memory;
 pub mod succession;
