@@ -1,11 +1,12 @@
 //! What host and actor code say to each other.
 //!
-//! A module exports its memory and one function, and imports at most two:
+//! A module exports its memory and one function, and imports at most three:
 //!
 //! ```text
 //! export crank_run(length: i32) -> i32        run one crank; returns DONE or WAITING
 //! import crank.take(pointer: i32)             copy the pending bytes into guest memory
 //! import crank.ask(pointer, length) -> i32    put one question; returns the length of its answer
+//! import crank.ask_into(pointer, length, answer, capacity) -> i32    the same, and take the answer if it fits
 //! ```
 //!
 //! When `crank_run` starts, the pending bytes are an [`Entry`] of the given length. After an `ask`
@@ -41,6 +42,8 @@ pub use version::{VERSION, VERSION_MARK, split_version};
 pub const IMPORT_MODULE: &str = "crank";
 /// The import that puts a question to the host.
 pub const IMPORT_ASK: &str = "ask";
+/// The import that asks, and also takes the answer if it fits the given buffer.
+pub const IMPORT_ASK_INTO: &str = "ask_into";
 /// The import that copies the pending bytes into guest memory.
 pub const IMPORT_TAKE: &str = "take";
 /// The export that runs one crank.

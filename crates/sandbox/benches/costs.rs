@@ -20,6 +20,8 @@ impl Host for Echo {
 fn main() {
     let sandbox = Sandbox::new(Optimize::Speed).unwrap();
     let ask = "(drop (call $ask (i32.const 0) (i32.const 64))) (call $take (i32.const 0))";
+    let ask_into =
+        "(drop (call $ask_into (i32.const 0) (i32.const 64) (i32.const 0) (i32.const 64)))";
     let store = |at: u32| {
         format!("(i64.store (i32.const {at}) (i64.add (i64.load (i32.const {at})) (i64.const 1)))")
     };
@@ -28,8 +30,10 @@ fn main() {
         ("nothing", 6, String::new()),
         ("nothing, in 16 MiB", 256, String::new()),
         ("five asks and takes", 6, ask.repeat(5)),
+        ("five asks into a buffer", 6, ask_into.repeat(5)),
         ("ten scattered cards", 6, scattered.clone()),
         ("resume, ten cards, wait", 6, format!("{scattered} (return (i32.const 1))")),
+        ("the same, kept live", 6, format!("{scattered} (return (i32.const 1))")),
         ("stopped by the host", 6, "(drop (call $ask (i32.const 0) (i32.const 0)))".into()),
         ("trap", 6, "(unreachable)".into()),
         ("grow a page", 6, format!("(drop (memory.grow (i32.const 1))) {scattered}")),
@@ -38,6 +42,7 @@ fn main() {
         let text = format!(
             r#"(module
                  (import "crank" "ask" (func $ask (param i32 i32) (result i32)))
+                 (import "crank" "ask_into" (func $ask_into (param i32 i32 i32 i32) (result i32)))
                  (import "crank" "take" (func $take (param i32)))
                  (memory (export "memory") {pages})
                  (func $run (export "crank_run") (param i32) (result i32) {body} (i32.const 0)))"#
@@ -47,10 +52,14 @@ fn main() {
         let round = |_| {
             let start = Instant::now();
             for _ in 0..200 {
-                let run = module.run(&[0; 128], task.as_ref(), 1 << 30, &mut Echo).unwrap();
+                let run = module.run_live(&[0; 128], task.take(), 1 << 30, &mut Echo).unwrap();
                 fuel = run.fuel_used;
-                if let End::Waiting(image) = run.end {
-                    task = Some(image);
+                if let End::Waiting(paused) = run.end {
+                    task = Some(if name.ends_with("live") {
+                        paused
+                    } else {
+                        paused.into_image().into()
+                    });
                 }
             }
             start.elapsed().as_nanos() / 200

@@ -43,6 +43,15 @@ impl Image {
     }
 }
 
+/// The most bytes in the image of a guest that has changed so many bytes of memory and globals.
+pub fn image_bytes_max(changed_bytes: usize) -> usize {
+    const NUMBER_BYTES_MAX: usize = 3;
+    changed_bytes / LINE_BYTES * (1 + NUMBER_BYTES_MAX + LINE_BYTES)
+        + NUMBER_BYTES_MAX
+        + 2
+        + CHECKSUM_BYTES
+}
+
 /// Writes an image into a buffer that outlives it.
 pub struct ImageWriter<'a>(&'a mut Vec<u8>);
 

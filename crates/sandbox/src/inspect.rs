@@ -3,6 +3,8 @@
 //! Every refusal is made here, before the engine sees the module. Whatever the engine then objects
 //! to is a fault of the machine.
 
+use std::ops::Range;
+
 use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
 use wasmparser::{
     ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType, KnownCustom, Name,
@@ -56,6 +58,8 @@ pub(crate) struct Pristine {
     pub memory: Vec<u8>,
     /// How much of `memory` the guest starts with.
     pub memory_bytes: usize,
+    /// All of `memory` outside this is zero.
+    pub data: Range<usize>,
     /// The mutable globals, one word each, and zeros to the end of a line.
     pub globals: Vec<u8>,
     /// Which of those is the pointer of a stack that grows down to address zero, if any.
@@ -109,6 +113,7 @@ impl<'a> Outline<'a> {
         let globals = self.mutable_globals.iter();
         // Unless the stack comes first, we cannot tell where it ends and zeroed statics begin.
         let lowest_data = self.data.iter().map(|&(address, _)| address as u64).min();
+        let data_end = self.data.iter().map(|&(address, bytes)| address + bytes.len()).max();
         let stack_pointer = globals.clone().position(|global| {
             Some(global.index) == self.stack_pointer
                 && global.value_type == ValType::I32
@@ -120,6 +125,7 @@ impl<'a> Outline<'a> {
         Pristine {
             memory,
             memory_bytes: self.initial_pages as usize * PAGE_BYTES,
+            data: lowest_data.unwrap_or(0) as usize..data_end.unwrap_or(0),
             globals,
             stack_pointer,
         }

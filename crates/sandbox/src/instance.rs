@@ -1,13 +1,13 @@
-//! One run on one instance, from pristine state back to pristine state.
+//! One run on one instance, and the way back to pristine state.
 
-use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::Arc;
 
 use crank_abi::{DONE, EXPORT_MEMORY, EXPORT_RUN, Failure, FailureKind, WAITING};
 use wasmtime::{Store, Trap, TypedFunc};
 
-use crate::image::{ImageReader, ImageWriter, LINE_BYTES, WORD_BYTES};
+use crate::cards::Cards;
+use crate::image::{ImageReader, ImageWriter, WORD_BYTES, image_bytes_max};
 use crate::imports::{Ended, Link};
 use crate::ledger::{self, Verdict};
 use crate::memories::Memories;
@@ -15,65 +15,74 @@ use crate::module::Compiled;
 use crate::rules::{
     CARD_FUEL, GROWN_FUEL, MAX_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, PAGE_FUEL, TRAP_FUEL, bytes_fuel,
 };
-use crate::{End, Fault, Host, Image, Run};
+use crate::{End, Fault, Host, Image, Paused, Run, warm};
 
 /// A buffer that one large run has stretched is cut back to this.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 /// An instance of a module.
 ///
-/// Invariant: between runs its memory is pristine and no card is marked, unless it has grown or a
-/// run has faulted. Then it must not run again.
+/// Invariant: between runs the ledger has no mark, and memory is pristine outside the parts that are `dirty`. An instance
+/// whose run faults is dropped.
 pub struct Instance {
-    pub module: Arc<Compiled>,
+    module: Arc<Compiled>,
     store: Store<Link>,
     crank_run: TypedFunc<u32, i32>,
-    /// The parts of memory that the last run may have changed.
-    dirty: Vec<Range<usize>>,
+    dirty: Cards,
     image_buffer: Vec<u8>,
-    /// The size of memory when the last run ended.
+    /// The size of memory when it was last measured.
     memory_bytes: usize,
 }
 
 impl Instance {
-    pub fn new(module: &Arc<Compiled>) -> Result<Self, Fault> {
+    #[cold]
+    pub fn new(module: &Arc<Compiled>) -> Result<Box<Self>, Fault> {
         let mut store = Store::new(module.linked.module().engine(), Link::default());
         let instance = module.linked.instantiate(&mut store)?;
         let mut memory = |name| instance.get_memory(&mut store, name).expect("we exported it");
         let (guest, ledger) = (memory(EXPORT_MEMORY), memory(ledger::EXPORT));
         Memories::attach(&mut store, guest, ledger);
-        Ok(Self {
+        let mut instance = Box::new(Self {
             module: Arc::clone(module),
             crank_run: instance.get_typed_func(&mut store, EXPORT_RUN)?,
             store,
-            dirty: Vec::new(),
+            dirty: Cards::default(),
             image_buffer: Vec::new(),
-            memory_bytes: module.pristine.memory_bytes,
-        })
+            memory_bytes: 0,
+        });
+        instance.measure();
+        instance.reset();
+        Ok(instance)
+    }
+
+    pub fn is_of(&self, module: &Arc<Compiled>) -> bool {
+        Arc::ptr_eq(&self.module, module)
+    }
+
+    pub fn module_hash(&self) -> &[u8; 32] {
+        &self.module.hash
     }
 
     pub fn has_grown(&self) -> bool {
         self.memory_bytes != self.module.pristine.memory_bytes
     }
 
+    /// Runs the guest once, from the state that it is in or from an image.
+    ///
+    /// The instance goes to the task if that waits, and otherwise back to this thread.
     pub fn run(
-        &mut self,
+        mut self: Box<Self>,
         entry: &[u8],
-        task: Option<&Image>,
+        image: Option<&Image>,
         fuel: u64,
         host: &mut dyn Host,
-    ) -> Result<Run, Fault> {
-        let fuel = fuel.min(MAX_FUEL);
-        let given = fuel as i32;
-        self.store.data_mut().memories().ledger().open(given, &self.module.pristine.globals);
-        if let Some(image) = task {
-            self.resume(image)?;
-        }
-        let (memory, mut ledger) = self.store.data_mut().memories().both();
-        ledger.open_loads(given, memory.len());
-        let returned = self.call(entry, host);
+    ) -> Result<Run<Paused>, Fault> {
+        let (fuel, had_grown) = (fuel.min(MAX_FUEL), self.has_grown());
+        let restored = image.map_or(Ok(0), |image| self.restore(image))?;
+        self.store.data_mut().memories().ledger().open(fuel as i32, self.memory_bytes);
+        let returned = warm::on_guest_stack(|| self.call(entry, host))?;
 
-        self.memory_bytes = Memories::measure(&mut self.store);
+        self.measure();
         let mut ledger = self.store.data_mut().memories().ledger();
         let fuel_left = ledger.least_fuel();
         let trapped = returned.as_ref().is_err_and(|error| error.is::<Trap>());
@@ -82,30 +91,42 @@ impl Instance {
             ledger.mark(self.memory_bytes.saturating_sub(WORD_BYTES)..self.memory_bytes);
         }
         let cards = ledger.sweep(self.memory_bytes, &mut self.dirty);
-        let end = self.judge(returned, fuel_left)?;
-        self.reset();
 
-        // What follows the guest's last instruction is charged for, but cannot fail the run.
-        let afterwards = cards * CARD_FUEL
+        // The work around the guest's own is charged for, but cannot fail the run.
+        let around = restored
+            + cards * CARD_FUEL
             + (self.memory_bytes / PAGE_BYTES) as u64 * PAGE_FUEL
             + if trapped { TRAP_FUEL } else { 0 }
-            + if self.has_grown() { GROWN_FUEL } else { 0 }
-            + if let End::Waiting(image) = &end { bytes_fuel(image.0.len()) } else { 0 };
-        let fuel_used = i64::from(given).abs_diff(fuel_left).saturating_add(afterwards).min(fuel);
+            + if self.has_grown() && !had_grown { GROWN_FUEL } else { 0 };
+        let fuel_used = (fuel as i64).abs_diff(fuel_left).saturating_add(around).min(fuel);
+        let end = match returned {
+            Ok(WAITING) if fuel_left >= 0 => return Ok(Run { fuel_used, end: self.pause() }),
+            Ok(DONE) if fuel_left >= 0 => End::Done,
+            _ => self.judge(returned, fuel_left)?,
+        };
+        warm::give_back(self);
         Ok(Run { fuel_used, end })
     }
 
-    fn resume(&mut self, image: &Image) -> Result<(), Fault> {
+    /// Takes note of any growth.
+    fn measure(&mut self) {
+        self.memory_bytes = Memories::measure(&mut self.store);
+        self.dirty.cover(self.memory_bytes);
+    }
+
+    /// Applies an image to pristine memory. Returns the price of that, and of writing the image again.
+    fn restore(&mut self, image: &Image) -> Result<u64, Fault> {
         let (mut reader, pages_grown) = ImageReader::new(image, &self.module.hash)?;
         if pages_grown > 0 {
             let guest = self.store.data_mut().memories().handle;
             guest.grow(&mut self.store, pages_grown as u64)?;
-            Memories::measure(&mut self.store);
+            self.measure();
         }
         let (memory, mut ledger) = self.store.data_mut().memories().both();
-        ledger.spend(bytes_fuel(image.0.len() + pages_grown * PAGE_BYTES));
+        let mut cards = 0;
         reader.patch(ledger.globals(self.module.pristine.globals.len()), |_| {})?;
-        reader.patch(memory, |line| ledger.mark_card_of(line))
+        reader.patch(memory, |line| cards += u64::from(self.dirty.insert(line)))?;
+        Ok(cards * CARD_FUEL + bytes_fuel(2 * image.0.len() + pages_grown * PAGE_BYTES))
     }
 
     fn call(&mut self, entry: &[u8], host: &mut dyn Host) -> wasmtime::Result<i32> {
@@ -125,17 +146,21 @@ impl Instance {
         returned
     }
 
-    /// Says how the run ended, in our own words: the engine's may change.
-    fn judge(&mut self, returned: wasmtime::Result<i32>, fuel_left: i64) -> Result<End, Fault> {
+    /// Says how a run has failed, in our own words: the engine's may change.
+    #[cold]
+    fn judge(
+        &mut self,
+        returned: wasmtime::Result<i32>,
+        fuel_left: i64,
+    ) -> Result<End<Paused>, Fault> {
         let end = match returned {
-            Ok(DONE) => End::Done,
-            Ok(WAITING) if fuel_left >= 0 => self.suspend(),
             Ok(status) => failed(
                 FailureKind::Violation,
                 format!("`{EXPORT_RUN}` returned {status}, which is neither DONE nor WAITING"),
             ),
             Err(error) => match error.downcast::<Ended>() {
-                Ok(Ended(end)) => end,
+                Ok(Ended::Stopped) => End::Stopped,
+                Ok(Ended::Violation(message)) => failed(FailureKind::Violation, message),
                 Err(error) => failed(FailureKind::Trap, self.describe_trap(error)?),
             },
         };
@@ -172,28 +197,12 @@ impl Instance {
         Ok(format!("the actor {what}"))
     }
 
-    fn suspend(&mut self) -> End {
-        let pristine = &self.module.pristine;
-        let pages_grown = (self.memory_bytes - pristine.memory_bytes) / PAGE_BYTES;
-        let mut writer = ImageWriter::new(&mut self.image_buffer, pages_grown);
-
-        let (memory, mut ledger) = self.store.data_mut().memories().both();
-        let globals = &*ledger.globals(pristine.globals.len());
-        writer.patch(globals, &pristine.globals, std::iter::once(0..globals.len()));
-
-        // Below the stack pointer lie the leavings of calls that have returned. A guest that lies
-        // about this only loses its own bytes, on every machine alike.
-        let live_from = pristine.stack_pointer.map_or(0, |position| {
-            let word = |globals: &[u8]| u64::from_le_bytes(globals.as_chunks().0[position]);
-            word(globals).min(word(&pristine.globals)) as usize
-        });
-        // Images are made of whole lines, so the line where the stack ends has its dead part wiped.
-        let dead = live_from / LINE_BYTES * LINE_BYTES..live_from;
-        memory[dead.clone()].copy_from_slice(&pristine.memory[dead.clone()]);
-        let live = self.dirty.iter().map(|part| part.start.max(dead.start)..part.end);
-        writer.patch(memory, &pristine.memory, live);
-
-        let image = writer.finish(&self.module.hash);
+    fn pause(mut self: Box<Self>) -> End<Paused> {
+        self.wipe_dead_stack();
+        if self.memory_fits_an_image() || self.image_bytes_max() <= MAX_IMAGE_BYTES {
+            return End::Waiting(Paused::live(self));
+        }
+        let image = Paused::live(self).into_image();
         if image.0.len() > MAX_IMAGE_BYTES {
             let message = format!(
                 "the task holds {} bytes while it waits, and may hold {MAX_IMAGE_BYTES}; \
@@ -202,18 +211,58 @@ impl Instance {
             );
             return failed(FailureKind::Violation, message);
         }
-        End::Waiting(image)
+        End::Waiting(image.into())
     }
 
-    fn reset(&mut self) {
-        if self.has_grown() {
-            return;
+    /// Below the stack pointer lie the leavings of calls that have returned. A guest that lies
+    /// about this only loses its own bytes, on every machine alike.
+    fn wipe_dead_stack(&mut self) {
+        let pristine = &self.module.pristine;
+        let Some(position) = pristine.stack_pointer else { return };
+        let (memory, mut ledger) = self.store.data_mut().memories().both();
+        let word = |globals: &[u8]| u64::from_le_bytes(globals.as_chunks().0[position]);
+        let live_from =
+            word(ledger.globals(pristine.globals.len())).min(word(&pristine.globals)) as usize;
+        // The stack comes before all data, so it starts as zeros.
+        for part in self.dirty.parts().take_while(|part| part.start < live_from) {
+            memory[part.start..part.end.min(live_from)].fill(0);
         }
-        let link = self.store.data_mut();
-        let (memory, _) = link.memories().both();
-        for part in &self.dirty {
-            memory[part.clone()].copy_from_slice(&self.module.pristine.memory[part.clone()]);
+        self.dirty.remove_below(live_from);
+    }
+
+    fn memory_fits_an_image(&self) -> bool {
+        image_bytes_max(self.memory_bytes + self.module.pristine.globals.len()) <= MAX_IMAGE_BYTES
+    }
+
+    pub fn image_bytes_max(&self) -> usize {
+        image_bytes_max(self.dirty.bytes_max() + self.module.pristine.globals.len())
+    }
+
+    /// The image of the task that waits on this instance.
+    pub fn image(&mut self) -> Image {
+        let pristine = &self.module.pristine;
+        let pages_grown = (self.memory_bytes - pristine.memory_bytes) / PAGE_BYTES;
+        let mut writer = ImageWriter::new(&mut self.image_buffer, pages_grown);
+        let (memory, mut ledger) = self.store.data_mut().memories().both();
+        let globals = &*ledger.globals(pristine.globals.len());
+        writer.patch(globals, &pristine.globals, std::iter::once(0..globals.len()));
+        writer.patch(memory, &pristine.memory, self.dirty.parts());
+        writer.finish(&self.module.hash)
+    }
+
+    /// Makes memory and the globals pristine. Memory must not have grown.
+    pub fn reset(&mut self) {
+        let (link, pristine) = (self.store.data_mut(), &self.module.pristine);
+        let (memory, mut ledger) = link.memories().both();
+        ledger.globals(pristine.globals.len()).copy_from_slice(&pristine.globals);
+        for part in self.dirty.parts() {
+            if part.start < pristine.data.end && pristine.data.start < part.end {
+                memory[part.clone()].copy_from_slice(&pristine.memory[part]);
+            } else {
+                memory[part].fill(0);
+            }
         }
+        self.dirty.clear();
         for buffer in [&mut link.pending, &mut self.image_buffer] {
             buffer.clear();
             buffer.shrink_to(KEPT_BUFFER_BYTES);
@@ -221,6 +270,6 @@ impl Instance {
     }
 }
 
-fn failed(kind: FailureKind, message: impl Into<String>) -> End {
+fn failed(kind: FailureKind, message: impl Into<String>) -> End<Paused> {
     End::Failed(Failure::new(kind, message))
 }

@@ -15,6 +15,7 @@
 
 use std::ops::Range;
 
+use crate::cards::Cards;
 use crate::image::{LINE_BYTES, WORD_BYTES};
 use crate::rules::{
     MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES, load_fuel,
@@ -57,6 +58,7 @@ pub const REACH_BYTES: usize = 2 * CARD_BYTES + LINE_BYTES;
 
 /// The ledger's size. An empty copy may mark the card just past the end of memory.
 pub const PAGES: u64 = (MARKS + MAX_MEMORY_BYTES / CARD_BYTES + 1).div_ceil(PAGE_BYTES) as u64;
+pub const BYTES: usize = PAGES as usize * PAGE_BYTES;
 
 /// Marks are searched this many at a time, which is one page's worth.
 const GROUP: usize = PAGE_BYTES / CARD_BYTES;
@@ -71,22 +73,16 @@ pub enum Verdict {
 }
 
 /// The host's view of the ledger's bytes.
-pub struct Ledger<'a>(pub &'a mut [u8]);
+pub struct Ledger<'a>(pub &'a mut [u8; BYTES]);
 
 impl Ledger<'_> {
-    /// Sets the accounts for a new run, except that for loads.
-    pub fn open(&mut self, fuel: i32, globals: &[u8]) {
-        self.set_meter(fuel.into(), 0);
+    /// Sets the accounts for a new run. While loads are free, theirs allows one for each unit, which the fuel itself cannot exceed.
+    pub fn open(&mut self, fuel: i32, memory_bytes: usize) {
         self.write(DEPTH, MAX_DEPTH_WEIGHT);
         self.write(VERDICT, 0);
-        self.globals(globals.len()).copy_from_slice(globals);
-    }
-
-    /// Sets the account for loads. While they are free it allows one for each unit, which the fuel itself cannot exceed.
-    pub fn open_loads(&mut self, fuel: i32, memory_bytes: usize) {
         let price = load_fuel((memory_bytes / PAGE_BYTES) as u64) as i32;
         let loads = if price > 1 { fuel / price } else { fuel };
-        self.set_meter(self.fuel(), loads.into());
+        self.set_meter(fuel.into(), loads.into());
         self.write(LOAD_PRICE, price.into());
         self.write(LOAD_REMAINDER, (fuel - loads * price).into());
     }
@@ -100,10 +96,13 @@ impl Ledger<'_> {
         self.fuel().min(self.loads() * self.read(LOAD_PRICE) + self.read(LOAD_REMAINDER))
     }
 
-    pub fn spend(&mut self, fuel: u64) {
+    /// Returns whether there was that much left.
+    #[inline(always)]
+    pub fn spend(&mut self, fuel: u64) -> bool {
         let (before, meter) = (self.fuel(), self.read(METER));
-        let after = before.saturating_sub_unsigned(fuel).max(i32::MIN.into());
+        let after = (before - fuel.min(u32::MAX.into()) as i64).max(i32::MIN.into());
         self.write(METER, meter - before + after);
+        after >= 0
     }
 
     fn loads(&self) -> i64 {
@@ -126,47 +125,36 @@ impl Ledger<'_> {
         &mut self.0[GLOBALS..][..bytes]
     }
 
-    /// Records that the host wrote to these bytes of guest memory.
+    /// Records that the host wrote to these bytes of guest memory. The last mark reaches over a card that they end in.
+    #[inline]
     pub fn mark(&mut self, bytes: Range<usize>) {
-        for card in bytes.start / CARD_BYTES..bytes.end.div_ceil(CARD_BYTES) {
-            self.0[MARKS + card] = 1;
+        let marks = MARKS + bytes.start / CARD_BYTES;
+        match bytes.len().div_ceil(CARD_BYTES) {
+            0 => {}
+            1 => self.0[marks] = 1,
+            count => self.0[marks..][..count].fill(1),
         }
     }
 
-    /// The same for bytes that lie within the card of this address.
-    pub fn mark_card_of(&mut self, address: usize) {
-        self.0[MARKS + address / CARD_BYTES] = 1;
-    }
-
-    /// Clears the marks and returns how many there were. `dirty` becomes the parts of memory that
-    /// they cover: in order, apart from each other, and in whole lines.
-    pub fn sweep(&mut self, memory_bytes: usize, dirty: &mut Vec<Range<usize>>) -> u64 {
-        dirty.clear();
+    /// Moves the marks into `dirty`, and returns how many there were.
+    pub fn sweep(&mut self, memory_bytes: usize, dirty: &mut Cards) -> u64 {
         let mut count = 0;
         let cards = memory_bytes / CARD_BYTES;
         // That mark covers nothing now, but would if a later run grew the memory.
         self.0[MARKS + cards] = 0;
         let (groups, _) = self.0[MARKS..][..cards].as_chunks_mut::<GROUP>();
         for (group_index, group) in groups.iter_mut().enumerate() {
-            let (words, _) = group.as_chunks::<8>();
-            if words.iter().fold(0, |any, word| any | u64::from_le_bytes(*word)) == 0 {
+            if !any(group) {
                 continue;
             }
-            for (half, words) in words.as_chunks::<8>().0.iter().enumerate() {
-                let mut marks = bits_of(words);
-                while marks != 0 {
-                    let card = group_index * GROUP + half * 64 + marks.trailing_zeros() as usize;
-                    let start = card * CARD_BYTES;
-                    let end = (start + REACH_BYTES).min(memory_bytes);
-                    match dirty.last_mut() {
-                        Some(last) if start <= last.end => last.end = end,
-                        _ => dirty.push(start..end),
-                    }
-                    marks &= marks - 1;
-                    count += 1;
+            for (half, marks) in group.as_chunks_mut::<64>().0.iter_mut().enumerate() {
+                if any(marks) {
+                    let bits = bits_of(marks);
+                    dirty.insert_word(2 * group_index + half, bits);
+                    count += u64::from(bits.count_ones());
+                    marks.fill(0);
                 }
             }
-            group.fill(0);
         }
         count
     }
@@ -180,8 +168,13 @@ impl Ledger<'_> {
     }
 }
 
+#[inline(always)]
+fn any<const N: usize>(marks: &[u8; N]) -> bool {
+    marks.as_chunks().0.iter().fold(0, |any, word| any | u64::from_le_bytes(*word)) != 0
+}
+
 /// A bit for each of 64 marks. A mark is the byte 1, so one product gathers eight of them in its top byte.
-fn bits_of(words: &[[u8; 8]; 8]) -> u64 {
+fn bits_of(marks: &[u8; 64]) -> u64 {
     let gather = |word| u64::from_le_bytes(word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    words.iter().rev().fold(0, |bits, word| bits << 8 | gather(*word))
+    marks.as_chunks().0.iter().rev().fold(0, |bits, word| bits << 8 | gather(*word))
 }

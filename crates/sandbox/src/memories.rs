@@ -10,7 +10,7 @@ use std::ptr::NonNull;
 use wasmtime::{AsContextMut, Memory};
 
 use crate::imports::Link;
-use crate::ledger::Ledger;
+use crate::ledger::{self, Ledger};
 
 /// Where the memories lie. It lives in their store's [`Link`] and cannot be copied out, so to borrow
 /// it is to borrow the store, and no guest code runs meanwhile.
@@ -18,15 +18,16 @@ pub struct Memories {
     pub handle: Memory,
     /// As long as it was when last measured. The guest may have grown it since.
     guest: NonNull<[u8]>,
-    ledger: NonNull<[u8]>,
+    ledger: NonNull<[u8; ledger::BYTES]>,
 }
 
 impl Memories {
     /// Gives a store's link the two memories of that store.
     pub fn attach(mut store: impl AsContextMut<Data = Link>, guest: Memory, ledger: Memory) {
         let [bytes, ledger] = [guest, ledger].map(|memory| Self::find(&mut store, memory));
+        assert_eq!(ledger.len(), ledger::BYTES);
         store.as_context_mut().data_mut().memories =
-            Some(Self { handle: guest, guest: bytes, ledger });
+            Some(Self { handle: guest, guest: bytes, ledger: ledger.cast() });
     }
 
     /// Takes note of any growth, and returns the size of the guest's memory.

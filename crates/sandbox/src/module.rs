@@ -9,7 +9,7 @@ use crate::compiler::Compiler;
 use crate::imports::{self, Link};
 use crate::inspect::{Pristine, inspect};
 use crate::refusal::Refusal;
-use crate::{Fault, Host, Image, Run, warm};
+use crate::{Fault, Host, Image, Paused, Run, warm};
 
 /// A module that was checked, rewritten and compiled. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -71,7 +71,25 @@ impl Module {
         fuel: u64,
         host: &mut dyn Host,
     ) -> Result<Run, Fault> {
-        warm::with_instance(&self.0, |instance| instance.run(entry, task, fuel, host))
+        let run = warm::take(&self.0)?.run(entry, task, fuel, host)?;
+        Ok(run.map_task(Paused::into_image))
+    }
+
+    /// The same, except that a task which waits keeps its instance, so that it can resume without an image.
+    pub fn run_live(
+        &self,
+        entry: &[u8],
+        task: Option<Paused>,
+        fuel: u64,
+        host: &mut dyn Host,
+    ) -> Result<Run<Paused>, Fault> {
+        match task.map_or((None, None), Paused::into_parts) {
+            (Some(instance), _) if instance.module_hash() != self.hash() => {
+                Err(Fault("a waiting task belongs to another module".into()))
+            }
+            (Some(instance), _) => instance.run(entry, None, fuel, host),
+            (None, image) => warm::take(&self.0)?.run(entry, image.as_ref(), fuel, host),
+        }
     }
 }
 

@@ -86,15 +86,15 @@ pub const MAX_LOAD_FUEL: u64 = 10;
 pub const BYTES_PER_FUEL: usize = 8;
 /// The price of `memory.copy`, `memory.fill` or `memory.grow`, before its bytes.
 pub const BULK_FUEL: u64 = 16;
-/// The price of an `ask` or a `take`, before its bytes and the host's own work.
+/// The price of calling an import, before its bytes and the host's own work.
 pub const CROSSING_FUEL: u64 = 100;
-/// The price of putting back one card of memory.
+/// The price of putting back one card of memory, and of looking through it for a task's image.
 pub const CARD_FUEL: u64 = 128;
 /// The price of searching one page's marks, which every run pays for all of its memory.
 pub const PAGE_FUEL: u64 = 12;
 /// The price of a trap, which goes through the operating system.
 pub const TRAP_FUEL: u64 = 40_000;
-/// The price of ending with grown memory. Memory cannot shrink, so the instance must be replaced.
+/// The price of having grown memory, once for each instance. Memory cannot shrink, so the instance must be replaced.
 pub const GROWN_FUEL: u64 = 200_000;
 
 /// The price of moving that many bytes.

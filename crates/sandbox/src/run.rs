@@ -14,24 +14,37 @@ pub struct Stop;
 
 /// What a run came to.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Run {
+pub struct Run<Task = Image> {
     /// The fuel spent, however it ended. Never more than was given.
     pub fuel_used: u64,
     /// How it ended.
-    pub end: End,
+    pub end: End<Task>,
 }
 
 /// The ends of a run. Each is the same on every machine.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum End {
+pub enum End<Task = Image> {
     /// The guest is finished.
     Done,
-    /// The guest waits, and resumes from this image.
-    Waiting(Image),
+    /// The guest waits, and resumes from this.
+    Waiting(Task),
     /// The host stopped it.
     Stopped,
     /// It trapped, broke a rule or ran out of fuel.
     Failed(crank_abi::Failure),
+}
+
+impl<Task> Run<Task> {
+    /// The same run, with its waiting task in another form.
+    pub fn map_task<Other>(self, convert: impl FnOnce(Task) -> Other) -> Run<Other> {
+        let end = match self.end {
+            End::Done => End::Done,
+            End::Waiting(task) => End::Waiting(convert(task)),
+            End::Stopped => End::Stopped,
+            End::Failed(failure) => End::Failed(failure),
+        };
+        Run { fuel_used: self.fuel_used, end }
+    }
 }
 
 /// This machine could not run the guest. It is never the guest's result: the replica must stop.

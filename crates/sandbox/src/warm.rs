@@ -21,47 +21,51 @@ pub const GUEST_STACK_BYTES: usize = 4 * MAX_DEPTH_WEIGHT as usize;
 /// What is left below that for the host to answer an ask in.
 const HOST_STACK_BYTES: usize = 8 << 20;
 /// An instance reserves 8 GiB of addresses and several mappings, and a process can have only so many.
-const MAX_INSTANCES: usize = 16;
-
-#[derive(Default)]
-struct Warm {
-    /// The most recently used comes last.
-    #[allow(clippy::vec_box, reason = "one is moved out and back for every run")]
-    instances: Vec<Box<Instance>>,
-    /// One for each run that has been under way at once.
-    stacks: Vec<DefaultStack>,
-}
+const MAX_INSTANCES: usize = 32;
 
 thread_local! {
-    static WARM: RefCell<Warm> = RefCell::default();
+    /// Pristine instances. The most recently used comes last.
+    #[allow(clippy::vec_box, reason = "one is moved out and back for every run")]
+    static INSTANCES: RefCell<Vec<Box<Instance>>> = const { RefCell::new(Vec::new()) };
+    /// One for each run that has been under way at once.
+    static STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Does `work` with a pristine instance of the module, on the guests' stack.
-pub fn with_instance<T>(
-    module: &Arc<Compiled>,
-    work: impl FnOnce(&mut Instance) -> Result<T, Fault>,
-) -> Result<T, Fault> {
-    let (instance, stack) = WARM.with_borrow_mut(|warm| {
-        let position = warm.instances.iter().rposition(|warm| Arc::ptr_eq(&warm.module, module));
-        (position.map(|position| warm.instances.remove(position)), warm.stacks.pop())
+/// A pristine instance of the module.
+pub fn take(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
+    let warm = INSTANCES.with_borrow_mut(|warm| {
+        warm.pop_if(|last| last.is_of(module))
+            .or_else(|| Some(warm.remove(warm.iter().rposition(|it| it.is_of(module))?)))
     });
-    let mut instance = instance.map_or_else(|| Instance::new(module).map(Box::new), Ok)?;
-    let mut stack = stack.map_or_else(new_stack, Ok)?;
+    warm.map_or_else(|| Instance::new(module), Ok)
+}
 
-    let outcome = corosensei::on_stack(&mut stack, || work(&mut instance))?;
-
-    WARM.with_borrow_mut(|warm| {
-        warm.stacks.push(stack);
-        if !instance.has_grown() {
-            if warm.instances.len() == MAX_INSTANCES {
-                warm.instances.remove(0);
-            }
-            warm.instances.push(instance);
+/// Makes an instance pristine again, and keeps it for this thread. One that has grown is dropped.
+pub fn give_back(mut instance: Box<Instance>) {
+    if instance.has_grown() {
+        return;
+    }
+    instance.reset();
+    // A thread that is ending keeps nothing.
+    _ = INSTANCES.try_with(|warm| {
+        let mut warm = warm.borrow_mut();
+        if warm.len() == MAX_INSTANCES {
+            warm.remove(0);
         }
+        warm.push(instance);
     });
+}
+
+/// Does `work` on the guests' stack.
+#[inline]
+pub fn on_guest_stack<T>(work: impl FnOnce() -> T) -> Result<T, Fault> {
+    let mut stack = STACKS.with_borrow_mut(Vec::pop).map_or_else(new_stack, Ok)?;
+    let outcome = corosensei::on_stack(&mut stack, work);
+    STACKS.with_borrow_mut(|stacks| stacks.push(stack));
     Ok(outcome)
 }
 
+#[cold]
 fn new_stack() -> Result<DefaultStack, Fault> {
     DefaultStack::new(GUEST_STACK_BYTES + HOST_STACK_BYTES)
         .map_err(|error| Fault(format!("no stack for guests: {error}")))

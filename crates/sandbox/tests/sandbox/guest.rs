@@ -46,6 +46,7 @@ impl Guest {
         let text = format!(
             r#"(module
                  (import "crank" "ask" (func $ask (param i32 i32) (result i32)))
+                 (import "crank" "ask_into" (func $ask_into (param i32 i32 i32 i32) (result i32)))
                  (import "crank" "take" (func $take (param i32)))
                  {memory} {items}
                  (func $say (param i64)

@@ -184,3 +184,21 @@ fn more_modules_than_a_thread_keeps_warm() {
         assert_eq!(guests[number].run(0).said(), [number as u64]);
     }
 }
+
+#[test]
+fn an_answer_is_written_by_the_ask_only_if_it_fits_and_is_put_back() {
+    let guest = Guest::new(
+        r#"(data (i32.const 64) "abcdefgh")"#,
+        "(local.set $length (call $ask_into (i32.const 64) (i32.const 8) (i32.const 9212) (local.get $length)))
+         (call $say (i64.extend_i32_u (local.get $length))) (call $say (i64.load (i32.const 9212)))",
+    );
+    let question = u64::from_le_bytes(*b"abcdefgh");
+    assert_eq!(guest.run(8).said(), [question, 8, question]);
+    assert_eq!(guest.run(7).said(), [question, 8, 0]);
+
+    let beyond =
+        "(drop (call $ask_into (i32.const 0) (i32.const 8) (i32.const 131068) (i32.const 8)))";
+    Guest::new("", beyond)
+        .run(0)
+        .assert_failed(crank_abi::FailureKind::Violation, "outside its memory");
+}

@@ -5,6 +5,7 @@
 mod growth;
 mod guest;
 mod isolation;
+mod live;
 mod marks;
 mod refusals;
 mod slow;

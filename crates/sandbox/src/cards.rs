@@ -1,0 +1,133 @@
+//! Which parts of an instance's memory may differ from the pristine module's.
+
+use std::ops::Range;
+
+use crate::ledger::{CARD_BYTES, REACH_BYTES};
+
+const WORD_CARDS: usize = u64::BITS as usize;
+
+/// A set of marked cards, one bit each. Like a mark, each stands for the [`REACH_BYTES`] from its start.
+#[derive(Default)]
+pub struct Cards(Vec<u64>);
+
+impl Cards {
+    /// Makes room for all the cards of a memory, which never shrinks.
+    pub fn cover(&mut self, memory_bytes: usize) {
+        self.0.resize(memory_bytes / CARD_BYTES / WORD_CARDS, 0);
+    }
+
+    /// Adds the card of an address, and says whether it is new.
+    pub fn insert(&mut self, address: usize) -> bool {
+        let card = address / CARD_BYTES;
+        let (word, bit) = (&mut self.0[card / WORD_CARDS], 1 << (card % WORD_CARDS));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+
+    /// Adds some of the 64 cards that follow `64 * word` others.
+    pub fn insert_word(&mut self, word: usize, bits: u64) {
+        self.0[word] |= bits;
+    }
+
+    /// Removes the cards that reach no further than this address.
+    pub fn remove_below(&mut self, address: usize) {
+        let count = (address + CARD_BYTES).saturating_sub(REACH_BYTES) / CARD_BYTES;
+        self.0[..count / WORD_CARDS].fill(0);
+        if let Some(word) = self.0.get_mut(count / WORD_CARDS) {
+            *word &= u64::MAX << (count % WORD_CARDS);
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.0.fill(0);
+    }
+
+    /// At least as many bytes as the [`parts`](Self::parts) have, in a time that depends only on the size of memory.
+    pub fn bytes_max(&self) -> usize {
+        let bytes = |&word: &u64| {
+            let run_ends = word & !(word >> 1);
+            word.count_ones() as usize * CARD_BYTES
+                + run_ends.count_ones() as usize * (REACH_BYTES - CARD_BYTES)
+        };
+        self.0.iter().filter(|&&word| word != 0).map(bytes).sum()
+    }
+
+    /// The parts of memory that the cards stand for: in order, apart from each other, and in whole lines.
+    pub fn parts(&self) -> Parts<'_> {
+        Parts { words: &self.0, next_word: 0, bits: 0 }
+    }
+}
+
+pub struct Parts<'a> {
+    words: &'a [u64],
+    next_word: usize,
+    /// What is left of the word before that.
+    bits: u64,
+}
+
+impl Parts<'_> {
+    /// The address of the next card.
+    #[inline(always)]
+    fn peek(&mut self) -> Option<usize> {
+        while self.bits == 0 {
+            self.bits = *self.words.get(self.next_word)?;
+            self.next_word += 1;
+        }
+        let card = (self.next_word - 1) * WORD_CARDS + self.bits.trailing_zeros() as usize;
+        Some(card * CARD_BYTES)
+    }
+}
+
+impl Iterator for Parts<'_> {
+    type Item = Range<usize>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Range<usize>> {
+        let start = self.peek()?;
+        let mut end = start;
+        while let Some(card) = self.peek().filter(|&card| card <= end) {
+            end = card + REACH_BYTES;
+            self.bits &= self.bits - 1;
+        }
+        Some(start..end.min(self.words.len() * WORD_CARDS * CARD_BYTES))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::rules::PAGE_BYTES;
+
+    const MEMORY_BYTES: usize = 2 * PAGE_BYTES;
+
+    fn covered(parts: impl Iterator<Item = Range<usize>>) -> Vec<bool> {
+        let mut covered = vec![false; MEMORY_BYTES];
+        parts.for_each(|part| covered[part].fill(true));
+        covered
+    }
+
+    #[test]
+    fn the_parts_are_what_the_remaining_cards_reach() {
+        let mut random = SmallRng::seed_from_u64(0);
+        for count in 0..300 {
+            let (mut cards, mut reaches) = (Cards::default(), Vec::new());
+            cards.cover(MEMORY_BYTES);
+            for _ in 0..count {
+                let address = random.random_range(0..MEMORY_BYTES);
+                let start = address / CARD_BYTES * CARD_BYTES;
+                let reach = start..start + REACH_BYTES;
+                assert_eq!(cards.insert(address), !reaches.contains(&reach));
+                reaches.push(reach);
+            }
+            let below = random.random_range(0..=MEMORY_BYTES / 64) * 64;
+            cards.remove_below(below);
+            let kept = reaches.into_iter().filter(|it| it.end > below);
+            let expected = covered(kept.map(|it| it.start..it.end.min(MEMORY_BYTES)));
+            assert!(covered(cards.parts()) == expected);
+            assert!(cards.parts().is_sorted_by(|one, next| one.end < next.start));
+            assert!(cards.parts().map(|part| part.len()).sum::<usize>() <= cards.bytes_max());
+        }
+    }
+}
