@@ -36,7 +36,7 @@ One at a time they took 0.7 to 2.1 s each. The first to stop then has a few hund
 
 ## Limits
 
-- An old copy of a disk knows only the build that it had then, and those that its peers name now. [One case is open](bugs/old-disks-outvote-a-release.md#still-open).
+- An old copy of a disk knows only what it knew then, and [the build and the released hash that its peers name now](bugs/old-disks-outvote-a-release.md).
 - A history that two builds with different results have written replays in full on neither.
 - A lone replica that has released a result which it cannot compute again, as after a flipped bit, halts after a crash. `--give-up-results-of` lets it go on.
 

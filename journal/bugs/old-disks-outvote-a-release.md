@@ -18,15 +18,18 @@ another build that a peer may have voted on those batches with. Its vote counts 
 
 Two simpler rules were rejected on paper. To replace the replica's own build by the peer's forgets votes that it did cast. To heed every build that a peer names lets one that halted long ago stop the group.
 
-## Still open
+## A second case
 
-A peer names only its present build. If a build with other results has served and been taken back, nothing names it. Two backups from before it then run its batches, while those are still in the third replica's log.
-They halt if the third leads, which at first it does. If it restarts before they have run them, they can outvote it.
+A peer named only its present build. If a build with other results had served and been taken back, nothing named it. Two backups from before it then ran its batches, and outvoted the third replica if that restarted first.
+
+The cause was the same: a replica remembers its votes by a released hash and by the build that voted since, and a backup got only the second half from its peers. It now gets both.
+Until its log has caught up, it saves the furthest released hash that a peer names, with the first entries that it fetches. It casts no vote until it has computed that hash, and halts if it computes another.
+For this a replica saves its last released hash even when its checkpoint covers that batch.
 
 ## Tests
 
-Those about backups in the node's `builds.rs`. The open case is expected to fail.
+Those about backups in the node's `builds.rs`.
 
 ## Cost
 
-A byte in each write to the log. A replica that is only behind cannot be told from an old one, so after a crash amid a change of builds it may wait for the other build too.
+Two bytes in each write to the log. A replica that is only behind cannot be told from an old one, so after a crash amid a change of builds it may wait for the other build too.

@@ -159,6 +159,15 @@ pub(crate) struct Voter {
     pub build: Build,
     /// It has voted on no later batch.
     pub through: BatchIndex,
+    /// The furthest batch that it knows to be released. Earlier builds may have voted up to there.
+    pub released: Option<Outcome>,
+}
+
+/// The chain hash after one entry. It covers every earlier result too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub entry: Position,
+    pub hash: Hash,
 }
 
 /// What a leader tells a follower: what a majority agrees on.

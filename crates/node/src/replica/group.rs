@@ -47,6 +47,9 @@ impl Replica {
         self.attendance.hear(cx, from);
         if let Some(voter) = voter {
             self.votes.hear_peer(voter);
+            if let Some(released) = voter.released.filter(|_| !self.rejoin.is_caught_up()) {
+                self.votes.witness(released);
+            }
         }
         if rejoin::is_source(&(from, hello.testimony.clone())) {
             self.sources.hear(cx, from);

@@ -100,14 +100,14 @@ impl Replica {
     /// Notes the last released hash for the next write, and says whether that is news.
     pub(super) fn note_released(&mut self) -> bool {
         self.executor.has_kernel()
-            && self.gate.released() > self.keeper.kept_batch()
+            && self.gate.released() > BatchIndex(0)
             && self.votes.note_released(&self.gate, &self.consensus)
     }
 
     /// Halts if a batch after this one has just been run again, with another result than was released.
     pub(super) fn halt_if_contradicted(&mut self, cx: &mut Context, before: BatchIndex) {
         let Some(batch) = self.votes.contradicted(before, &self.gate, &self.consensus) else {
-            return;
+            return self.halt_if_peer_is_contradicted(cx);
         };
         let (own, earlier) = (cx.config.build, self.votes.earlier_build());
         let reason = match earlier {
@@ -122,6 +122,16 @@ impl Replica {
             ),
         };
         self.halt(cx, reason, None);
+    }
+
+    fn halt_if_peer_is_contradicted(&mut self, cx: &mut Context) {
+        if let Some(batch) = self.votes.contradicted_peer(&self.gate, &self.consensus) {
+            let reason = format!(
+                "its hash of batch {batch} differs from the one that a peer has released, perhaps \
+                 on another build; run `crank repair`"
+            );
+            self.halt(cx, reason, None);
+        }
     }
 
     /// Why this replica does not serve, if it has run its whole log and waits for its results to be confirmed.

@@ -13,16 +13,18 @@
 //! - A replica that has lost its log assumes that it ran the build that its peers name.
 //! - A log that lacks batches at its start may be an old copy. Its last vote is dropped, and it may also have
 //!   run the build that its peers name.
+//! - An old copy also lacks the hashes that it had released, and the build that computed them may be gone. So until
+//!   its log has caught up, a replica saves the furthest released hash that a peer names, and treats it as its own.
 //!
 //! `journal/restarts-and-builds.md` has the other designs.
 
-use crank_kernel::{BatchIndex, Hash};
+use crank_kernel::BatchIndex;
 use serde::{Deserialize, Serialize};
 
 use super::gate::Gate;
 use super::group::Mark;
 use crate::consensus::Consensus;
-use crate::message::{Vote, Voter};
+use crate::message::{Outcome, Vote, Voter};
 use crate::{Build, Position, WriteId};
 
 /// The part that is saved with every write.
@@ -35,15 +37,10 @@ pub struct SavedVotes {
     /// Another such build, if this disk is an old copy.
     possible_voter: Option<Build>,
     released: Option<Outcome>,
+    /// What a peer had released when this replica started, for as long as that is further.
+    witnessed: Option<Outcome>,
     /// If there is this, no later vote has counted.
     last_vote: Option<Outcome>,
-}
-
-/// The chain hash after one entry. It covers every earlier result too.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-struct Outcome {
-    entry: Position,
-    hash: Hash,
 }
 
 /// Decides what this replica's hashes count for.
@@ -100,7 +97,8 @@ impl Votes {
     /// What the hashes that the kernel has computed count for.
     pub fn vote(&self, gate: &Gate, log: &Consensus) -> Vote {
         let is_open = !self.is_closed && self.saved.last_vote.is_none() && self.is_saved();
-        if !is_open || self.is_repeating(gate, log) {
+        let lacks_witnessed = self.saved.witnessed.is_some_and(|it| !it.stands(gate));
+        if !is_open || lacks_witnessed || self.is_repeating(gate, log) {
             return Vote::Withheld;
         }
         match self.earlier_builds() {
@@ -118,7 +116,8 @@ impl Votes {
     /// What this replica tells its peers of its votes.
     pub fn voter(&self, log: &Consensus) -> Option<Voter> {
         let through = self.saved.last_vote.map_or(log.last().index, |it| it.entry.index);
-        Some(Voter { build: self.saved.voter?, through })
+        let released = self.saved.witnessed.or(self.saved.released);
+        Some(Voter { build: self.saved.voter?, through, released })
     }
 
     /// A build whose votes may be missing from the disk, other than the one that runs.
@@ -141,6 +140,14 @@ impl Votes {
         (gate.hash(released.entry.index)? != released.hash).then_some(released.entry.index)
     }
 
+    /// The same for the batch that a peer had released. While an earlier build may yet confirm that, this replica
+    /// only withholds its vote.
+    pub fn contradicted_peer(&self, gate: &Gate, log: &Consensus) -> Option<BatchIndex> {
+        let released = self.saved.witnessed.filter(|it| it.is_in(log))?;
+        let differs = gate.hash(released.entry.index)? != released.hash;
+        (differs && self.earlier_build().is_none()).then_some(released.entry.index)
+    }
+
     /// Whether the kernel has computed the released hash of every batch before this one that does any work.
     pub fn has_repeated_all_before(&self, batch: BatchIndex, gate: &Gate, log: &Consensus) -> bool {
         let saved = self.saved.released.filter(|it| it.is_repeated_by(gate));
@@ -157,6 +164,16 @@ impl Votes {
             && self.other_voter.is_none_or(|other| other.through < voter.through)
         {
             self.other_voter = Some(voter);
+        }
+    }
+
+    /// A peer names what it has released, to a replica whose log has yet to catch up.
+    ///
+    /// This needs no write of its own: it is saved no later than the entries that it speaks of.
+    pub fn witness(&mut self, released: Outcome) {
+        let known = self.saved.witnessed.or(self.saved.released);
+        if known.is_none_or(|known| known.entry < released.entry) {
+            self.saved.witnessed = Some(released);
         }
     }
 
@@ -179,16 +196,16 @@ impl Votes {
     /// Compares what the kernel has computed with the earlier votes, if that is still open.
     /// The log must have caught up, since only that shows whether it [lacked](Self::lacked) anything.
     pub fn review(&mut self, gate: &Gate, log: &Consensus) {
+        self.saved.witnessed.take_if(|it| !it.is_in(log));
         if self.is_confirmed || self.is_closed {
             return;
         }
         let released = gate.released();
         let is_level = |it: Position| released >= it.index && log.term_near(released) == it.term;
-        let stands = |it: Outcome| it.entry.index <= released || it.is_repeated_by(gate);
         let is_void = |it: &mut Outcome| it.entry.index <= gate.ran() || !it.is_in(log);
         // A log that was lost may have held later votes than the last that is saved.
         let last_vote = self.saved.last_vote.filter(|_| !self.has_forgotten);
-        if self.leader.is_some_and(is_level) || last_vote.is_some_and(stands) {
+        if self.leader.is_some_and(is_level) || last_vote.is_some_and(|it| it.stands(gate)) {
             if self.saved.last_vote.is_some() || self.earlier_build().is_some() {
                 self.mark = Mark::Due;
             }
@@ -230,6 +247,7 @@ impl Votes {
         }
         let latest = Outcome::of(gate.released(), gate, log);
         self.saved.released = latest.or(self.saved.released);
+        self.saved.witnessed.take_if(|it| latest.is_some_and(|ours| ours.entry >= it.entry));
         latest.is_some()
     }
 
@@ -265,6 +283,11 @@ impl Outcome {
     /// False once a forced recovery has given the entry up, or a leader has replaced one that was not committed.
     fn is_in(&self, log: &Consensus) -> bool {
         self.entry.index <= log.last().index && log.term_near(self.entry.index) == self.entry.term
+    }
+
+    /// Whether the kernel has computed the same, or goes on from a later batch that was agreed on.
+    fn stands(&self, gate: &Gate) -> bool {
+        self.entry.index <= gate.released() || self.is_repeated_by(gate)
     }
 
     fn is_repeated_by(&self, gate: &Gate) -> bool {

@@ -364,7 +364,6 @@ fn a_build_that_halted_earlier_does_not_hold_up_a_replica_that_is_only_behind() 
 }
 
 #[test]
-#[should_panic(expected = "has changed")]
 fn backups_from_before_an_upgrade_that_was_taken_back_change_nothing() {
     let mut group = Group::start();
     group.checkpoints = Some(Default::default());
@@ -381,6 +380,7 @@ fn backups_from_before_an_upgrade_that_was_taken_back_change_nothing() {
     group.loading.clear();
     start(&mut group, &NODES, OLD);
     released.watch(&mut group, 20_000);
+    assert_all_say(&group, &NODES[..2], ReplicaState::Halted, "that a peer has released");
 }
 
 #[test]
