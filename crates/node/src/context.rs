@@ -8,10 +8,10 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::beat::Beat;
 use crate::date::KernelTimes;
-use crate::lag::LagMeter;
 use crate::message::{Body, Response, Slip};
 use crate::revocations::Revocations;
 use crate::routes::Routes;
+use crate::speed::{Speed, Speedometer};
 use crate::step::StepId;
 use crate::way::{Detour, Way};
 use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Reply, Tally, Write, WriteId};
@@ -37,7 +37,7 @@ pub struct Context {
     pub step_replies: VecDeque<(StepId, Reply)>,
     /// Writes that are not yet durable, oldest first, with whose they are and when they were made.
     pub unsynced: VecDeque<(WriteId, KernelId, Instant)>,
-    pub lag: LagMeter,
+    pub speedometer: Speedometer,
     pub beat: Beat,
     pub tally: Tally,
     next_write: WriteId,
@@ -61,7 +61,7 @@ impl Context {
             loopback: VecDeque::new(),
             step_replies: VecDeque::new(),
             unsynced: VecDeque::new(),
-            lag: LagMeter::default(),
+            speedometer: Speedometer::new(now.steady),
             beat: Beat::default(),
             tally: Tally::default(),
             next_write: WriteId(1),
@@ -127,6 +127,10 @@ impl Context {
         let stalled =
             |(.., since): &(_, _, Instant)| self.since(*since) > self.config.timing.election;
         !self.disk_full && !self.draining && !self.unsynced.front().is_some_and(stalled)
+    }
+
+    pub fn speed(&self) -> Option<Speed> {
+        self.speedometer.read(self.now.steady)
     }
 
     /// The next multiple of the heartbeat. All replicas keep this beat, so that their heartbeats to a

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crank_kernel::{Fetched, KernelId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Message, NodeId, Operation, Ran, Ticket, Wanted, WriteId, archive};
+use crate::{Entry, Message, NodeId, Operation, Ran, Ticket, Usage, Wanted, WriteId, archive};
 
 /// One thing for [`Node::handle`](crate::Node::handle).
 #[derive(Debug)]
@@ -37,6 +37,8 @@ pub enum Event {
     Revoked(u64),
     /// This [`Write`](crate::Write), and all before it, are on disk and synced.
     Written(WriteId),
+    /// The process has used so much of its machine since the last of these. Every shard is to hear it.
+    Usage(Usage),
     /// An entry was read back from the log.
     Read(KernelId, Entry),
     /// The disk has run short of room, or has room again.

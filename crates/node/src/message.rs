@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
-use crate::lag::Lag;
+use crate::speed::Speed;
 use crate::way::Detour;
 use crate::{Build, Entry, Members, NodeId, Operation, Position, Reply, rejoin};
 
@@ -134,7 +134,7 @@ pub(crate) struct Testimony {
     pub memory: crank_kernel::Memory,
     /// It could lead at once.
     pub fit: bool,
-    pub lag: Lag,
+    pub speed: Option<Speed>,
     /// It has lately given up leading for being too slow, stuck or hemmed in.
     pub reluctant: bool,
     /// A read waits at its gate, so it wants the verdict now and not with the next heartbeat.

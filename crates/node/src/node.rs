@@ -95,13 +95,13 @@ impl Node {
             Event::PeerSending(peer) => self.with_each(|replica, cx| replica.await_peer(cx, peer)),
             Event::PeerSuperseded(peer) => self.with_each(|replica, cx| replica.doubt(cx, peer)),
             Event::Written(synced) => {
-                while let Some((id, kernel, began)) =
+                while let Some((id, kernel, _)) =
                     self.cx.unsynced.pop_front_if(|write| write.0 <= synced)
                 {
-                    self.cx.lag.note(began, now.steady, self.cx.config.timing.election);
                     self.with(kernel, |replica, cx| replica.written(cx, id));
                 }
             }
+            Event::Usage(usage) => self.cx.speedometer.note(usage, now.steady),
             Event::Read(kernel, entry) => {
                 self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
             }

@@ -102,8 +102,8 @@ impl Replica {
             disk_full: cx.disk_full,
             memory: cx.memory,
             fit: has_kernel && self.is_fit(cx) && self.rejoin.is_caught_up() && !self.is_behind(),
-            lag: cx.lag.read(cx.now.steady, cx.config.timing.election),
-            reluctant: cx.now.steady < self.reluctant_until,
+            speed: cx.speed(),
+            reluctant: self.reluctance.holds(cx.now.steady),
             eager: self.gate.answers_held() > 0 || self.votes.earlier_build().is_some(),
             hears: self.peers.iter().copied().filter(is_heard).collect(),
         };

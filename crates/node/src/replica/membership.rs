@@ -114,7 +114,7 @@ impl Replica {
         let is_free = self.consensus.committed() >= lead.first.max(members.since);
         // A kernel that is reopened must log that before any checkpoint.
         let is_able = self.executor.has_kernel() && !self.is_reopening() && !cx.disk_full;
-        if !(is_free && is_able) || lead.succession.is_under_way() {
+        if !(is_free && is_able) || lead.transfer.is_under_way() {
             return;
         }
         let since = self.consensus.last().index.next();

@@ -7,7 +7,7 @@
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
 //! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `office`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
-//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `succession`, `upkeep`
+//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `transfer`, `upkeep`
 //! (towards its archive), `damage`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
@@ -59,6 +59,7 @@ use self::label::Label;
 use self::latecomers::Latecomers;
 pub use self::leader::hog::Sender;
 use self::leader::lead::Lead;
+use self::leader::transfer::Reluctance;
 use self::office::Office;
 pub use self::outbound::Outbound;
 use self::serve::Register;
@@ -133,8 +134,7 @@ pub struct Replica {
     /// There is one exactly while Raft says that this replica leads.
     lead: Option<Lead>,
     register: Register,
-    /// Until then it is not given the lead back, having been too slow in it.
-    reluctant_until: Instant,
+    reluctance: Reluctance,
     /// How far the leader's gate was when it last said.
     leader_released: Option<BatchIndex>,
     /// Why the leader could take no operation at its last heartbeat.
@@ -203,7 +203,7 @@ impl Replica {
             archived: BatchIndex::default(),
             lead: None,
             register: Register::default(),
-            reluctant_until: Instant::default(),
+            reluctance: Reluctance::default(),
             leader_released: None,
             blocked: None,
             is_unheard: false,
@@ -243,7 +243,7 @@ impl Replica {
 
         self.campaign_if_due(cx);
         let roll_call = self.heartbeat(cx);
-        self.arrange_succession(cx);
+        self.arrange_transfer(cx);
         self.cut_batches(cx);
         self.change_members(cx);
         self.confirm_reads(cx);

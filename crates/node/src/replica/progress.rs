@@ -8,7 +8,6 @@ use crank_kernel::BatchIndex;
 
 use super::Replica;
 use super::leader::jury::Juror;
-use super::leader::succession::RELUCTANT_FOR;
 use crate::context::Context;
 use crate::message::Obstacle;
 use crate::{Instant, Remark};
@@ -78,7 +77,7 @@ impl Replica {
         let reached = (self.consensus.saved_by_followers(), ran);
         if lead.standstill.measure(reached, cx.now.steady) > election * STUCK_FOR {
             cx.remark(self.id, Remark::Stuck(why));
-            self.reluctant_until = cx.now.steady + election * RELUCTANT_FOR;
+            self.reluctance.begin(cx);
             self.resign(cx);
             // Otherwise its longer log would win it the next election, with the same batches to send.
             self.consensus.disown_uncommitted();

@@ -11,7 +11,7 @@ use crank_node::sizes::FRAME_BYTES_MAX;
 use crank_node::{
     Build, Config, Effect, Event, Instant, Intervention, Limits, Node, NodeId, Now, Operation,
     Placement, Remark, ReplicaState, ReplicaStatus, Reply, SavedLog, Shard, Stop, Ticket, Timing,
-    Until,
+    Until, Usage,
 };
 
 use crate::checkpoints::Checkpoints;
@@ -259,7 +259,11 @@ impl Group {
                 disk.label = Some(write.label);
                 let written = Event::Written(write.id);
                 match self.write_times.get(&node) {
-                    Some(&time) => self.unsynced.push((self.elapsed + time, node, written)),
+                    Some(&syncing) => {
+                        let usage = Event::Usage(Usage { syncs: 1, syncing, ..Usage::default() });
+                        let due = self.elapsed + syncing;
+                        self.unsynced.extend([usage, written].map(|event| (due, node, event)));
+                    }
                     None => self.post(node, written),
                 }
             }

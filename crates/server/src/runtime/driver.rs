@@ -24,6 +24,7 @@ use crate::runtime::log_writer::LogWriter;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::pool::PATIENCE;
 use crate::runtime::runs::Runs;
+use crate::runtime::usage::UsageMeter;
 
 /// Mail that keeps coming must not keep the node from ever being polled.
 const MAIL_PER_ROUND_MAX: usize = 4096;
@@ -98,6 +99,7 @@ impl Driver {
 
     fn run(mut self, mail: &Mailbox<Mail>) {
         let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
+        let mut meter = UsageMeter::new();
         loop {
             if letters.is_empty() {
                 let sleep = self.node.deadline() - Instant(STARTED.elapsed());
@@ -105,6 +107,9 @@ impl Driver {
                 mail.take(sleep, self.node.awaits_beat(), &mut letters);
             }
             let now = now();
+            if let Some(usage) = meter.read(*STARTED + now.steady.0) {
+                self.node.handle(now, Event::Usage(usage));
+            }
             for letter in letters.drain(..letters.len().min(MAIL_PER_ROUND_MAX)) {
                 self.open(now, letter);
             }

@@ -20,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 use crate::crash::fail;
 use crate::metrics::Metrics;
 use crate::runtime::inbox::Inbox;
+use crate::runtime::usage::time_sync;
 
 /// Between looks at the free space, and between tries at a write that found none.
 const SPACE_PAUSE: Duration = Duration::from_millis(250);
@@ -147,7 +148,8 @@ impl Writer {
         // Where no peer has a write, damage to it must never pass for a torn tail once it is confirmed.
         let map = Arc::clone(&self.maps.borrow());
         let is_lone = writes.iter().any(|write| has_one_voter(&map, write.kernel));
-        match self.log.write(writes).and_then(|()| if is_lone { self.log.seal() } else { Ok(()) }) {
+        let written = time_sync(|| self.log.write(writes));
+        match written.and_then(|()| if is_lone { self.log.seal() } else { Ok(()) }) {
             Ok(()) => self.inbox.written(writes),
             Err(LogError::Full) => return false,
             // After a failed sync the system may drop the pages and report the next one as good.

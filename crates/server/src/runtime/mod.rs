@@ -7,3 +7,4 @@ pub mod log_writer;
 pub mod mailbox;
 pub mod pool;
 pub mod runs;
+mod usage;

@@ -2,7 +2,7 @@
 
 use crank_kernel::KernelId;
 use crank_node::archive::Order;
-use crank_node::{Event, NodeId};
+use crank_node::{Event, NodeId, Usage};
 
 use super::machine::Archivist;
 use super::{Chore, Death, Room, World};
@@ -25,6 +25,8 @@ impl World {
         self.make_durable(node, writes);
         if !self.trips(node, Probe::CrashAfterSync) {
             self.process(node).syncing = false;
+            let syncing = self.machines[&node].pace.sync;
+            self.post(node, Event::Usage(Usage { syncs: 1, syncing, ..Usage::default() }));
             self.post(node, Event::Written(last));
             self.begin_sync(node);
         }

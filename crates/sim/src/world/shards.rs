@@ -56,6 +56,7 @@ impl Sharded {
             Event::Place(kernel, wanted) => {
                 return to_all(&|| Event::Place(*kernel, wanted.clone()));
             }
+            Event::Usage(usage) => return to_all(&|| Event::Usage(*usage)),
             Event::Drain => return to_all(&|| Event::Drain),
             Event::Stop(step) => return to_all(&|| Event::Stop(*step)),
             Event::Written(synced) => {

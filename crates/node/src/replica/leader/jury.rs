@@ -189,6 +189,10 @@ impl Jury {
 }
 
 impl Juror {
+    pub fn is_stopping(&self) -> bool {
+        self.said.stops_after.is_some()
+    }
+
     /// Whether it has run batches up to this one that no verdict has covered.
     pub fn awaits_verdict(&self, through: BatchIndex) -> bool {
         self.said.hashes.last().min(through) > self.told_through

@@ -10,6 +10,7 @@ use rand_core::Rng;
 use super::credits::Credits;
 use super::intake::{Intake, Waiter};
 use super::jury::{Finding, Juror, Jury};
+use super::transfer::Transfer;
 use crate::beat::Backlog;
 use crate::context::Context;
 use crate::door::LONGEST_RETRY;
@@ -48,7 +49,7 @@ pub struct Lead {
     pub listeners: Listeners,
     pub jury: Jury,
     pub streams: Streams,
-    pub succession: super::succession::Succession,
+    pub transfer: Transfer,
     pub stopwatch: Stopwatch,
     /// When to send heartbeats and call the roll.
     pub next_heartbeat: Instant,
@@ -116,7 +117,7 @@ impl Replica {
             listeners: Listeners::new(first),
             jury: Jury::new(cx.config.me, cx.config.build, &self.members),
             streams: Streams::new(self.id, term),
-            succession: Default::default(),
+            transfer: Transfer::default(),
             stopwatch: Stopwatch::default(),
             next_heartbeat: now,
             progressed: now,
@@ -267,7 +268,7 @@ impl Replica {
         let is_owed = self.owes_checkpoint(cx);
         let Some(lead) = &mut self.lead else { return };
         lead.wake = None;
-        let Some(time) = time.filter(|_| !blocked && !lead.succession.is_under_way()) else {
+        let Some(time) = time.filter(|_| !blocked && !lead.transfer.is_under_way()) else {
             return;
         };
 
@@ -343,7 +344,7 @@ impl Replica {
 
     /// Starts a round of heartbeats for the reads that no batch is coming to confirm.
     pub(in crate::replica) fn confirm_reads(&mut self, cx: &mut Context) {
-        let has_input = |lead: &Lead| !lead.intake.is_empty() && !lead.succession.is_under_way();
+        let has_input = |lead: &Lead| !lead.intake.is_empty() && !lead.transfer.is_under_way();
         let batch_is_coming =
             self.lead.as_ref().is_some_and(has_input) && self.obstacle(cx, true).is_none();
         if let Some(lead) = &mut self.lead

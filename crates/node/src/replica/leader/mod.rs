@@ -6,4 +6,4 @@ pub mod intake;
 pub mod jury;
 pub mod lead;
 mod memory;
-pub mod succession;
+pub mod transfer;

@@ -1,0 +1,210 @@
+//! Leader transfer: when a leader hands over, and to whom.
+//!
+//! | The leader | Its successor |
+//! |---|---|
+//! | cannot lead: its node drains, or its disk is full or stuck, or it has no kernel or no quorum that works | any voter that is ready |
+//! | is being removed | the first voter that stays |
+//! | runs on a machine that is [much slower](crate::speed) than a follower's | that follower |
+//! | is not the group's preferred leader | that one, once it is ready and no slower |
+//!
+//! Load is no reason, since it would move with the lead.
+
+use std::time::Duration;
+
+use rand_core::Rng;
+
+use super::jury::Juror;
+use super::lead::Lead;
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::speed::Speed;
+use crate::{Instant, NodeId, Remark};
+
+/// A successor may be this many batches behind the leader's kernel, and no more.
+const NEAR_ENOUGH: u64 = 16;
+
+/// In election timeouts: for how long a replica that has failed as a leader declines to lead again, the first time.
+const RELUCTANT_FOR: u32 = 30;
+const RELUCTANCE_DOUBLINGS_MAX: u32 = 6;
+
+/// In election timeouts: for how long a leader that is hemmed in waits for followers that load or catch up.
+const AWAITED_FOR: u32 = 30;
+
+#[derive(Default)]
+pub struct Transfer {
+    stage: Stage,
+    /// Since when a follower has been much quicker.
+    slow_since: Option<Instant>,
+    /// Since when the group's preferred leader has been ready.
+    preferred_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// There is none, and none begins before this.
+    Idle(Instant),
+    /// The batches in flight are given a moment to be answered.
+    Draining { successor: NodeId, began: Instant },
+    /// Raft has been told.
+    Announced { successor: NodeId, began: Instant },
+}
+
+/// Keeps the lead away from a replica that has failed in it. A machine can be quick enough to follow and too slow
+/// to lead, which only leading shows. So each further failure doubles the time.
+#[derive(Default)]
+pub struct Reluctance {
+    until: Instant,
+    span: Duration,
+}
+
+impl Default for Stage {
+    fn default() -> Self {
+        Self::Idle(Instant::default())
+    }
+}
+
+impl Transfer {
+    /// While it is, no batch is cut.
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self.stage, Stage::Idle(_))
+    }
+}
+
+impl Reluctance {
+    pub fn holds(&self, now: Instant) -> bool {
+        now < self.until
+    }
+
+    pub fn begin(&mut self, cx: &Context) {
+        let first = cx.config.timing.election * RELUCTANT_FOR;
+        let is_repeat = cx.since(self.until) < self.span;
+        self.span = match is_repeat {
+            true => (self.span * 2).min(first * (1 << RELUCTANCE_DOUBLINGS_MAX)),
+            false => first,
+        };
+        self.until = cx.now.steady + self.span;
+    }
+}
+
+impl Replica {
+    /// Whether this is a good place to lead from: the node is fit, and the archive keeps up. A kernel waits for its archive
+    /// in the end, and a leader's would make the whole group wait. One that only lacks CPU would lack it anywhere.
+    pub(in crate::replica) fn is_fit(&self, cx: &Context) -> bool {
+        let is_long = |since| cx.since(since) > cx.config.timing.election;
+        let is_behind = self.keeper.behind_since().is_some_and(is_long);
+        cx.is_fit() && (!is_behind || cx.speed().is_some_and(Speed::is_short_of_cpu))
+    }
+
+    pub(in crate::replica) fn arrange_transfer(&mut self, cx: &mut Context) {
+        let (now, timing) = (cx.now.steady, cx.config.timing);
+        let Some(mut stage) = self.lead.as_ref().map(|lead| lead.transfer.stage) else { return };
+        if matches!(stage, Stage::Idle(not_before) if now >= not_before)
+            && let Some(successor) = self.choose_successor(cx)
+        {
+            stage = Stage::Draining { successor, began: now };
+        }
+        let lead = self.lead.as_mut().expect("it leads");
+        let (Stage::Draining { successor, began } | Stage::Announced { successor, began }) = stage
+        else {
+            return;
+        };
+        let is_stopping = |(it, juror): (_, &Juror)| it == successor && juror.is_stopping();
+        let is_drained = self.gate.released() >= self.consensus.last().index;
+        if lead.jury.jurors().any(is_stopping) || now - began > timing.election {
+            self.consensus.cancel_handover();
+            lead.transfer = Transfer::default();
+            stage = Stage::Idle(now + timing.election * 4);
+            cx.remark(self.id, Remark::HandoverFailed);
+        } else if matches!(stage, Stage::Draining { .. })
+            && (is_drained || now - began >= timing.heartbeat)
+        {
+            stage = Stage::Announced { successor, began };
+            self.consensus.hand_over(successor);
+            cx.remark(self.id, Remark::HandingOver(successor));
+        }
+        lead.transfer.stage = stage;
+    }
+
+    fn choose_successor(&mut self, cx: &mut Context) -> Option<NodeId> {
+        let (now, timing, me) = (cx.now.steady, cx.config.timing, cx.config.me);
+        let (has_kernel, is_hemmed_in) = (self.executor.has_kernel(), self.is_hemmed_in(cx));
+        let can_lead = has_kernel && self.is_fit(cx) && !is_hemmed_in;
+        let (Lead { jury, transfer, stopwatch, .. }, members) =
+            (self.lead.as_mut()?, &self.members);
+
+        let is_ready = |&(node, juror): &(NodeId, &Juror)| {
+            let is_near =
+                juror.said.hashes.last().0.saturating_add(NEAR_ENOUGH) >= self.gate.ran().0;
+            // Not one that is about to be removed, unless there is no leading from here.
+            (members.voters.contains(&node) || (members.is_voter(node) && !can_lead))
+                && juror.said.fit
+                && (is_near || !has_kernel)
+                && juror.heard.is_some_and(|heard| now - heard < timing.heartbeat * 2)
+        };
+        let mut ready = jury.jurors().filter(is_ready);
+        if !can_lead {
+            // Any of them, so that one node does not inherit them all.
+            let pick = (cx.random.next_u32() as usize).checked_rem(ready.clone().count())?;
+            if has_kernel && is_hemmed_in {
+                self.reluctance.begin(cx);
+            }
+            return ready.nth(pick).map(|(node, _)| node);
+        }
+        if !members.voters.contains(&me) {
+            return members.all().find(|&member| ready.clone().any(|(node, _)| node == member));
+        }
+
+        // Followers whose kernels keep this leader waiting would lead no better, however soon they write.
+        let (ours, behind) = (cx.speed(), stopwatch.last_waits().followers);
+        let speeds = |juror: &Juror| ours.zip(juror.said.speed).filter(|_| !juror.said.reluctant);
+        let is_quicker = |(_, juror): &(NodeId, &Juror)| {
+            speeds(juror)
+                .is_some_and(|(ours, its)| ours.is_much_slower_than(its.delayed_by(behind)))
+        };
+        // A slow leader hears its followers late, so only the successor need have been heard just now.
+        let is_slow = jury.jurors().any(|it| is_quicker(&it) && members.voters.contains(&it.0));
+        if has_lasted(&mut transfer.slow_since, is_slow, now, timing.election * 3 / 2)
+            && let Some((successor, _)) = ready.clone().find(is_quicker)
+        {
+            self.reluctance.begin(cx);
+            cx.remark(self.id, Remark::TooSlow);
+            return Some(successor);
+        }
+
+        // A node that has only just come back may be about to go again.
+        let preferred = members.wanted[0];
+        let is_back = ready.any(|(node, juror)| {
+            let is_slower = speeds(juror).is_some_and(|(ours, its)| its.is_slower_than(ours));
+            node == preferred && !juror.said.reluctant && !is_slower
+        });
+        has_lasted(&mut transfer.preferred_since, is_back, now, timing.election * 2)
+            .then_some(preferred)
+    }
+
+    /// Whether this leader can take no input, and cannot hear some followers that another might. It
+    /// stays leader on the word of replicas that are halted or full, so no election would help.
+    fn is_hemmed_in(&self, cx: &Context) -> bool {
+        self.lead.as_ref().is_some_and(|lead| {
+            cx.since(lead.elected) > cx.config.timing.election * 2
+                && self.members.halves().flatten().any(|&voter| !lead.has(cx, voter, |_| true))
+                && self.obstacle(cx, true).is_some()
+                && !self.awaits_followers(cx, lead)
+        })
+    }
+
+    /// Whether it hears a sound majority, of which some are only not ready yet, as after their restart.
+    fn awaits_followers(&self, cx: &Context, lead: &Lead) -> bool {
+        let is_sound = |juror: &Juror| !juror.said.halted && !juror.said.disk_full;
+        let is_coming = |juror: &Juror| is_sound(juror) && !juror.said.fit;
+        let mut followers = self.members.halves().flatten().filter(|&&it| it != cx.config.me);
+        cx.since(lead.progressed) < cx.config.timing.election * AWAITED_FOR
+            && self.members.is_quorum(|it| lead.has(cx, it, is_sound))
+            && followers.any(|&it| lead.has(cx, it, is_coming))
+    }
+}
+
+/// Notes whether something is so, and says whether it has been without a break for longer than `span`.
+fn has_lasted(since: &mut Option<Instant>, is_so: bool, now: Instant, span: Duration) -> bool {
+    *since = is_so.then(|| since.unwrap_or(now));
+    since.is_some_and(|since| now - since > span)
+}

@@ -1,0 +1,201 @@
+//! How quick a machine is, whatever its load.
+//!
+//! A majority hides a slow follower, but every request that touches a kernel waits for its leader. So a slow machine
+//! should not lead. Latency cannot tell which one that is: leading is most of the work, so a busy leader always answers
+//! later than its followers, and so would each of them in its place. Only two figures are compared, which load cannot fake:
+//!
+//! - **How long the disk takes for a sync,** without any wait for a core. All replicas write the same batches.
+//! - **How much CPU the machine has been seen to give.** While a process waits for a core, what it uses is all that there
+//!   is. At other times there is at least as much as it has ever used since.
+//!
+//! Both are the median of several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+
+const WINDOWS: usize = 5;
+
+/// A smaller difference between two disks is noise, and not worth a change of leader.
+const SYNC_MARGIN_US: u64 = 3_000;
+
+/// What a driver has measured since it last said.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Usage {
+    /// The CPU time of the whole process.
+    pub cpu: Duration,
+    /// For how long the node's own thread was ready to run, and had no core.
+    pub cpu_wait: Duration,
+    /// How often the log was synced.
+    pub syncs: u32,
+    /// How long those syncs took together, apart from waiting for a core.
+    pub syncing: Duration,
+}
+
+/// What a busy machine can do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Speed {
+    sync_us: u32,
+    /// The most that the process has used since it was last short of CPU, or what it gets if it is now.
+    millicores: u32,
+    is_short_of_cpu: bool,
+}
+
+#[derive(Default)]
+pub struct Speedometer {
+    /// The last windows, newest first.
+    windows: [Window; WINDOWS],
+    /// When the present window began, and what it holds.
+    since: Instant,
+    usage: Usage,
+    millicores: u32,
+    speed: Option<Speed>,
+    last_sync: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Window {
+    millicores: u32,
+    is_short_of_cpu: bool,
+    sync_us: Option<u32>,
+}
+
+impl Usage {
+    /// A driver should report at least this often.
+    pub const WINDOW: Duration = Duration::from_millis(200);
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, more: Self) {
+        self.cpu += more.cpu;
+        self.cpu_wait += more.cpu_wait;
+        self.syncs += more.syncs;
+        self.syncing += more.syncing;
+    }
+}
+
+impl Speed {
+    pub fn is_short_of_cpu(self) -> bool {
+        self.is_short_of_cpu
+    }
+
+    /// This speed, if every sync took so much longer.
+    pub fn delayed_by(self, delay: Duration) -> Self {
+        Self { sync_us: self.sync_us.saturating_add(saturated(delay.as_micros())), ..self }
+    }
+
+    /// Whether a leader of this speed should give way to a follower of the other.
+    pub fn is_much_slower_than(self, other: Self) -> bool {
+        self.is_slower_by(4, other) && !other.is_slower_than(self)
+    }
+
+    /// Whether a follower of this speed should not take over. It is true sooner, so that the lead does not go back and forth.
+    pub fn is_slower_than(self, other: Self) -> bool {
+        self.is_slower_by(3, other)
+    }
+
+    fn is_slower_by(self, halves: u64, other: Self) -> bool {
+        let exceeds = |more: u32, less: u32, margin| {
+            2 * u64::from(more) > halves * u64::from(less) + (halves - 2) * margin
+        };
+        exceeds(self.sync_us, other.sync_us, SYNC_MARGIN_US)
+            || (self.is_short_of_cpu && exceeds(other.millicores, self.millicores, 0))
+    }
+}
+
+impl Speedometer {
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, ..Self::default() }
+    }
+
+    pub fn note(&mut self, usage: Usage, now: Instant) {
+        self.usage += usage;
+        if usage.syncs > 0 {
+            self.last_sync = now;
+        }
+        let span = now - self.since;
+        if span < Usage::WINDOW {
+            return;
+        }
+        let Usage { cpu, cpu_wait, syncs, syncing } = std::mem::take(&mut self.usage);
+        self.since = now;
+        self.windows.rotate_right(1);
+        self.windows[0] = Window {
+            millicores: saturated(cpu.as_micros() * 1000 / span.as_micros()),
+            is_short_of_cpu: cpu_wait > span / 2,
+            sync_us: syncing.checked_div(syncs).map(|mean| saturated(mean.as_micros())),
+        };
+
+        let is_short_of_cpu = self.median(|it| Some(it.is_short_of_cpu)) == Some(true);
+        self.millicores = match is_short_of_cpu {
+            true => self.median(|it| Some(it.millicores)).unwrap_or_default(),
+            false => self.millicores.max(self.windows[0].millicores),
+        };
+        let (sync_us, millicores) = (self.median(|it| it.sync_us), self.millicores);
+        self.speed = sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu });
+    }
+
+    /// Nothing is known of a machine that has been idle for all of the windows.
+    pub fn read(&self, now: Instant) -> Option<Speed> {
+        self.speed.filter(|_| now - self.last_sync < Usage::WINDOW * WINDOWS as u32)
+    }
+
+    /// Of the windows that have the figure, if most do.
+    fn median<T: Ord + Copy>(&self, figure: impl Fn(&Window) -> Option<T>) -> Option<T> {
+        let mut figures = self.windows.each_ref().map(figure);
+        figures.sort_unstable();
+        figures[WINDOWS / 2]
+    }
+}
+
+fn saturated(number: u128) -> u32 {
+    number.try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A machine after each of these spells: windows, millicores used, percent of the time waited, and milliseconds a sync.
+    fn after(spells: &[(usize, u32, u32, u64)]) -> Speed {
+        let (mut meter, mut now) = (Speedometer::default(), Instant::default());
+        for &(windows, millicores, waited, sync_ms) in spells {
+            for _ in 0..windows {
+                now = now + Usage::WINDOW;
+                let (cpu, cpu_wait) =
+                    (Usage::WINDOW * millicores / 1000, Usage::WINDOW * waited / 100);
+                let syncing = Duration::from_millis(sync_ms);
+                meter.note(Usage { cpu, cpu_wait, syncs: 1, syncing }, now);
+            }
+        }
+        assert_eq!(meter.read(now + Usage::WINDOW * WINDOWS as u32), None);
+        meter.read(now).unwrap()
+    }
+
+    #[test]
+    fn an_overloaded_leader_is_no_slower_than_an_idle_follower_of_its_size() {
+        let follower = after(&[(5, 2_000, 80, 1), (20, 300, 0, 1)]);
+        assert!(!after(&[(20, 2_000, 90, 1)]).is_much_slower_than(follower));
+    }
+
+    #[test]
+    fn a_machine_that_has_lost_its_cores_is_slower_than_one_that_is_idle_since() {
+        let follower = after(&[(5, 900, 0, 1), (20, 100, 0, 1)]);
+        assert!(after(&[(5, 1_500, 10, 1), (3, 200, 90, 1)]).is_much_slower_than(follower));
+    }
+
+    #[test]
+    fn a_leader_that_needs_little_is_not_slow() {
+        assert!(!after(&[(20, 100, 5, 1)]).is_much_slower_than(after(&[(5, 8_000, 0, 1)])));
+    }
+
+    #[test]
+    fn a_slow_disk_counts_however_busy_the_cores_are_but_one_stall_does_not() {
+        let follower = after(&[(5, 500, 0, 1)]);
+        assert!(after(&[(5, 2_000, 90, 1), (3, 2_000, 90, 30)]).is_much_slower_than(follower));
+        assert!(!after(&[(5, 500, 0, 1), (2, 10, 99, 300)]).is_much_slower_than(follower));
+    }
+}

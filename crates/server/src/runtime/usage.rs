@@ -1,0 +1,76 @@
+//! Measures what the machine gives this process, so that a node can tell a slow machine from a busy one.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use crank_node::Usage;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+/// How often this process has synced its log, and how long that has taken.
+static SYNCS: Mutex<(u32, Duration)> = Mutex::new((0, Duration::ZERO));
+
+thread_local! {
+    /// Only Linux has it. Elsewhere no thread seems to wait for a core.
+    static SCHEDULER_STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+}
+
+/// Belongs to the thread that made it.
+pub struct UsageMeter {
+    read_at: Instant,
+    totals: Usage,
+}
+
+impl UsageMeter {
+    pub fn new() -> Self {
+        Self { read_at: Instant::now(), totals: totals() }
+    }
+
+    /// What was used since the last reading, if that is a window ago.
+    pub fn read(&mut self, now: Instant) -> Option<Usage> {
+        if now - self.read_at < Usage::WINDOW {
+            return None;
+        }
+        let before = std::mem::replace(self, Self { read_at: now, totals: totals() }).totals;
+        Some(Usage {
+            cpu: self.totals.cpu.saturating_sub(before.cpu),
+            cpu_wait: self.totals.cpu_wait.saturating_sub(before.cpu_wait),
+            syncs: self.totals.syncs.wrapping_sub(before.syncs),
+            syncing: self.totals.syncing - before.syncing,
+        })
+    }
+}
+
+/// Counts a sync of the log.
+pub fn time_sync<T>(sync: impl FnOnce() -> T) -> T {
+    let (waited, began) = (cpu_wait(), Instant::now());
+    let result = sync();
+    let took = began.elapsed().saturating_sub(cpu_wait().saturating_sub(waited));
+    let mut syncs = SYNCS.lock();
+    *syncs = (syncs.0.wrapping_add(1), syncs.1 + took);
+    result
+}
+
+fn totals() -> Usage {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+    let (syncs, syncing) = *SYNCS.lock();
+    Usage { cpu, cpu_wait: cpu_wait(), syncs, syncing }
+}
+
+/// For how long this thread has been ready to run without a core, which includes any time that its cgroup was throttled.
+fn cpu_wait() -> Duration {
+    let mut line = [0; 64];
+    let length = SCHEDULER_STATISTICS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok());
+    let second_field = str::from_utf8(&line[..length.unwrap_or(0)]).unwrap_or("").split(' ').nth(1);
+    Duration::from_nanos(second_field.and_then(|it| it.parse().ok()).unwrap_or(0))
+}
+
+#[test]
+fn a_reading_has_the_syncs_and_the_cpu_time_since_the_last() {
+    let mut meter = UsageMeter::new();
+    assert!(meter.read(meter.read_at).is_none());
+    time_sync(|| std::thread::sleep(Duration::from_millis(20)));
+    let usage = meter.read(Instant::now() + Usage::WINDOW).unwrap();
+    assert!(usage.syncs > 0 && usage.syncing > Duration::ZERO && usage.cpu > Duration::ZERO);
+}
