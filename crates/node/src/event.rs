@@ -25,7 +25,7 @@ pub enum Event {
     },
     /// A message came from a node. Messages may be lost, repeated, reordered or very late.
     Message(NodeId, Message),
-    /// The connection to a node closed, so it has probably died. A hint that only saves time.
+    /// The connection to a node closed or fell silent, so it has probably died or been cut off. A hint that only saves time.
     PeerLost(NodeId),
     /// A message from a node is still arriving, and has been for a while. So that node lives, and whatever else it
     /// has said waits behind. A hint that only saves time.

@@ -9,12 +9,15 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 
 use super::frame::{self, PAYLOAD_BYTES_MAX};
 use super::socket::{Reading, Writing};
+use super::watchdog::{Promise, Watchdog, Word};
 use super::{Frame, PeerError};
 use crate::cluster::control::Incarnations;
 
@@ -48,6 +51,8 @@ pub struct Connection {
     silent_beats: AtomicU32,
     /// Something other than a ping has passed, either way.
     was_used: AtomicBool,
+    promise: Promise,
+    watchdog: Watchdog,
 }
 
 #[derive(Default)]
@@ -58,6 +63,8 @@ struct Outbox {
     /// The socket was full or broken, and the connection's task is seeing to it.
     stalled: bool,
     sent_this_beat: bool,
+    /// Something other than a ping has been queued since the last flush.
+    has_news: bool,
     retired: bool,
 }
 
@@ -92,14 +99,15 @@ impl Connection {
             outbox.queue.0.unsplit(queue.0);
         }
         let outbox = Mutex::new(outbox);
-        let (silent_beats, was_used) = Default::default();
-        Self { socket, outbox, incarnations, stall: Notify::new(), silent_beats, was_used }
+        let (stall, silent_beats, was_used, promise, watchdog) = Default::default();
+        Self { socket, outbox, incarnations, stall, silent_beats, was_used, promise, watchdog }
     }
 
     /// Queues a frame until the next flush. Whether it was taken.
     pub fn push(&self, frame: &Frame) -> bool {
         self.was_used.store(true, Relaxed);
         let mut outbox = self.outbox.lock();
+        outbox.has_news = true;
         outbox.tell(&self.incarnations) && outbox.queue.push(frame)
     }
 
@@ -111,6 +119,9 @@ impl Connection {
     /// Hands all that is queued to the socket, in one system call. Never blocks.
     pub fn flush(&self) {
         let mut outbox = self.outbox.lock();
+        if std::mem::take(&mut outbox.has_news) {
+            self.promise.note_sent();
+        }
         if !outbox.stalled {
             // An error here recurs when the task tries again, and that is where it is reported.
             let _ = self.write(&mut outbox);
@@ -136,10 +147,31 @@ impl Connection {
         self.flush();
         let Err(error) = tokio::select! {
             ended = self.read(socket, receive) => ended,
-            ended = self.clear_stalls() => ended,
-            ended = self.beat() => ended,
+            ended = apart(async { tokio::select! {
+                ended = self.clear_stalls() => ended,
+                ended = self.beat() => ended,
+            } }) => ended,
         };
         error
+    }
+
+    /// Promises the peer to be silent for less than `limit` while the connection is busy, and raises the alarm if the
+    /// peer breaks such a promise.
+    pub async fn guard(&self, limit: Duration, alarm: impl Fn()) -> Never {
+        let say = |word| {
+            let mut outbox = self.outbox.lock();
+            let frame = match word {
+                Word::Promise(limit) => Frame::Promise(limit),
+                Word::Ping => Frame::Ping,
+            };
+            outbox.queue.push(&frame);
+            drop(outbox);
+            self.flush();
+        };
+        tokio::select! {
+            never = self.promise.keep(limit, say) => never,
+            never = self.watchdog.watch(alarm) => never,
+        }
     }
 
     fn write(&self, outbox: &mut Outbox) -> io::Result<()> {
@@ -169,6 +201,7 @@ impl Connection {
                 return Err(PeerError::Closed);
             }
             self.silent_beats.store(0, Relaxed);
+            self.watchdog.hear();
             let buffered = input.len();
             let mut frames = Vec::new();
             while let Some(frame) = frame::take(&mut input, PAYLOAD_BYTES_MAX)? {
@@ -184,11 +217,15 @@ impl Connection {
             if taken > BUFFER_BYTES_KEPT {
                 input = BytesMut::from(&input[..]);
             }
-            if frames.iter().any(|frame| !matches!(frame, Frame::Ping | Frame::Incarnations(_))) {
-                self.was_used.store(true, Relaxed);
+            for frame in &frames {
+                match frame {
+                    Frame::Ping | Frame::Incarnations(_) => {}
+                    Frame::Promise(limit) => self.watchdog.hear_promise(*limit),
+                    _ => self.was_used.store(true, Relaxed),
+                }
             }
             let is_last = matches!(frames.last(), Some(Frame::Goodbye));
-            receive(frames, taken).await;
+            self.watchdog.look_away(receive(frames, taken)).await;
             if is_last {
                 return Err(PeerError::Idle);
             }
@@ -225,3 +262,8 @@ impl Connection {
 }
 
 type Never = std::convert::Infallible;
+
+/// Gives a future a waker of its own, so that it is not polled whenever one beside it is woken.
+pub async fn apart<F: Future>(future: F) -> F::Output {
+    FuturesUnordered::from_iter([future]).next().await.expect("there is one")
+}

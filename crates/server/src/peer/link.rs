@@ -106,9 +106,11 @@ impl Link {
 
     /// A connection has ended. Whether it was the current one.
     pub fn closed(&self, connection: &Arc<Connection>) -> bool {
-        self.reset_if(
-            |state| matches!(state, State::Open(open, _) if Arc::ptr_eq(open, connection)),
-        )
+        self.reset_if(|state| state.has(connection))
+    }
+
+    pub fn is_current(&self, connection: &Arc<Connection>) -> bool {
+        self.state.lock().has(connection)
     }
 
     /// A dial has failed, so what waited for it is dropped. False if the peer has connected meanwhile.
@@ -151,6 +153,12 @@ impl Link {
             *state = State::Idle;
         }
         holds
+    }
+}
+
+impl State {
+    fn has(&self, connection: &Arc<Connection>) -> bool {
+        matches!(self, Self::Open(open, _) if Arc::ptr_eq(open, connection))
     }
 }
 

@@ -14,6 +14,7 @@ mod socket;
 mod table;
 #[cfg(test)]
 pub mod tests;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -30,7 +31,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use self::connection::Connection;
+use self::connection::{Connection, apart};
 pub use self::error::PeerError;
 pub use self::frame::reframe;
 use self::handshake::{Greeting, Hello};
@@ -85,6 +86,8 @@ enum Frame {
     Response(u64, Response),
     /// What the sender has learned since it last sent one of these on this connection.
     Incarnations(Latest),
+    /// The longest that the sender will be [silent](watchdog) from now on, if it promises anything.
+    Promise(Option<Duration>),
 }
 
 /// Every other node.
@@ -347,11 +350,24 @@ impl Peers {
         self.open.fetch_add(1, Relaxed);
         let receive = |frames, bytes| self.receive(&theirs, frames, bytes);
         let mut maps = self.desk.control.watch();
+        let alarm = || {
+            if link.is_current(&connection) {
+                tracing::warn!(peer = peer.0, "node {peer} has fallen silent");
+                self.report_lost(peer, channel);
+            }
+        };
+        let silence = self.settings.timing.longest_silence();
+        let oversight = async {
+            tokio::select! {
+                _ = maps.wait_for(|map| is_removed(map, peer)) => PeerError::Removed,
+                () = incarnations.until_barred(peer, &theirs.incarnation) => PeerError::Superseded,
+                error = self.retire_when_idle(link, &connection) => error,
+                never = connection.guard(silence, alarm), if channel == Channel::Urgent => match never {},
+            }
+        };
         let error = tokio::select! {
             error = connection.serve(reading, receive) => error,
-            _ = maps.wait_for(|map| is_removed(map, peer)) => PeerError::Removed,
-            () = incarnations.until_barred(peer, &theirs.incarnation) => PeerError::Superseded,
-            error = self.retire_when_idle(link, &connection) => error,
+            error = apart(oversight) => error,
         };
         self.open.fetch_sub(1, Relaxed);
         if link.closed(&connection) && !matches!(error, PeerError::Idle) {
@@ -391,7 +407,7 @@ impl Peers {
         for frame in frames {
             match frame {
                 Frame::Message(message) => messages.extend(self.screen(from, message)),
-                Frame::Ping | Frame::Goodbye => {}
+                Frame::Ping | Frame::Promise(_) | Frame::Goodbye => {}
                 Frame::Incarnations(news) => {
                     self.hear_news(from, news);
                     if !incarnations.may_hear(from, &sender.incarnation) {
