@@ -18,7 +18,7 @@ use super::lead::Lead;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::speed::Speed;
-use crate::{Instant, NodeId, Remark};
+use crate::{Instant, Members, NodeId, Remark};
 
 /// A successor may be this many batches behind the leader's kernel, and no more.
 const NEAR_ENOUGH: u64 = 16;
@@ -151,7 +151,7 @@ impl Replica {
             return ready.nth(pick).map(|(node, _)| node);
         }
         if !members.voters.contains(&me) {
-            return members.all().find(|&member| ready.clone().any(|(node, _)| node == member));
+            return most_preferred(members, ready);
         }
 
         // Followers whose kernels keep this leader waiting would lead no better, however soon they write.
@@ -164,7 +164,7 @@ impl Replica {
         // A slow leader hears its followers late, so only the successor need have been heard just now.
         let is_slow = jury.jurors().any(|it| is_quicker(&it) && members.voters.contains(&it.0));
         if has_lasted(&mut transfer.slow_since, is_slow, now, timing.election * 3 / 2)
-            && let Some((successor, _)) = ready.clone().find(is_quicker)
+            && let Some(successor) = most_preferred(members, ready.clone().filter(is_quicker))
         {
             self.reluctance.begin(cx);
             cx.remark(self.id, Remark::TooSlow);
@@ -201,6 +201,13 @@ impl Replica {
             && self.members.is_quorum(|it| lead.has(cx, it, is_sound))
             && followers.any(|&it| lead.has(cx, it, is_coming))
     }
+}
+
+fn most_preferred<'a>(
+    members: &Members,
+    candidates: impl Iterator<Item = (NodeId, &'a Juror)> + Clone,
+) -> Option<NodeId> {
+    members.all().find(|&member| candidates.clone().any(|(node, _)| node == member))
 }
 
 /// Notes whether something is so, and says whether it has been without a break for longer than `span`.
