@@ -70,8 +70,9 @@ pub(crate) enum Body {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Speech {
     Raft(RaftMessage),
-    Testimony(Testimony),
-    Verdict(Verdict),
+    // Boxed, since every packet and reply is moved about in a message that has room for the largest of these.
+    Testimony(Box<Testimony>),
+    Verdict(Box<Verdict>),
     /// The leader of this term has stopped leading, so nobody need wait for a timeout.
     Resigned {
         term: u64,

@@ -107,7 +107,7 @@ impl Replica {
             eager: self.gate.answers_held() > 0 || self.votes.earlier_build().is_some(),
             hears: self.peers.iter().copied().filter(is_heard).collect(),
         };
-        self.say(cx, leader, Speech::Testimony(testimony));
+        self.say(cx, leader, Speech::Testimony(Box::new(testimony)));
     }
 
     /// Whether its kernel has much to run before it has run all that is committed.

@@ -122,11 +122,11 @@ impl Replica {
         match speech {
             _ if self.is_left_out() => {}
             Speech::Raft(message) => self.hear_raft(cx, from, message),
-            Speech::Verdict(verdict) => self.hear_verdict(cx, from, verdict),
+            Speech::Verdict(verdict) => self.hear_verdict(cx, from, *verdict),
             Speech::Testimony(testimony) => {
                 if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == testimony.term) {
                     self.attendance.hear_of(cx, &testimony.hears);
-                    lead.jury.hear(from, testimony, &self.gate, cx.now.steady);
+                    lead.jury.hear(from, *testimony, &self.gate, cx.now.steady);
                 }
             }
             Speech::StillListening { term } => {

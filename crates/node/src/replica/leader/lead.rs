@@ -464,7 +464,7 @@ impl Replica {
                 revocation: cx.revocations.demanded(cx.now.steady),
                 roll_call,
             };
-            self.say(cx, peer, Speech::Verdict(verdict));
+            self.say(cx, peer, Speech::Verdict(Box::new(verdict)));
         }
     }
 
