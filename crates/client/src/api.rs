@@ -250,6 +250,11 @@ impl Problem {
         })
     }
 
+    /// Whether a node has more to do than it can. A full one also ends calls that wait with an early timeout.
+    pub(crate) fn is_overload(&self) -> bool {
+        self.status == 429 || (self.status == 504 && self.code == "timeout")
+    }
+
     /// Whether the same request may fare better later.
     pub fn is_transient(&self) -> bool {
         match self.outcome {

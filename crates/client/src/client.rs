@@ -10,12 +10,13 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
 use crate::pipeline::Told;
 use crate::probe::{Probe, watched};
 use crate::routes::Routes;
+use crate::throttle::Throttle;
 use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, TransportError};
 
 /// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
@@ -52,6 +53,7 @@ pub struct Config {
 #[derive(Debug, Clone)]
 pub struct Client {
     routes: Arc<Routes>,
+    throttle: Arc<Throttle>,
     timeout: Duration,
     /// They end with the last clone.
     _tasks: Arc<JoinSet<()>>,
@@ -95,7 +97,8 @@ impl Client {
         let mut tasks = JoinSet::new();
         tasks.spawn(routes.clone().keep_fresh());
         tasks.spawn(routes.clone().await_stragglers(stragglers));
-        Ok(Self { routes, timeout: config.timeout, _tasks: Arc::new(tasks) })
+        let throttle = Arc::new(Throttle::new(Instant::now()));
+        Ok(Self { routes, throttle, timeout: config.timeout, _tasks: Arc::new(tasks) })
     }
 
     /// The same client and connections, with another limit on how long it keeps trying.
@@ -108,7 +111,7 @@ impl Client {
     /// If this ends [unknown](Outcome::Unknown), or is dropped, send the same request
     /// again to learn what became of it.
     pub async fn send(&self, request: &Request) -> Result<Answer, Error> {
-        let attempt = |retries, deadline| self.attempt(request, retries, deadline);
+        let attempt = |failures, deadline| self.attempt(request, failures, deadline);
         match self.retry(ATTEMPT_LIMIT, attempt).await {
             Ok((answer, attempts)) => Ok(Answer { attempts, ..answer }),
             Err(error) => Err(Error { may_have_others: request.may_be_saved(), ..error }),
@@ -121,10 +124,10 @@ impl Client {
         self.attempt(request, 0, deadline).await
     }
 
-    async fn attempt(&self, request: &Request, retries: u32, deadline: Instant) -> Told {
+    async fn attempt(&self, request: &Request, failures: u32, deadline: Instant) -> Told {
         self.routes.check_cluster()?;
         request.begin_attempt();
-        let told = self.routes.choose(request.actor(), retries).attempt(request, deadline).await;
+        let told = self.routes.choose(request.actor(), failures).attempt(request, deadline).await;
         if told.as_ref().is_err_and(|problem| problem.outcome == Outcome::Refused) {
             request.forget_attempt();
         }
@@ -223,34 +226,56 @@ impl Client {
         watched(node, deadline, node.exchange(method.clone(), path, &headers, body.clone())).await
     }
 
-    /// Repeats `attempt`, which is told how many came before it and when it must end.
+    /// Repeats `attempt`, which is told when it must end, and how many before it failed for another reason than overload.
     pub(crate) async fn retry<T, F: Future<Output = Result<T, Problem>>>(
         &self,
         attempt_limit: Duration,
         attempt: impl Fn(u32, Instant) -> F,
     ) -> Result<(T, Attempts), Error> {
-        let started = Instant::now();
-        let deadline = started + self.timeout;
-        let (mut now, mut attempts) = (started, Attempts::default());
+        let mut now = Instant::now();
+        let (deadline, mut attempts, mut failures) = (now + self.timeout, Attempts::default(), 0);
+        let mut was_throttled = false;
         loop {
-            let problem = match attempt(attempts.total(), deadline.min(now + attempt_limit)).await {
-                Ok(value) => return Ok((value, attempts)),
+            let problem = match attempt(failures, deadline.min(now + attempt_limit)).await {
+                Ok(value) => {
+                    self.throttle.note_answer(now, was_throttled);
+                    return Ok((value, attempts));
+                }
                 Err(problem) => problem,
             };
             attempts.count(&problem);
-            let pause = backoff(&problem, attempts.total()).mul_f64(rand::random_range(0.5..1.0));
-            if !problem.is_transient() || Instant::now() + pause >= deadline {
-                // With every link down, nothing above has waited. A caller that loops would then
-                // keep the links' own tasks from ever bringing them up again.
-                tokio::task::yield_now().await;
-                return Err(Error { problem, attempts, may_have_others: false });
-            }
-            if problem.status != 429 {
-                self.routes.doubt();
-            }
-            sleep(pause).await;
+            was_throttled = problem.is_overload();
+            failures += u32::from(problem.status != 429);
+            // Boxed, since thousands of these futures are in flight and few ever pause.
+            Box::pin(self.pause(problem, attempts, deadline)).await?;
             now = Instant::now();
         }
+    }
+
+    /// Waits until the next attempt is due, or fails if there is to be none.
+    async fn pause(&self, problem: Problem, attempts: Attempts, end: Instant) -> Result<(), Error> {
+        let mut now = Instant::now();
+        if problem.is_overload() {
+            self.throttle.note_overload(now);
+        }
+        for pauses in attempts.total().. {
+            let due = now + backoff(&problem, pauses).mul_f64(rand::random_range(0.5..1.0));
+            if !problem.is_transient() || due >= end {
+                break;
+            }
+            if problem.status != 429 && pauses == attempts.total() {
+                self.routes.doubt();
+            }
+            sleep_until(due).await;
+            now = Instant::now();
+            if !problem.is_overload() || self.throttle.take_retry(now) {
+                return Ok(());
+            }
+        }
+        // With every link down, nothing so far has waited. A caller that loops would then keep the
+        // links' own tasks from ever bringing them up again.
+        tokio::task::yield_now().await;
+        Err(Error { problem, attempts, may_have_others: false })
     }
 }
 
@@ -285,11 +310,9 @@ pub fn fresh_key() -> String {
 ///
 /// An election takes a few hundred milliseconds, and `Retry-After` cannot say less than a second.
 /// So pauses start short and grow by half: a request is late by at most about half of what it had
-/// to wait anyway. Overload starts and ends higher, since retries are what would keep it going. So does a
-/// timeout, which a full node gives early to calls that wait.
+/// to wait anyway. Overload starts and ends higher, since retries are what would keep it going.
 fn backoff(problem: &Problem, attempts: u32) -> Duration {
-    let is_overload = problem.status == 429 || (problem.status == 504 && problem.code == "timeout");
-    let (first_ms, last_ms) = if is_overload { (400.0, 4000.0) } else { (8.0, 1000.0) };
+    let (first_ms, last_ms) = if problem.is_overload() { (400.0, 4000.0) } else { (8.0, 1000.0) };
     let pause_ms = first_ms * 1.5_f64.powi(attempts.min(20) as i32 - 1);
     Duration::from_secs_f64(pause_ms.min(last_ms) / 1000.0)
 }

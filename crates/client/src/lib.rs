@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
-//! use crank_client::{Client, Config, PACKETS_PER_S, Request};
+//! use crank_client::{Client, Config, Request};
 //! use serde_json::{Value, json};
 //!
 //! let client = Client::connect(Config::new("http://127.0.0.1:7401")?).await?;
@@ -22,7 +22,7 @@
 //!
 //! For a cluster with TLS and tokens, give the [`Config`] its [`Credentials`].
 //!
-//! From the top down: `client` retries; `routes` knows which node leads which kernel; `link` keeps
+//! From the top down: `client` retries, as far as `throttle` lets it; `routes` knows which node leads which kernel; `link` keeps
 //! one `/v1/batch` stream to one node and decides when that node is gone; `pipeline` matches that
 //! stream's answers to its requests; `endpoint` opens connections. `probe` finds out which addresses
 //! answer, `events` reads what actors emit, and `gateway` sends operators' requests.
@@ -40,6 +40,7 @@ mod pipeline;
 mod probe;
 mod request;
 mod routes;
+mod throttle;
 
 pub use client::{Client, Config, PACKETS_PER_S, fresh_key};
 pub use crank_abi::Address;

@@ -2,11 +2,12 @@
 //!
 //! A dead process closes its connections, but one that is paused or cut off just falls silent, and
 //! so does a healthy node whose requests all wait for a distant kernel. After a short silence the
-//! link therefore asks `/healthz`. If that goes unanswered too, the link is *down*: its attempts
-//! end, and it takes no more until the node answers again. No request is spent on finding out.
+//! link therefore asks `/healthz`. Until that is answered, new requests go to other nodes, which costs
+//! only a hop. If it stays unanswered, the link is *down*: its attempts end, and it takes no more until
+//! the node answers again. No request is spent on finding out.
 //!
-//! A node that is cut off from its peers, but not from us, passes that test and answers nothing. So
-//! silence also has the routes refreshed, and ends the attempts if the other nodes have lost it too.
+//! Silence also has the routes refreshed, and ends the attempts if the other nodes have lost the node too.
+//! That is sooner, and it catches a node that is cut off from its peers but still answers `/healthz`.
 //!
 //! A stream can also die while its node is well, as when a firewall forgets it. So one that stays silent
 //! for longer than a node takes to answer is replaced, whatever `/healthz` says.
@@ -27,7 +28,7 @@ use hyper::client::conn::http1::SendRequest;
 use hyper::{Method, header};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::api::Problem;
@@ -39,13 +40,15 @@ use crate::request::read_line;
 use crate::{Endpoint, Request};
 
 /// How often deadlines are checked. One timer for the link is far cheaper than one a request.
-const TICK: Duration = Duration::from_millis(100);
-/// This many ticks without an answer, while some are due, make the link ask after the node.
-const SILENT_TICKS: u32 = 3;
+const TICK: Duration = Duration::from_millis(50);
+/// After so long without an answer, while some are due, the link asks after the node.
+const QUIET_AFTER: Duration = Duration::from_millis(100);
+/// After so long it takes the other nodes' word that the node is gone. It also asks no more often than this.
+const SILENT_AFTER: Duration = Duration::from_millis(300);
 /// A node answers every line within ten seconds by default, so a stream that owes one for this long is dead.
 const DEAD_AFTER: Duration = Duration::from_secs(12);
 /// A node whose `/healthz` takes this much longer than it first did is gone. A wrong verdict costs only retries.
-const PROBE_LIMIT: Duration = Duration::from_millis(600);
+const PROBE_LIMIT: Duration = Duration::from_millis(800);
 /// The pauses between probes of an address that has never answered grow to this.
 const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
 /// The same for one that has.
@@ -82,6 +85,8 @@ struct Line {
     heard: AtomicBool,
     /// Whether answers are overdue.
     silent: AtomicBool,
+    /// Whether they are, and so is the answer to a probe.
+    suspect: AtomicBool,
     /// Whether the other nodes could not reach it, when we last asked.
     stranded: AtomicBool,
     shared: Arc<Shared>,
@@ -98,7 +103,7 @@ pub(crate) struct Shared {
 impl Link {
     pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
         let (pipeline, reached, has_requests_out) = Default::default();
-        let (shut_out, heard, silent, stranded) = Default::default();
+        let (shut_out, heard, silent, suspect, stranded) = Default::default();
         let line = Line {
             endpoint,
             pipeline,
@@ -107,6 +112,7 @@ impl Link {
             shut_out,
             heard,
             silent,
+            suspect,
             stranded,
             shared,
         };
@@ -137,6 +143,11 @@ impl Link {
         self.line.pipeline.lock().is_some()
     }
 
+    /// Whether it is up, and there is no reason to doubt that.
+    pub fn is_responsive(&self) -> bool {
+        self.is_up() && !self.line.suspect.load(Relaxed)
+    }
+
     pub fn is_silent(&self) -> bool {
         self.line.silent.load(Relaxed)
     }
@@ -149,7 +160,8 @@ impl Link {
     pub async fn attempt(&self, request: &Request, deadline: Instant) -> Told {
         let told = match &mut *self.line.pipeline.lock() {
             Some(pipeline) if pipeline.unsent_bytes() >= self.line.unsent_bytes_max() => {
-                return Err(Problem::unsent("the node takes requests more slowly than they come"));
+                let slow = Problem::unsent("the node takes requests more slowly than they come");
+                return Err(Problem { status: 429, code: "overloaded".to_owned(), ..slow });
             }
             Some(pipeline) => pipeline.push(request, deadline),
             None => {
@@ -221,6 +233,8 @@ impl Line {
             let pause = if shut_out { RETURN_PAUSE_MAX } else { Duration::from_millis(10) };
             sleep(pause).await;
             self.until_it_answers(pause, RETURN_PAUSE_MAX).await;
+            self.silent.store(false, Relaxed);
+            self.suspect.store(false, Relaxed);
             *self.pipeline.lock() = Some(Pipeline::default());
         }
     }
@@ -274,46 +288,66 @@ impl Line {
 
     /// Expires attempts, and ends if the node has fallen silent.
     async fn watch(&self) -> Result<Infallible, Problem> {
-        let (mut silent_ticks, mut alive_at, token) =
-            (0, Instant::now(), self.endpoint.authorization());
+        let (mut alive_at, token) = (Instant::now(), self.endpoint.authorization());
+        // Counted in ticks, so that a pause of this process is not taken for the node's silence.
+        let (mut silence, mut probe_at) = (Duration::ZERO, Instant::now());
+        let mut probes = JoinSet::<bool>::new();
         loop {
-            sleep(TICK).await;
+            tokio::select! {
+                biased;
+                Some(Ok(is_healthy)) = probes.join_next() => {
+                    if !is_healthy && self.suspect.load(Relaxed) && !self.heard.load(Relaxed) {
+                        return Err(self.lost("the node has fallen silent"));
+                    }
+                    self.suspect.store(false, Relaxed);
+                    continue;
+                }
+                () = sleep(TICK) => {}
+            }
             // A stream lasts only as long as the token that opened it.
             if self.endpoint.authorization() != token {
                 return Err(self.lost("the token was replaced"));
             }
+            let now = Instant::now();
             let (waiting, owed) = self.with_pipeline(|pipeline| {
-                pipeline.expire(Instant::now());
+                pipeline.expire(now);
                 (pipeline.is_waiting(), pipeline.is_owed())
             });
             let waiting = waiting || self.has_requests_out.load(Relaxed);
             let heard = self.heard.swap(false, Relaxed);
-            silent_ticks = if waiting && !heard { silent_ticks + 1 } else { 0 };
+            silence = if waiting && !heard { silence + TICK } else { Duration::ZERO };
+            if heard {
+                self.suspect.store(false, Relaxed);
+            }
             if heard || !owed {
-                alive_at = Instant::now();
-            } else if alive_at.elapsed() >= DEAD_AFTER {
+                alive_at = now;
+            } else if now - alive_at >= DEAD_AFTER {
                 return Err(self.lost("nothing arrives on it"));
             }
-            self.silent.store(silent_ticks >= SILENT_TICKS, Relaxed);
-            if silent_ticks >= SILENT_TICKS && self.stranded.load(Relaxed) {
+            if silence >= SILENT_AFTER && self.stranded.load(Relaxed) {
                 return Err(self.lost("its peers cannot reach the node"));
             }
-            if silent_ticks > 0 && silent_ticks % SILENT_TICKS == 0 {
+            let is_quiet = silence >= QUIET_AFTER.max(self.latency()).min(SILENT_AFTER);
+            self.silent.store(is_quiet, Relaxed);
+            if is_quiet && now >= probe_at {
+                probe_at = now + SILENT_AFTER;
                 self.shared.doubted.notify_one();
-                if !self.is_healthy().await && !self.heard.load(Relaxed) {
-                    return Err(self.lost("the node has fallen silent"));
+                if probes.is_empty() {
+                    self.suspect.store(true, Relaxed);
+                    let (endpoint, limit) = (self.endpoint.clone(), self.probe_limit());
+                    probes.spawn(async move { Probe::of(&endpoint, limit).await.is_ok() });
                 }
             }
         }
     }
 
-    async fn is_healthy(&self) -> bool {
-        Probe::of(&self.endpoint, self.probe_limit()).await.is_ok()
+    /// How long its first probe took. A distant node is given that much more time for everything.
+    fn latency(&self) -> Duration {
+        self.reached.get().map_or(Duration::ZERO, |probe| probe.latency).min(TRIAL_PAUSE_MAX)
     }
 
     fn probe_limit(&self) -> Duration {
-        let usual = self.reached.get().map_or(Duration::ZERO, |probe| probe.latency);
-        usual.min(TRIAL_PAUSE_MAX) + PROBE_LIMIT
+        self.latency() + PROBE_LIMIT
     }
 
     fn with_pipeline<T>(&self, work: impl FnOnce(&mut Pipeline) -> T) -> T {
@@ -394,8 +428,8 @@ mod tests {
         // Each attempt expires long before the stream is given up.
         let answered = async {
             let request = Request::view("firm", "f1", "cash");
-            while link.attempt(&request, Instant::now() + 5 * TICK).await.is_err() {
-                sleep(3 * TICK).await;
+            while link.attempt(&request, Instant::now() + 10 * TICK).await.is_err() {
+                sleep(6 * TICK).await;
             }
         };
         timeout(10 * DEAD_AFTER, answered).await.unwrap();

@@ -28,6 +28,8 @@ pub(crate) struct Pipeline {
     /// How many lines the node has answered, in time or not.
     answered: u64,
     writer: Option<Waker>,
+    /// No attempt that waits has an earlier deadline.
+    first_deadline: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,7 @@ impl Pipeline {
         let (tell, told) = oneshot::channel();
         request.write_line(&mut self.unsent);
         self.waiting.push_back(Some(Waiting { deadline, tell }));
+        self.first_deadline = Some(self.first_deadline.map_or(deadline, |it| it.min(deadline)));
         if let Some(writer) = self.writer.take() {
             writer.wake();
         }
@@ -80,11 +83,15 @@ impl Pipeline {
 
     /// Gives up on attempts that are past their deadline. Even an unsent one may yet be sent.
     pub fn expire(&mut self, now: Instant) {
+        if self.first_deadline.is_none_or(|first| now < first) {
+            return;
+        }
         for slot in &mut self.waiting {
             if let Some(waiting) = slot.take_if(|waiting| waiting.deadline <= now) {
                 let _ = waiting.tell.send(Err(Problem::unanswered("no answer came in time")));
             }
         }
+        self.first_deadline = self.waiting.iter().flatten().map(|waiting| waiting.deadline).min();
         self.trim();
     }
 

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use crank_abi::{Address, VatRule};
 use parking_lot::RwLock;
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -46,7 +47,8 @@ struct Table {
     links: Vec<Arc<Link>>,
     /// Where each kernel is, by its number.
     kernels: Vec<Hosts>,
-    types: HashMap<String, VatRule>,
+    /// The names are the cluster's own, so the hash need not resist a chosen one.
+    types: FxHashMap<String, VatRule>,
 }
 
 #[derive(Debug, Default)]
@@ -90,17 +92,20 @@ impl Routes {
         self.table.read().kernel_of(actor)
     }
 
-    /// The best node for an actor that is up: its leader, another replica, or any.
+    /// The best node for an actor: its leader, another replica, or any. One that has gone quiet is the last
+    /// choice, since any other forwards to whoever leads now.
     ///
-    /// Every third retry passes the leader over. A node that is cut off from its peers but not from
+    /// After every third failure the leader is passed over. A node that is cut off from its peers but not from
     /// us would otherwise hold a request for as long as our routes name it.
-    pub fn choose(&self, actor: Address<'_>, retries: u32) -> Arc<Link> {
+    pub fn choose(&self, actor: Address<'_>, failures: u32) -> Arc<Link> {
         let table = self.table.read();
         let hosts = table.kernel_of(actor).map(|kernel| &table.kernels[kernel as usize]);
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
-        match leader.filter(|leader| retries % 3 != 2 && leader.is_up()) {
+        match leader.filter(|leader| failures % 3 != 2 && leader.is_responsive()) {
             Some(leader) => leader.clone(),
-            None => hosts.and_then(|hosts| any_up(&hosts.replicas)).unwrap_or_else(|| table.any()),
+            None => hosts
+                .and_then(|hosts| any_of(&hosts.replicas, Link::is_responsive))
+                .unwrap_or_else(|| table.any()),
         }
     }
 
@@ -183,14 +188,13 @@ impl Table {
     }
 
     fn any(&self) -> Arc<Link> {
-        any_up(&self.links).unwrap_or_else(|| self.links[0].clone())
+        let best = any_of(&self.links, Link::is_responsive);
+        best.or_else(|| any_of(&self.links, Link::is_up)).unwrap_or_else(|| self.links[0].clone())
     }
 
     /// Whom to ask for routes: not a node whose silence may be the reason for asking.
     fn informant(&self) -> Arc<Link> {
-        let answering: Vec<_> =
-            self.links.iter().filter(|link| !link.is_silent()).cloned().collect();
-        any_up(&answering).unwrap_or_else(|| self.any())
+        any_of(&self.links, |link| link.is_up() && !link.is_silent()).unwrap_or_else(|| self.any())
     }
 
     fn all_leaders_are_up(&self) -> bool {
@@ -209,9 +213,8 @@ impl Table {
     }
 }
 
-fn any_up(links: &[Arc<Link>]) -> Option<Arc<Link>> {
-    let up: Vec<_> = links.iter().filter(|link| link.is_up()).collect();
-    up.choose(&mut rand::rng()).map(|&link| link.clone())
+fn any_of(links: &[Arc<Link>], is_fit: impl Fn(&Link) -> bool) -> Option<Arc<Link>> {
+    links.iter().filter(|link| is_fit(link)).choose(&mut rand::rng()).cloned()
 }
 
 async fn fetch<T: DeserializeOwned>(from: &Endpoint, path: &str) -> Result<T, Problem> {

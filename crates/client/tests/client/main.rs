@@ -1,6 +1,7 @@
 //! The client against stand-ins for nodes, which are slow or refuse at chosen moments.
 
 mod connecting;
+mod retrying;
 mod stand_in;
 
 use std::time::Duration;
