@@ -7,6 +7,10 @@ use clap::{Parser, Subcommand};
 use serde::Serialize;
 use tidewater::{Load, Relay, Storm};
 
+/// With thousands of requests in flight, the system's allocator took a quarter of the time.
+#[global_allocator]
+static ALLOCATOR: crank_allocator::Allocator = crank_allocator::Allocator;
+
 /// Puts Tidewater Exchange's traffic on a Crankworks cluster, and checks what comes back.
 #[derive(Parser)]
 #[command(version)]
