@@ -129,19 +129,30 @@ pub struct Load {
 /// Lets a program follow a run from another thread, and end its trading early.
 #[derive(Debug, Default)]
 pub struct Watch {
-    settled: AtomicU64,
+    /// Each worker counts in one of these.
+    settled: [Stripe; 16],
     stopped: AtomicBool,
 }
+
+/// A counter on cache lines of its own.
+#[derive(Debug, Default)]
+#[repr(align(128))]
+struct Stripe(AtomicU64);
 
 impl Watch {
     /// How many trades have settled so far.
     pub fn settled(&self) -> u64 {
-        self.settled.load(Relaxed)
+        self.settled.iter().map(|Stripe(count)| count.load(Relaxed)).sum()
     }
 
     /// Sends no more orders. The books are still checked, but rates are over the full `seconds`.
     pub fn stop(&self) {
         self.stopped.store(true, Relaxed);
+    }
+
+    fn count(&self, worker: usize, fate: Fate) {
+        let Stripe(count) = &self.settled[worker % self.settled.len()];
+        count.fetch_add(u64::from(fate == Fate::Settled), Relaxed);
     }
 
     fn is_stopped(&self) -> bool {
@@ -268,7 +279,7 @@ impl Load {
                 false => Ending::unanswered(Fate::Refused, Attempts::default()),
             };
             tally.record(worker, due, order, ending);
-            watch.settled.fetch_add(u64::from(ending.fate == Fate::Settled), Relaxed);
+            watch.count(worker, ending.fate);
         };
         let saturate = || {
             crew.together(0.., async |client, worker: usize| {

@@ -14,6 +14,8 @@ use crate::trading::{Ending, Fate};
 use crate::traffic::Order;
 
 const KERNELS_WATCHED: usize = 1_024;
+/// A silence may be reported as this much longer than it was, so that threads seldom write to the same word.
+const SILENCE_GRAIN_US: u64 = 100;
 
 pub(crate) struct Tally {
     /// When measuring begins. Orders that are due before it only warm the cluster up.
@@ -110,6 +112,9 @@ impl Tally {
 impl Silence {
     fn answered(&self, elapsed: Duration) {
         let now_us = elapsed.as_micros() as u64;
+        if now_us < self.last_answer_us.load(Relaxed) + SILENCE_GRAIN_US {
+            return;
+        }
         let gap_us = now_us.saturating_sub(self.last_answer_us.fetch_max(now_us, Relaxed));
         if gap_us > self.longest_us.load(Relaxed) {
             self.longest_us.fetch_max(gap_us, Relaxed);

@@ -20,7 +20,7 @@ pub(crate) struct Account {
     pub(super) opening: u64,
     pub(super) incoming: Flow,
     pub(super) outgoing: Flow,
-    /// What the firm gave in exchange for `incoming`, and got for `outgoing`. For shares, that is cash.
+    /// For shares: the cash that the firm gave in exchange for `incoming`, and got for `outgoing`.
     pub(super) paid: Flow,
     pub(super) received: Flow,
 }
@@ -74,10 +74,15 @@ impl Account {
         }
     }
 
-    /// Whether a hold can have failed since `before`. Trades that were rejected meanwhile count
-    /// too, since each may have held its amount for a while.
-    pub fn can_have_been_short(&self, before: &Self) -> bool {
-        self.opening + before.incoming.settled < self.outgoing.offered - before.outgoing.withdrawn
+    /// How much can have been offered in all, from the opening on, with no hold from now on failing.
+    pub fn cover(&self) -> u64 {
+        self.opening + self.incoming.settled + self.outgoing.withdrawn
+    }
+
+    /// Whether a hold can have failed since the account had that cover. Trades that were rejected
+    /// meanwhile count too, since each may have held its amount for a while.
+    pub fn can_have_been_short(&self, cover_before: u64) -> bool {
+        cover_before < self.outgoing.offered
     }
 
     /// Whether more has left than can ever have been there.

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
-use super::account::{Account, Flow};
+use super::account::Account;
 use super::contract::ContractBook;
+use super::firm::{Amounts, FirmBook, Place};
 use super::{Verdict, require};
 use crate::actors::{Balance, Summary, Trade};
 use crate::market::{Asset, Funding, Market, PLENTY, Terms, symbol_name, symbol_named};
@@ -28,56 +29,63 @@ pub(crate) struct Books<'a> {
     /// are ours alone, and firms are checked together at the close.
     complete: bool,
     firms: Vec<Mutex<FirmBook>>,
-    contracts: Vec<Mutex<ContractBook>>,
+    contracts: Vec<Mutex<Contract>>,
 }
 
-#[derive(Debug, Clone, Default)]
-pub(crate) struct FirmBook {
-    accounts: BTreeMap<Asset, Account>,
-    /// Counts the legs that this firm gives, each of which may be a hold.
-    legs: Flow,
+#[derive(Default)]
+struct Contract {
+    book: ContractBook,
+    /// Those of its symbol at the buyer and the seller, once it has traded.
+    places: Option<[Place; 2]>,
 }
 
-/// A trade that has been offered, with its two givers' accounts as they were then.
+/// A trade that has been offered.
 pub(crate) struct Offer {
     contract: u32,
-    trade: Trade,
-    before: [Account; 2],
+    moved: Amounts,
+    /// The buyer and the seller.
+    sides: [Side; 2],
 }
 
-/// Half of a trade.
 #[derive(Clone, Copy)]
-struct Leg {
-    from: u32,
-    to: u32,
-    asset: Asset,
-    amount: u64,
-    /// The amount of the other half.
-    in_exchange: u64,
+struct Side {
+    firm: u32,
+    place: Place,
+    /// Of the account that it gives from, when the trade was offered.
+    cover: u64,
 }
 
 impl<'a> Books<'a> {
     pub fn new(market: &'a Market, complete: bool) -> Self {
-        let firms = (0..market.firms()).map(|firm| {
-            let opened = |(asset, opening)| (asset, Account { opening, ..Account::default() });
-            let accounts = market.endowment(firm).map(opened).collect();
-            Mutex::new(FirmBook { accounts, legs: Flow::default() })
-        });
+        let firm = |firm| Mutex::new(FirmBook::opened_with(market.endowment(firm)));
         let contracts = (0..market.contracts()).map(|_| Mutex::default()).collect();
-        Self { market, complete, firms: firms.collect(), contracts }
+        Self { market, complete, firms: (0..market.firms()).map(firm).collect(), contracts }
     }
 
     /// Records a trade before it is first sent.
     pub fn offer(&self, contract: u32, trade: Trade) -> Offer {
-        Offer { contract, trade, before: self.record(contract, trade, None) }
+        let Terms { buyer, seller, symbol } = self.market.terms(contract);
+        let mut entry = self.contracts[contract as usize].lock();
+        entry.book.record(trade.qty, None);
+        let find = || [buyer, seller].map(|firm| self.lock(firm).place_of(symbol));
+        let [bought, sold] = *entry.places.get_or_insert_with(find);
+        drop(entry);
+
+        let moved = Amounts { cost: trade.qty * trade.price, qty: trade.qty };
+        let cash = self.lock(buyer).buy(bought, moved, None).cover();
+        let shares = self.lock(seller).sell(sold, moved, None).cover();
+        let buyer = Side { firm: buyer, place: bought, cover: cash };
+        Offer { contract, moved, sides: [buyer, Side { firm: seller, place: sold, cover: shares }] }
     }
 
     /// Records a trade's end, and checks that it could have ended so.
     pub fn end(&self, offer: Offer, end: End) -> Verdict {
-        let [cash, shares] = self.record(offer.contract, offer.trade, Some(end));
-        let [cash_before, shares_before] = &offer.before;
-        let can_be_short = |now: &Account, before: &Account| match self.complete {
-            true => now.can_have_been_short(before),
+        let Offer { contract, moved, sides: [buyer, seller] } = offer;
+        self.contracts[contract as usize].lock().book.record(moved.qty, Some(end));
+        let cash = *self.lock(buyer.firm).buy(buyer.place, moved, Some(end));
+        let shares = *self.lock(seller.firm).sell(seller.place, moved, Some(end));
+        let can_be_short = |now: &Account, side: Side| match self.complete {
+            true => now.can_have_been_short(side.cover),
             false => now.opening < PLENTY,
         };
         match end {
@@ -88,8 +96,7 @@ impl<'a> Books<'a> {
             End::Rejected => {
                 let is_funded = self.market.funding() == Funding::Exact;
                 require!(!is_funded, "rejected, but both sides are funded for the whole run");
-                let short =
-                    can_be_short(&cash, cash_before) || can_be_short(&shares, shares_before);
+                let short = can_be_short(&cash, buyer) || can_be_short(&shares, seller);
                 require!(short, "rejected, but neither side can have been short");
             }
             End::Settled | End::Refused => {}
@@ -99,7 +106,7 @@ impl<'a> Books<'a> {
 
     /// The snapshot to take before asking for a summary.
     pub fn contract(&self, contract: u32) -> ContractBook {
-        *self.contracts[contract as usize].lock()
+        self.contracts[contract as usize].lock().book
     }
 
     pub fn check_summary(&self, contract: u32, before: &ContractBook, read: &Summary) -> Verdict {
@@ -107,12 +114,12 @@ impl<'a> Books<'a> {
         let terms = [self.market.firm_id(buyer), self.market.firm_id(seller), symbol_name(symbol)];
         let shown = [&read.buyer, &read.seller, &read.symbol];
         require!(shown == terms.each_ref(), "the terms are {shown:?}, not {terms:?}");
-        self.contracts[contract as usize].lock().check(before, read)
+        self.contracts[contract as usize].lock().book.check(before, read)
     }
 
     /// The snapshot to take before asking for a balance.
     pub fn firm(&self, firm: u32) -> FirmBook {
-        self.firms[firm as usize].lock().clone()
+        self.lock(firm).clone()
     }
 
     pub fn check_balance(&self, firm: u32, before: &FirmBook, read: &Balance) -> Verdict {
@@ -122,18 +129,20 @@ impl<'a> Books<'a> {
         if !self.complete {
             return Ok(());
         }
-        let now = self.firms[firm as usize].lock();
-        let opening_cash = now.accounts.get(&Asset::Cash).map_or(0, |cash| cash.opening);
-        let (mut least, mut most) = (i128::from(opening_cash), i128::from(opening_cash));
-        for (asset, account) in &now.accounts {
-            let amount = owned.remove(asset).unwrap_or(0);
-            let before = before.accounts.get(asset).copied().unwrap_or_default();
-            let possible = account.possible(&before);
+        let now = self.lock(firm);
+        let mut take = |asset: Asset, account: &Account, before: &Account| {
+            let (amount, possible) = (owned.remove(&asset).unwrap_or(0), account.possible(before));
             require!(possible.contains(&amount), "{asset:?} is {amount}, not in {possible:?}");
-            if *asset != Asset::Cash {
-                let change = account.cash_change(&before, amount);
-                (least, most) = (least + change.0, most + change.1);
-            }
+            Ok(amount)
+        };
+        take(Asset::Cash, now.cash(), before.cash())?;
+        let (mut least, mut most) =
+            (i128::from(now.cash().opening), i128::from(now.cash().opening));
+        for (symbol, place, account) in now.shares() {
+            let before = before.shares_at(place).copied().unwrap_or_default();
+            let amount = take(Asset::Shares(symbol), account, &before)?;
+            let change = account.cash_change(&before, amount);
+            (least, most) = (least + change.0, most + change.1);
         }
         owned.retain(|_, amount| *amount > 0);
         require!(owned.is_empty(), "it owns {owned:?}, which it never bought");
@@ -142,14 +151,14 @@ impl<'a> Books<'a> {
             whole.contains(&cash),
             "half a leg shows: its shares need cash in {whole:?}, not {cash}"
         );
-        let (holds, legs) = (read.open_holds, now.legs.overlapping(&before.legs));
+        let (holds, legs) = (read.open_holds, now.legs().overlapping(before.legs()));
         require!(holds <= legs, "{holds} holds are open, with {legs} legs in flight");
         Ok(())
     }
 
     /// The snapshot to take before asking for a firm's cash.
     pub fn cash(&self, firm: u32) -> Account {
-        self.firms[firm as usize].lock().accounts.get(&Asset::Cash).copied().unwrap_or_default()
+        *self.lock(firm).cash()
     }
 
     pub fn check_cash(&self, firm: u32, before: &Account, read: u64) -> Verdict {
@@ -166,31 +175,14 @@ impl<'a> Books<'a> {
 
     /// By how much our settled trades have changed what a firm owns.
     pub fn changes(&self, firm: u32) -> impl Iterator<Item = (Asset, i128)> + use<> {
-        self.firm(firm).accounts.into_iter().map(|(asset, account)| (asset, account.net()))
+        let book = self.lock(firm);
+        let shares =
+            book.shares().map(|(symbol, _, account)| (Asset::Shares(symbol), account.net()));
+        shares.chain([(Asset::Cash, book.cash().net())]).collect::<Vec<_>>().into_iter()
     }
 
-    /// Enters a trade everywhere. Returns the accounts that its cash and its shares leave.
-    fn record(&self, contract: u32, trade: Trade, end: Option<End>) -> [Account; 2] {
-        self.contracts[contract as usize].lock().record(trade.qty, end);
-        let Terms { buyer, seller, symbol } = self.market.terms(contract);
-        let (cost, qty, shares) = (trade.qty * trade.price, trade.qty, Asset::Shares(symbol));
-        let legs = [
-            Leg { from: buyer, to: seller, asset: Asset::Cash, amount: cost, in_exchange: qty },
-            Leg { from: seller, to: buyer, asset: shares, amount: qty, in_exchange: cost },
-        ];
-        legs.map(|Leg { from, to, asset, amount, in_exchange }| {
-            let mut taker = self.firms[to as usize].lock();
-            let account = taker.accounts.entry(asset).or_default();
-            account.incoming.record(amount, end);
-            account.paid.record(in_exchange, end);
-            drop(taker);
-            let mut giver = self.firms[from as usize].lock();
-            giver.legs.record(1, end);
-            let account = giver.accounts.entry(asset).or_default();
-            account.outgoing.record(amount, end);
-            account.received.record(in_exchange, end);
-            *account
-        })
+    fn lock(&self, firm: u32) -> MutexGuard<'_, FirmBook> {
+        self.firms[firm as usize].lock()
     }
 }
 

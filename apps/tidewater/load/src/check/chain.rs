@@ -1,18 +1,17 @@
 //! Whether answers fit one order for each kernel: batches never go back, and each has one hash.
 
-use std::collections::HashMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use crank_client::Answer;
-use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Verdict, require};
 
 /// How many recent batches of each kernel have their hash remembered.
 const HASHES_KEPT: u64 = 1024;
-/// Kernels share this many locks.
-const SHARDS: u32 = 64;
+/// The bits of a remembered word that are a digest of the hash. The others tell which batch it is of.
+const DIGEST_BITS: u32 = 40;
 /// No cluster has more kernels than slots.
 const KERNELS_MAX: usize = 1 << 16;
 
@@ -20,11 +19,9 @@ pub(crate) struct Chains {
     /// The latest batch that any answer has named, by kernel. Those from `kernels` on are 0.
     latest: Vec<AtomicU64>,
     kernels: AtomicUsize,
-    shards: Vec<Mutex<Hashes>>,
+    /// By kernel, and then by the batch's remainder. Zero stands for none.
+    hashes: Vec<OnceLock<Box<[AtomicU64]>>>,
 }
-
-/// A batch and a digest of its hash, by kernel and the batch's remainder.
-type Hashes = HashMap<(u32, u64), (u64, u64)>;
 
 /// The latest batch that any answer from a kernel had named when a request was sent.
 #[derive(Debug, Clone, Copy)]
@@ -38,7 +35,7 @@ impl Chains {
         Self {
             latest: (0..KERNELS_MAX).map(|_| AtomicU64::new(0)).collect(),
             kernels: AtomicUsize::new(0),
-            shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
+            hashes: (0..KERNELS_MAX).map(|_| OnceLock::new()).collect(),
         }
     }
 
@@ -90,10 +87,13 @@ impl Chains {
         }
         self.note(kernel, batch)?;
         let Some(hash) = &answer.hash else { return Ok(()) };
-        let digest = xxh3_64(hash.as_bytes());
-        let shard = &self.shards[(kernel % SHARDS) as usize];
-        let earlier = shard.lock().insert((kernel, batch % HASHES_KEPT), (batch, digest));
-        let differs = earlier.is_some_and(|earlier| earlier.0 == batch && earlier.1 != digest);
+        let word = (batch / HASHES_KEPT + 1) << DIGEST_BITS
+            | xxh3_64(hash.as_bytes()) >> (64 - DIGEST_BITS);
+        let ring = || (0..HASHES_KEPT).map(|_| AtomicU64::new(0)).collect();
+        let kept = &self.hashes[kernel as usize].get_or_init(ring)[(batch % HASHES_KEPT) as usize];
+        // Most answers repeat what is there, and a write would slow the other threads.
+        let earlier = if kept.load(SeqCst) == word { word } else { kept.swap(word, SeqCst) };
+        let differs = earlier != word && earlier >> DIGEST_BITS == word >> DIGEST_BITS;
         require!(!differs, "batch {batch} of kernel {kernel} has two hashes");
         Ok(())
     }

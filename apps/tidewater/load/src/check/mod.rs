@@ -11,6 +11,7 @@ mod account;
 mod books;
 mod chain;
 mod contract;
+mod firm;
 #[cfg(test)]
 mod tests;
 
