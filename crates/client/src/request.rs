@@ -7,47 +7,46 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use crank_abi::Address;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use uuid::Uuid;
+use uuid::{NoContext, Timestamp, Uuid};
 
 use crate::Attempts;
 use crate::api::Problem;
 
+/// Room for the type, the method, the key and a small argument, so that adding them moves nothing.
+const ROOM_BYTES: usize = 96;
+
 /// A call or a read. However often one `Request` is sent, it takes effect at most once.
 #[derive(Clone)]
 pub struct Request {
-    members: Members,
+    /// The id, followed by the other members' texts. One allocation is one wait for memory, where thousands of
+    /// requests are in flight.
+    texts: String,
+    id: Span,
+    actor_type: Span,
+    action: Action,
+    /// As JSON, on one line.
+    args: Option<Span>,
+    key: Option<Span>,
+    // Gains an earlier answer. Off because that has no result. Turn it on when it is enough to know
+    // that the call is saved. No gain was measured, and there is no journal entry.
+    until_saved: bool,
+    // Gains an answer from any replica, even one without a majority. Off because the read is then
+    // not linearizable. Turn it on when an older state will do. No gain was measured, and there is
+    // no journal entry.
+    min_batch: Option<u64>,
     /// How many attempts of it and of its clones may have been saved. Nobody knows that of a caller's own
     /// key. Each time that the key is shown counts as one, since whoever sees it may send it.
     unrefused: Option<Arc<AtomicU64>>,
 }
 
-#[derive(Debug, Clone, Serialize)]
-struct Members {
-    #[serde(rename = "type")]
-    actor_type: String,
-    id: String,
-    #[serde(flatten)]
-    action: Action,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    args: Option<Box<RawValue>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<String>,
-    // Gains an earlier answer. Off because that has no result. Turn it on when it is enough to know
-    // that the call is saved. No gain was measured, and there is no journal entry.
-    #[serde(rename = "async", skip_serializing_if = "std::ops::Not::not")]
-    until_saved: bool,
-    // Gains an answer from any replica, even one without a majority. Off because the read is then
-    // not linearizable. Turn it on when an older state will do. No gain was measured, and there is
-    // no journal entry.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    min_batch: Option<u64>,
-}
+/// Where one member lies in a request's texts.
+#[derive(Clone, Copy)]
+struct Span(usize, usize);
 
-#[derive(Debug, Clone, Serialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy)]
 enum Action {
-    Method(String),
-    View(String),
+    Method(Span),
+    View(Span),
 }
 
 /// The answer to a request that went well.
@@ -91,31 +90,37 @@ pub struct KernelBatch {
 impl Request {
     /// A call of a method, with a fresh UUIDv7 as its idempotency key.
     pub fn call(actor_type: &str, id: impl Into<String>, method: &str) -> Self {
-        let key = Uuid::now_v7().hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned();
-        let call = Self::new(actor_type, id.into(), Action::Method(method.to_owned()));
-        Self { unrefused: Some(Arc::default()), ..call.key(key) }
+        let mut call = Self::new(actor_type, id.into(), method, Action::Method);
+        // Not `now_v7`, whose counter is behind a lock that all threads share.
+        let key = Uuid::new_v7(Timestamp::now(NoContext)).hyphenated();
+        call.key =
+            Some(Span::append(&mut call.texts, key.encode_lower(&mut Uuid::encode_buffer())));
+        call.unrefused = Some(Arc::default());
+        call
     }
 
     /// A linearizable read of a view.
     pub fn view(actor_type: &str, id: impl Into<String>, view: &str) -> Self {
-        Self::new(actor_type, id.into(), Action::View(view.to_owned()))
+        Self::new(actor_type, id.into(), view, Action::View)
     }
 
-    fn new(actor_type: &str, id: String, action: Action) -> Self {
-        let actor_type = actor_type.to_owned();
+    fn new(actor_type: &str, mut texts: String, name: &str, action: fn(Span) -> Action) -> Self {
+        let id = Span(0, texts.len());
+        texts.reserve(ROOM_BYTES);
+        let actor_type = Span::append(&mut texts, actor_type);
+        let action = action(Span::append(&mut texts, name));
         let (args, key, until_saved, min_batch, unrefused) = Default::default();
-        let members = Members { actor_type, id, action, args, key, until_saved, min_batch };
-        Self { members, unrefused }
+        Self { texts, id, actor_type, action, args, key, until_saved, min_batch, unrefused }
     }
 
     /// Gives the argument.
     pub fn args(mut self, args: &(impl Serialize + ?Sized)) -> serde_json::Result<Self> {
-        let mut json = serde_json::value::to_raw_value(args)?;
+        let mut json = serde_json::to_string(args)?;
         // Only raw JSON can hold a line break, and only between tokens. It would split our line.
-        if json.get().contains('\n') {
-            json = RawValue::from_string(json.get().replace('\n', " "))?;
+        if json.contains('\n') {
+            json = json.replace('\n', " ");
         }
-        self.members.args = Some(json);
+        self.args = Some(Span::append(&mut self.texts, &json));
         Ok(self)
     }
 
@@ -124,41 +129,37 @@ impl Request {
     /// It may have been sent before, so a refusal leaves the call [unknown](crate::api::Outcome::Unknown),
     /// unless the refusal is of the request itself: `bad_json`, `bad_argument` or `key_conflict`.
     pub fn key(mut self, key: impl Into<String>) -> Self {
-        (self.members.key, self.unrefused) = (Some(key.into()), None);
+        (self.key, self.unrefused) = (Some(Span::append(&mut self.texts, &key.into())), None);
         self
     }
 
     /// Has a call answered as soon as it is saved, without its result.
     pub fn until_saved(mut self) -> Self {
-        self.members.until_saved = true;
+        self.until_saved = true;
         self
     }
 
     /// Lets any replica that has reached this batch answer a read.
     pub fn min_batch(mut self, batch: u64) -> Self {
-        self.members.min_batch = Some(batch);
+        self.min_batch = Some(batch);
         self
     }
 
     /// The actor that this is for.
     pub fn actor(&self) -> Address<'_> {
-        Address { actor_type: &self.members.actor_type, id: &self.members.id }
+        Address { actor_type: self.text(self.actor_type), id: self.text(self.id) }
     }
 
     /// A call's idempotency key. Once it has been read, serialized or printed, it may be sent from
     /// elsewhere, and so counts as a [key of the caller's own](Self::key).
     pub fn idempotency_key(&self) -> Option<&str> {
-        self.disclose().key.as_deref()
-    }
-
-    fn disclose(&self) -> &Members {
         self.begin_attempt();
-        &self.members
+        self.key.map(|key| self.text(key))
     }
 
     /// Whether an attempt of this call may have been saved, here or in another process.
     pub fn may_be_saved(&self) -> bool {
-        self.unrefused.as_ref().map_or(self.members.key.is_some(), |count| count.load(SeqCst) > 0)
+        self.unrefused.as_ref().map_or(self.key.is_some(), |count| count.load(SeqCst) > 0)
     }
 
     /// Counts an attempt from before it leaves, so that one that is dropped stays counted.
@@ -171,21 +172,60 @@ impl Request {
         self.unrefused.iter().for_each(|count| _ = count.fetch_sub(1, SeqCst));
     }
 
-    pub(crate) fn write_line(&self, lines: &mut Vec<u8>) {
-        serde_json::to_writer(&mut *lines, &self.members).expect("strings and JSON always encode");
-        lines.push(b'\n');
+    pub(crate) fn write_line(&self, out: &mut Vec<u8>) {
+        let mut write = |name: &str, span| {
+            out.extend_from_slice(name.as_bytes());
+            serde_json::to_writer(&mut *out, self.text(span)).expect("a Vec takes any write");
+        };
+        write(r#"{"type":"#, self.actor_type);
+        write(r#","id":"#, self.id);
+        match self.action {
+            Action::Method(method) => write(r#","method":"#, method),
+            Action::View(view) => write(r#","view":"#, view),
+        }
+        self.key.into_iter().for_each(|key| write(r#","key":"#, key));
+        if let Some(args) = self.args {
+            out.extend_from_slice(br#","args":"#);
+            out.extend_from_slice(self.text(args).as_bytes());
+        }
+        if self.until_saved {
+            out.extend_from_slice(br#","async":true"#);
+        }
+        if let Some(batch) = self.min_batch {
+            out.extend_from_slice(format!(r#","min_batch":{batch}"#).as_bytes());
+        }
+        out.extend_from_slice(b"}\n");
+    }
+
+    /// Its line, for someone who may send it from elsewhere.
+    fn disclose(&self) -> serde_json::Result<Box<RawValue>> {
+        self.begin_attempt();
+        let mut line = Vec::new();
+        self.write_line(&mut line);
+        serde_json::from_slice(&line)
+    }
+
+    fn text(&self, Span(start, end): Span) -> &str {
+        &self.texts[start..end]
+    }
+}
+
+impl Span {
+    fn append(texts: &mut String, text: &str) -> Self {
+        texts.push_str(text);
+        Self(texts.len() - text.len(), texts.len())
     }
 }
 
 impl Serialize for Request {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.disclose().serialize(serializer)
+        self.disclose().map_err(serde::ser::Error::custom)?.serialize(serializer)
     }
 }
 
 impl fmt::Debug for Request {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Request").field(self.disclose()).finish()
+        write!(formatter, "Request({})", self.disclose().map_err(|_| fmt::Error)?)
     }
 }
 
@@ -219,8 +259,10 @@ pub(crate) fn read_line(line: &[u8]) -> serde_json::Result<(u64, Result<Answer, 
         batches: Vec<KernelBatch>,
     }
 
+    // Checked as a whole, which is quicker than string by string.
+    let text = str::from_utf8(line).map_err(serde::de::Error::custom)?;
     let Line { index, status, result, result_cbor, request, kernel, batch, hash, batches } =
-        serde_json::from_slice(line)?;
+        serde_json::from_str(text)?;
     if !matches!(status, 200 | 202) {
         return Ok((index, Err(Problem::from_body(status, line))));
     }
@@ -251,6 +293,19 @@ mod tests {
         assert!(after(|call| _ = call.idempotency_key()));
         assert!(after(|call| _ = serde_json::to_string(call)));
         assert!(after(|call| _ = format!("{call:?}")));
+    }
+
+    #[test]
+    fn a_line_has_every_member_as_it_was_given() {
+        let line = |request: Request| serde_json::to_value(request).unwrap();
+        let raw = RawValue::from_string("[1,\n2]".to_owned()).unwrap();
+        let call = Request::call("t", "\"é\n", "m").args(&raw).unwrap().key("k\\").until_saved();
+        let expected = serde_json::json!({
+            "type": "t", "id": "\"é\n", "method": "m", "args": [1, 2], "key": "k\\", "async": true,
+        });
+        assert_eq!(line(call), expected);
+        let expected = serde_json::json!({"type": "t", "id": "", "view": "v", "min_batch": 7});
+        assert_eq!(line(Request::view("t", "", "v").min_batch(7)), expected);
     }
 
     #[test]

@@ -25,6 +25,8 @@ pub(crate) const PLENTY: u64 = 1 << 50;
 const SHORT_ONE_IN: u32 = 50;
 /// How many symbols a firm sells, unless it is one of the largest, which sell all.
 const SYMBOLS_SOLD: u32 = 8;
+/// A request adds its other members to the string of its id, and need not move it if it has this much room.
+const REQUEST_BYTES: usize = 128;
 
 /// What a firm can own.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -161,19 +163,28 @@ impl Market {
     }
 
     pub fn firm_id(&self, firm: u32) -> String {
-        format!("{}-f{}", self.prefix, self.firm_names.of(firm))
+        self.id(&[("-f", self.firm_names.of(firm))])
     }
 
     pub fn contract_id(&self, contract: u32) -> String {
-        let (prefix, number) = (&self.prefix, self.contract_names.of(contract));
+        let number = self.contract_names.of(contract);
         let beside = || {
             let Terms { buyer, seller, .. } = self.terms(contract);
             self.skew.smaller(buyer, seller)
         };
         match (self.ids == Ids::Beside).then(beside).flatten() {
-            Some(firm) => format!("{prefix}-f{}:c{number}", self.firm_names.of(firm)),
-            None => format!("{prefix}-c{number}"),
+            Some(firm) => self.id(&[("-f", self.firm_names.of(firm)), (":c", number)]),
+            None => self.id(&[("-c", number)]),
         }
+    }
+
+    fn id(&self, parts: &[(&str, u32)]) -> String {
+        let mut id = String::with_capacity(REQUEST_BYTES);
+        id.push_str(&self.prefix);
+        for &(mark, number) in parts {
+            id.extend([mark, itoa::Buffer::new().format(number)]);
+        }
+        id
     }
 
     /// What a firm owns when it opens. No amount is zero.

@@ -81,28 +81,33 @@ impl<'a> Floor<'a> {
     }
 
     pub async fn place(&self, client: &Client, order: Order) -> Ending {
+        // Reads are boxed, or their snapshots would make every settlement's future larger.
         match order {
             Order::Settle { contract, trade } => {
                 self.settle(client, self.offer(client, contract, trade)).await
             }
-            Order::Summary { contract } => {
-                let before = self.books.contract(contract);
-                let request = actors::summary(self.market.contract_id(contract));
-                self.read(client, request, |read| self.books.check_summary(contract, &before, read))
-                    .await
-            }
-            Order::Balance { firm } => {
-                let before = self.books.firm(firm);
-                let request = actors::balance(self.market.firm_id(firm));
-                self.read(client, request, |read| self.books.check_balance(firm, &before, read))
-                    .await
-            }
-            Order::Cash { firm } => {
-                let before = self.books.cash(firm);
-                let request = actors::cash(self.market.firm_id(firm));
-                self.read(client, request, |&read| self.books.check_cash(firm, &before, read)).await
-            }
+            Order::Summary { contract } => Box::pin(self.read_summary(client, contract)).await,
+            Order::Balance { firm } => Box::pin(self.read_balance(client, firm)).await,
+            Order::Cash { firm } => Box::pin(self.read_cash(client, firm)).await,
         }
+    }
+
+    async fn read_summary(&self, client: &Client, contract: u32) -> Ending {
+        let before = self.books.contract(contract);
+        let request = actors::summary(self.market.contract_id(contract));
+        self.read(client, request, |read| self.books.check_summary(contract, &before, read)).await
+    }
+
+    async fn read_balance(&self, client: &Client, firm: u32) -> Ending {
+        let before = self.books.firm(firm);
+        let request = actors::balance(self.market.firm_id(firm));
+        self.read(client, request, |read| self.books.check_balance(firm, &before, read)).await
+    }
+
+    async fn read_cash(&self, client: &Client, firm: u32) -> Ending {
+        let before = self.books.cash(firm);
+        let request = actors::cash(self.market.firm_id(firm));
+        self.read(client, request, |&read| self.books.check_cash(firm, &before, read)).await
     }
 
     fn offer(&self, client: &Client, contract: u32, trade: Trade) -> Pending {
