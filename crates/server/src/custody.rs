@@ -18,7 +18,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tracing::Level;
 
-use crate::http::Door;
+use crate::http::ApiState;
 use crate::runtime::driver::Hands;
 use crate::{Settings, StartError, privacy};
 
@@ -125,14 +125,14 @@ fn store_id(map: &Map) -> Option<&str> {
 /// Sees that the map names a store, and that this node expects that one. Says each time whether uploaders may set out.
 ///
 /// They do not wait for the control plane: history is safer in a store that is not agreed on than in none.
-async fn settle_store(door: Arc<Door>, shared: SharedStore, prepared: watch::Sender<Prepared>) {
+async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::Sender<Prepared>) {
     loop {
-        if store_id(&door.control.map()).is_none() {
+        if store_id(&api.control.map()).is_none() {
             // This copy may only be old.
-            let _ = timeout(MAP_PATIENCE, door.control.amend(|_| Ok(Vec::new()))).await;
+            let _ = timeout(MAP_PATIENCE, api.control.amend(|_| Ok(Vec::new()))).await;
         }
-        store_id(&door.control.map()).into_iter().for_each(|id| shared.expect(id));
-        let (held, place) = (Arc::clone(&door), shared.clone());
+        store_id(&api.control.map()).into_iter().for_each(|id| shared.expect(id));
+        let (held, place) = (Arc::clone(&api), shared.clone());
         let found = spawn_blocking(move || prepare_store(&held.settings, &place));
         let found = found.await.expect("a panic ends the process");
         prepared.send_replace(Some(found.clone().map(drop)));
@@ -142,7 +142,7 @@ async fn settle_store(door: Arc<Door>, shared: SharedStore, prepared: watch::Sen
                 let note = |map: &Map| {
                     Ok(store_id(map).is_none().then(|| note_store(&id)).into_iter().collect())
                 };
-                if door.control.amend(note).await.is_ok() {
+                if api.control.amend(note).await.is_ok() {
                     continue;
                 }
             }
@@ -169,16 +169,16 @@ fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, St
 }
 
 /// Sends an uploader on a round for each replica here, every second, unless it is still on the last.
-pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
-    let Some(shared) = door.custody.shared.clone() else { return };
+pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
+    let Some(shared) = api.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
-    tokio::spawn(settle_store(Arc::clone(&door), shared, settled));
+    tokio::spawn(settle_store(Arc::clone(&api), shared, settled));
     let mut trips = BTreeMap::<KernelId, JoinHandle<Trip>>::new();
     loop {
         sleep(ROUND).await;
         let Some(prepared) = prepared.borrow().clone() else { continue };
         // What a halted replica holds may be wrong, and one that is loading has nothing new.
-        let mut replicas = door.inbox.status().await;
+        let mut replicas = api.inbox.status().await;
         replicas.retain(|replica| replica.answers);
         trips.retain(|&kernel, trip| {
             !trip.is_finished() || replicas.iter().any(|it| it.kernel == kernel)
@@ -186,7 +186,7 @@ pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
         for replica in replicas {
             let kernel = replica.kernel;
             let (Some(shared), Some(local)) =
-                (door.custody.shared_for(kernel), door.histories.get(kernel))
+                (api.custody.shared_for(kernel), api.histories.get(kernel))
             else {
                 continue;
             };
@@ -197,17 +197,16 @@ pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
                 }
                 Some(trip) => trip.await.expect("a panic ends the process"),
                 None => {
-                    let local_batches = door.settings.archiving.tuning.local_batches;
+                    let local_batches = api.settings.archiving.tuning.local_batches;
                     (Box::new(Uploader::new(&local, shared.clone(), local_batches)), false)
                 }
             };
-            let leads = replica.leader == Some(door.custody.node);
-            let (door, hands, prepared) = (Arc::clone(&door), Arc::clone(&hands), prepared.clone());
+            let leads = replica.leader == Some(api.custody.node);
+            let (api, hands, prepared) = (Arc::clone(&api), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;
-                let round = spawn_blocking(move || {
-                    go_round(trip, (kernel, leads), prepared, &door, &hands)
-                });
+                let round =
+                    spawn_blocking(move || go_round(trip, (kernel, leads), prepared, &api, &hands));
                 round.await.expect("a panic ends the process")
             };
             trips.insert(kernel, tokio::spawn(round));
@@ -219,27 +218,27 @@ fn go_round(
     trip: Trip,
     (kernel, leads): (KernelId, bool),
     prepared: Result<(), StoreError>,
-    door: &Door,
+    api: &ApiState,
     hands: &Hands,
 ) -> Trip {
     let (mut uploader, had_failed) = trip;
     let before = uploader.stored();
     // A leader whose tail is damaged resigns, and its successor sends one.
-    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
+    let tail = api.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
     let tail = || Handle::current().block_on(tail);
     let result = prepared.map_err(Into::into).and_then(|()| uploader.round(leads, tail));
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
     }
-    door.metrics.archive_failures.add(result.is_err().into());
+    api.metrics.archive_failures.add(result.is_err().into());
     match &result {
         Err(error) if !had_failed => {
             let words =
                 format!("cannot archive to the shared store, and will keep trying: {error}");
-            door.metrics.remark(kernel, "store_failed", Level::WARN, &words);
+            api.metrics.remark(kernel, "store_failed", Level::WARN, &words);
         }
         Ok(()) if had_failed => {
-            door.metrics.remark(
+            api.metrics.remark(
                 kernel,
                 "store_back",
                 Level::INFO,

@@ -23,7 +23,7 @@ use crate::cluster::trust::{Trust, Vigil};
 use crate::compiler::Compiler;
 use crate::crash::{abort_on_panic, stand_still_on_panic};
 use crate::custody::{Custody, carry_history};
-use crate::http::{self, Door, Guard, Phase};
+use crate::http::{self, ApiState, Guard, Phase};
 use crate::listen::Backlog;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
@@ -151,37 +151,36 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
     };
     let http_socket = http_socket.map_err(cannot_listen("clients", &http_at))?;
     let peer_port = (peer_listener, runtimes.greetings.handle().clone());
-    let (door, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
+    let (api, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
     // Not before: reading the disk can take long, and a request must not wait unseen meanwhile.
     let http_listener = {
         let _among_clients = runtimes.clients.enter();
         Backlog::open(http_socket).map_err(cannot_listen("clients", &http_at))?
     };
-    let charter = door.control.map().charter().clone();
-    tracing::info!("node {} of {charter} serves clients at {}", door.me, rounds.profile.url);
-    let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&door)));
+    let charter = api.control.map().charter().clone();
+    tracing::info!("node {} of {charter} serves clients at {}", api.me, rounds.profile.url);
+    let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&api)));
 
     let ended = tokio::select! {
         () = stop => Ok(()),
         why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
-        successor = door.control.incarnations.successor() => Err(give_way(&door, successor).await),
+        successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
     };
     tracing::info!("stopping: handing over");
-    door.phase.send_replace(Phase::Draining);
+    api.phase.send_replace(Phase::Draining);
     tokio::select! {
-        _ = timeout(HANDOVER_LIMIT, hand_over(&door)) => {}
+        _ = timeout(HANDOVER_LIMIT, hand_over(&api)) => {}
         // No peer would hear it.
-        _ = door.control.incarnations.successor() => {}
+        _ = api.control.incarnations.successor() => {}
     }
-    door.phase.send_replace(Phase::Closing);
+    api.phase.send_replace(Phase::Closing);
     let _ = timeout(FAREWELL_LIMIT, clients).await;
     // A node that was removed or replaced has no peers to agree on a checkpoint with.
-    if ended.is_ok() && timeout(CHECKPOINT_LIMIT, door.inbox.stop(Stop::Checkpoint)).await.is_err()
-    {
+    if ended.is_ok() && timeout(CHECKPOINT_LIMIT, api.inbox.stop(Stop::Checkpoint)).await.is_err() {
         tracing::warn!("stopping before every kernel has kept a last checkpoint");
     }
     let close = async {
-        door.inbox.stop(Stop::Close).await;
+        api.inbox.stop(Stop::Close).await;
         log.close().await;
     };
     let _ = timeout(LOG_CLOSE_LIMIT, close).await;
@@ -198,7 +197,7 @@ fn start(
     folder: &Folder,
     (peer_listener, greetings): (TcpListener, Handle),
     trust: Option<Arc<Trust>>,
-) -> Result<(Arc<Door>, LogWriter, Rounds), StartError> {
+) -> Result<(Arc<ApiState>, LogWriter, Rounds), StartError> {
     let placement = control::placement(&membership.map);
     let hosted: Vec<KernelId> = membership.map.held_by(membership.me).collect();
     // A lone replica has no peer to get back what a damaged log has lost.
@@ -295,7 +294,7 @@ fn start(
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),
     };
-    let door = Door {
+    let api = ApiState {
         guard,
         trust,
         catalog: Catalog::new(&settings, me, &placement, inbox.clone()),
@@ -312,33 +311,33 @@ fn start(
         custody,
         metrics,
     };
-    let door = Arc::new(door);
-    node_routes.get_or_init(|| Arc::<Door>::downgrade(&door));
-    tokio::spawn(carry_history(Arc::clone(&door), hands));
-    Ok((door, log, rounds))
+    let api = Arc::new(api);
+    node_routes.get_or_init(|| Arc::<ApiState>::downgrade(&api));
+    tokio::spawn(carry_history(Arc::clone(&api), hands));
+    Ok((api, log, rounds))
 }
 
 /// Saves that another process has taken this node's place, and says what follows.
-async fn give_way(door: &Door, successor: Incarnation) -> StartError {
+async fn give_way(api: &ApiState, successor: Incarnation) -> StartError {
     tracing::warn!("a later start of this node, at {}, has taken its place", successor.address);
-    let incarnations = &door.control.incarnations;
-    let saved = incarnations.until_saved(door.me, |it| *it >= successor);
+    let incarnations = &api.control.incarnations;
+    let saved = incarnations.until_saved(api.me, |it| *it >= successor);
     match timeout(LOG_CLOSE_LIMIT, saved).await {
         Ok(()) if successor.address == incarnations.own.address => StartError::Again,
-        _ => dismissal(door.me, &successor),
+        _ => dismissal(api.me, &successor),
     }
 }
 
 /// Returns once other nodes lead all that this one did.
-async fn hand_over(door: &Door) {
-    door.inbox.announce(|| Event::Drain);
-    let (me, map) = (door.me, door.control.map());
+async fn hand_over(api: &ApiState) {
+    api.inbox.announce(|| Event::Drain);
+    let (me, map) = (api.me, api.control.map());
     // A successor may need this node's vote, so it is not enough to have stepped down.
     let is_done = |replica: &ReplicaStatus| {
         let is_lone = map.group(replica.kernel).is_some_and(|group| group.holders().eq([me]));
         is_lone || replica.leader.is_some_and(|id| id != me)
     };
-    while !door.inbox.status().await.iter().all(is_done) {
+    while !api.inbox.status().await.iter().all(is_done) {
         sleep(Duration::from_millis(10)).await;
     }
 }

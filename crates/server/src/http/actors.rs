@@ -22,7 +22,7 @@ use super::guard::{Places, SMALL_ANSWER_BYTES, Visit};
 use super::key::{KEY_BYTES_MAX, key_in};
 use super::route::{Route, number, shared, text};
 use super::trace_context::TRACEPARENT;
-use super::{Door, Pass, Shared};
+use super::{ApiState, Pass, Shared};
 use crate::absence::Arrival;
 use crank_json::Argument;
 
@@ -34,7 +34,7 @@ const FAILURES: [u16; 2] = [422, 500];
 type Target = Result<Path<(String, String, String)>, PathRejection>;
 
 /// What a client wants of one actor, in whichever form it asked.
-pub struct Wish {
+pub struct ActorRequest {
     pub actor: ActorId,
     pub argument: Argument,
     pub action: Action,
@@ -76,7 +76,7 @@ Route::get("/v1/requests/{request}", Need::Call, request).named("request", "Ask 
 }
 
 async fn call(
-    State(door): Shared,
+    State(api): Shared,
     pass: Pass,
     Extension(visit): Extension<Arc<Visit>>,
     target: Target,
@@ -85,7 +85,7 @@ async fn call(
 ) -> Result<Response, ApiError> {
     let (came, arrival) = (Instant::now(), visit.arrival());
     let was_weighed = body.size_hint().exact().is_some();
-    let json = body::read(body, JSON_BYTES_MAX, came + door.settings.request_timeout).await?;
+    let json = body::read(body, JSON_BYTES_MAX, came + api.settings.request_timeout).await?;
     if !was_weighed {
         pass.allowance().charge_for_body(json.len())?;
     }
@@ -93,8 +93,8 @@ async fn call(
     let action =
         Action::Call { method, key: key_in(&headers)?, until_saved: prefers_async(&headers) };
     let argument = argument(&json)?;
-    let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
-    let answer = grant(&door, &pass, wish, (came, arrival)).await;
+    let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
+    let answer = perform(&api, &pass, request, (came, arrival)).await;
     let request = request_of(&answer);
     let mut response = respond((&visit, &pass), answer, request);
     // Only for the span's sake, since an extension costs an allocation.
@@ -105,7 +105,7 @@ async fn call(
 }
 
 async fn read(
-    State(door): Shared,
+    State(api): Shared,
     pass: Pass,
     Extension(visit): Extension<Arc<Visit>>,
     target: Target,
@@ -115,8 +115,8 @@ async fn read(
     let extract::Query(ReadParameters { args, min_batch }) = parameters?;
     let argument = argument(args.as_deref().unwrap_or_default().as_bytes())?;
     let action = Action::Read { view, min_batch };
-    let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
-    let answer = grant(&door, &pass, wish, (Instant::now(), Arrival::now())).await;
+    let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
+    let answer = perform(&api, &pass, request, (Instant::now(), Arrival::now())).await;
     let answer = answer.map_err(|error| match args {
         None => error.advising("bad_argument", "a view's argument goes in `?args=`, as JSON"),
         Some(_) => error,
@@ -153,36 +153,37 @@ fn argument(json: &[u8]) -> Result<Argument, ApiError> {
 }
 
 async fn request(
-    State(door): Shared,
+    State(api): Shared,
     pass: Pass,
     Extension(visit): Extension<Arc<Visit>>,
     request: Result<Path<String>, PathRejection>,
 ) -> Result<Response, ApiError> {
     let request = request?.parse::<RequestId>().ok();
-    let request = request.filter(|request| request.kernel.0 < door.settings.kernel.kernels);
+    let request = request.filter(|request| request.kernel.0 < api.settings.kernel.kernels);
     let request = request.ok_or_else(unknown_request)?;
     let operation = Operation::Read(
         Query::Request(request, pass.principal().to_owned()),
         Freshness::Linearizable,
     );
-    let reply = door.inbox.perform(request.kernel, operation, door.settings.request_timeout).await;
+    let reply = api.inbox.perform(request.kernel, operation, api.settings.request_timeout).await;
     Ok(respond((&visit, &pass), interpret_state(request, reply), None))
 }
 
-async fn grant(
-    door: &Door,
+async fn perform(
+    api: &ApiState,
     pass: &Pass,
-    wish: Wish,
+    request: ActorRequest,
     (came, arrival): (Instant, Arrival),
 ) -> Result<Success, ApiError> {
-    wish.check(pass)?;
-    let vats = door.catalog.vats(&wish.actor.actor_type, came).await?;
-    let kernel = door.kernel_of(&wish.actor, vats);
+    request.check(pass)?;
+    let vats = api.catalog.vats(&request.actor.actor_type, came).await?;
+    let kernel = api.kernel_of(&request.actor, vats);
     // The token may have been revoked while the body or the catalog was awaited.
     pass.check()?;
-    let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
-    let reply = door.inbox.perform_for(arrival, kernel, wish.into_operation(pass), patience).await;
-    door.metrics.reply(&reply, came.elapsed());
+    let patience = api.settings.request_timeout.saturating_sub(came.elapsed());
+    let reply =
+        api.inbox.perform_for(arrival, kernel, request.into_operation(pass), patience).await;
+    api.metrics.reply(&reply, came.elapsed());
     pass.allowance().charge_for_refusal(&reply);
     interpret(kernel, reply).map_err(|error| {
         error.advising("unknown_method", "/openapi.json lists the methods (POST) and views (GET)")
@@ -195,7 +196,7 @@ fn prefers_async(headers: &HeaderMap) -> bool {
     preferences.any(|preference| preference.trim().eq_ignore_ascii_case("respond-async"))
 }
 
-impl Wish {
+impl ActorRequest {
     /// Fails unless the token allows this. A call is charged for its room in the history.
     pub fn check(&self, pass: &Pass) -> Result<(), ApiError> {
         let (need, name) = match &self.action {

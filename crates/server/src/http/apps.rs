@@ -3,7 +3,7 @@
 //! A deploy installs the module on every kernel, so that no message meets a kernel that lacks its code.
 //! Then kernel 0 makes the release, which puts all deploys in one order, whichever doors they came through.
 //! That is the moment of no return: kernels tell each other of an upgrade, so it would spread even if this
-//! door died. The door has them all follow only so as to know when they have.
+//! node died. The node has them all follow only so as to know when they have.
 
 use std::time::SystemTime;
 
@@ -27,7 +27,7 @@ use super::answer::turned_away;
 use super::directives::{Answered, InKernel, at_batch, noted};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Author, Door, Shared, body};
+use super::{ApiState, Author, Shared, body};
 use crate::compiler::compile_on;
 
 /// How much of the kernels' copies of a module may be under way. All would overflow the peers' queues.
@@ -71,78 +71,78 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
-    let known = door.catalog.latest().await?;
+async fn list(State(api): Shared) -> Result<Json<Value>, ApiError> {
+    let known = api.catalog.latest().await?;
     let apps = known.apps.iter();
     let apps = apps.map(|app| json!({"module": app.module.to_string(), "manifest": app.manifest}));
-    Ok(Json(json!({"kernels": door.settings.kernel.kernels, "apps": apps.collect::<Value>()})))
+    Ok(Json(json!({"kernels": api.settings.kernel.kernels, "apps": apps.collect::<Value>()})))
 }
 
-async fn deploy(State(door): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
-    let deadline = Instant::now() + door.settings.request_timeout;
+async fn deploy(State(api): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
+    let deadline = Instant::now() + api.settings.request_timeout;
     let module = Bytes::from(body::read(body, MODULE_BYTES_MAX, deadline).await?);
     if !module.starts_with(b"\0asm") {
         let detail = "the body is not WebAssembly; send an app's .wasm file";
         return Err(Problem::new(Code::BadModule, detail).into());
     }
     // With a thousand kernels it may take longer than the client waits, and must not end with that.
-    let seen_through = tokio::spawn(async move { install(&door, &by, module, deadline).await });
+    let seen_through = tokio::spawn(async move { install(&api, &by, module, deadline).await });
     seen_through.await.map_err(|_| unfinished("this node is stopping"))?
 }
 
 /// Does only what an earlier try has left undone, so that tries which are cut short add up.
-async fn install(door: &Door, by: &Author, module: Bytes, deadline: Instant) -> Answered {
+async fn install(api: &ApiState, by: &Author, module: Bytes, deadline: Instant) -> Answered {
     let busy = || Problem::new(Code::Overloaded, "another deploy is under way; try again after it");
-    let _deploying = timeout_at(deadline, door.deploying.lock()).await.map_err(|_| busy())?;
+    let _deploying = timeout_at(deadline, api.deploying.lock()).await.map_err(|_| busy())?;
 
     let (hash, at_once) = (Hash::of(&module), (BYTES_AT_ONCE / module.len()).max(1));
-    if !holds(door, FIRST, hash).await? {
-        door.settings.trial.judge(&module).await?;
-        let nodes = door.control.map().nodes().map(|(node, _)| node).collect();
-        compile_on(&door.peers, nodes, (&module, at_once), door.settings.request_timeout).await;
+    if !holds(api, FIRST, hash).await? {
+        api.settings.trial.judge(&module).await?;
+        let nodes = api.control.map().nodes().map(|(node, _)| node).collect();
+        compile_on(&api.peers, nodes, (&module, at_once), api.settings.request_timeout).await;
     }
 
     // One kernel goes first, so that a module that all would refuse is logged by one alone.
     let (install, step) = (Command::Install { module }, by.of_step());
-    door.direct(FIRST, (&step, ""), install.clone()).await.map_err(turned_away)?;
+    api.direct(FIRST, (&step, ""), install.clone()).await.map_err(turned_away)?;
     let install_on = async |kernel| {
-        if !holds(door, kernel, hash).await? {
-            door.direct(kernel, (&step, ""), install.clone()).await.map_err(turned_away)?;
+        if !holds(api, kernel, hash).await? {
+            api.direct(kernel, (&step, ""), install.clone()).await.map_err(turned_away)?;
         }
         Ok::<_, ApiError>(())
     };
-    let rest: Vec<_> = (1..door.settings.kernel.kernels).map(KernelId).map(install_on).collect();
+    let rest: Vec<_> = (1..api.settings.kernel.kernels).map(KernelId).map(install_on).collect();
     // A module that is only installed has no effect, so a refusal up to the release is a true one.
     let released = async {
         stream::iter(rest).buffer_unordered(at_once).try_collect::<()>().await?;
-        release(door, (by, ""), hash).await
+        release(api, (by, ""), hash).await
     };
     released.await.map_err(|error| error.if_overtaken("the module is installed, but not released"))
 }
 
 /// Whether a kernel has a module, and will keep it for as long as a deploy takes.
-async fn holds(door: &Door, kernel: KernelId, module: Hash) -> Result<bool, ApiError> {
+async fn holds(api: &ApiState, kernel: KernelId, module: Hash) -> Result<bool, ApiError> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let is_kept = |kept: &Version| match kept.role {
         Role::Active | Role::Previous => true,
         Role::Installed => now_ms.abs_diff(kept.time.0) < OFFER_MS / 2,
         Role::Converter | Role::Draining => false,
     };
-    Ok(versions(door, kernel).await?.iter().any(|it| it.release.module == module && is_kept(it)))
+    Ok(versions(api, kernel).await?.iter().any(|it| it.release.module == module && is_kept(it)))
 }
 
 async fn roll_back(
-    State(door): Shared,
+    State(api): Shared,
     by: Author,
     app: Result<Path<String>, PathRejection>,
     body: Body,
 ) -> Answered {
-    let (Rollback { module, note }, Path(app)) = (door.read_json(body).await?, app?);
+    let (Rollback { module, note }, Path(app)) = (api.read_json(body).await?, app?);
     let module: Hash =
         module.parse().map_err(|_| ApiError::bad_request("a module is 64 hex digits"))?;
     let is_it = |kept: &Version| kept.app == app && kept.release.module == module;
     let is_at_hand = async |kernel| {
-        let versions = versions(&door, KernelId(kernel)).await?;
+        let versions = versions(&api, KernelId(kernel)).await?;
         if versions
             .iter()
             .any(|kept| is_it(kept) && matches!(kept.role, Role::Active | Role::Previous))
@@ -153,14 +153,14 @@ async fn roll_back(
             format!("that is not the app's previous module on kernel {kernel}; deploy its file");
         Err(ApiError::from(Problem::new(Code::Conflict, detail)))
     };
-    let kernels = stream::iter(0..door.settings.kernel.kernels);
+    let kernels = stream::iter(0..api.settings.kernel.kernels);
     kernels.map(is_at_hand).buffer_unordered(KERNELS_AT_ONCE).try_collect::<()>().await?;
-    release(&door, (&by, &note), module).await
+    release(&api, (&by, &note), module).await
 }
 
-async fn list_versions(State(door): Shared, kernel: InKernel) -> Answered {
-    let kernel = door.kernel_numbered(kernel?.0)?;
-    let (Answer::Versions(versions), batch) = door.ask(kernel, Query::Versions).await? else {
+async fn list_versions(State(api): Shared, kernel: InKernel) -> Answered {
+    let kernel = api.kernel_numbered(kernel?.0)?;
+    let (Answer::Versions(versions), batch) = api.ask(kernel, Query::Versions).await? else {
         unreachable!("the answer to another question")
     };
     let versions: Value = versions.iter().map(describe).collect();
@@ -168,30 +168,30 @@ async fn list_versions(State(door): Shared, kernel: InKernel) -> Answered {
 }
 
 /// Makes a module that every kernel has the active one.
-async fn release(door: &Door, by: (&Author, &str), module: Hash) -> Answered {
-    door.direct(FIRST, by, Command::Activate { module }).await.map_err(turned_away)?;
+async fn release(api: &ApiState, by: (&Author, &str), module: Hash) -> Answered {
+    api.direct(FIRST, by, Command::Activate { module }).await.map_err(turned_away)?;
     let released = async || {
         let mut versions =
-            versions(door, FIRST).await.map_err(|_| unfinished("kernel 0 is away"))?;
+            versions(api, FIRST).await.map_err(|_| unfinished("kernel 0 is away"))?;
         versions.retain(|kept| kept.release.module == module && kept.role == Role::Active);
         versions.pop().ok_or_else(|| unfinished("another deploy overtook it"))
     };
     let Version { app, version, release, .. } = released().await?;
     let step = by.0.of_step();
     let followed =
-        door.direct_the_rest((&step, by.1), &Command::Follow(release), KERNELS_AT_ONCE).await;
+        api.direct_the_rest((&step, by.1), &Command::Follow(release), KERNELS_AT_ONCE).await;
     followed.map_err(|reply| match reply {
         Reply::Refused(problem) | Reply::Unknown(problem) => unfinished(&problem.detail),
         other => turned_away(other),
     })?;
     released().await?;
-    door.catalog.refresh(Instant::now()).await.map_err(|problem| unfinished(&problem.detail))?;
+    api.catalog.refresh(Instant::now()).await.map_err(|problem| unfinished(&problem.detail))?;
     tracing::info!("released {app} {version}, module {module}");
     Ok(Json(json!({"name": app, "version": version, "module": module.to_string()})))
 }
 
-async fn versions(door: &Door, kernel: KernelId) -> Result<Vec<Version>, ApiError> {
-    match door.ask(kernel, Query::Versions).await? {
+async fn versions(api: &ApiState, kernel: KernelId) -> Result<Vec<Version>, ApiError> {
+    match api.ask(kernel, Query::Versions).await? {
         (Answer::Versions(versions), _) => Ok(versions),
         other => unreachable!("the answer to another question: {other:?}"),
     }

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::error::ApiError;
 use super::identity::ClusterId;
 use super::route::{Route, list_of, number, object, shared, text};
-use super::{Author, Door, Shared};
+use super::{ApiState, Author, Shared};
 use crate::cluster::desk::{Permit, Question, Response};
 use crate::cluster::survey::Survey;
 
@@ -87,9 +87,9 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn describe(State(door): Shared) -> Json<Value> {
-    let survey = door.survey_all().await;
-    Json(describe_surveyed(&survey, &door.control.map()))
+async fn describe(State(api): Shared) -> Json<Value> {
+    let survey = api.survey_all().await;
+    Json(describe_surveyed(&survey, &api.control.map()))
 }
 
 pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
@@ -116,24 +116,24 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
 }
 
 async fn route(
-    State(door): Shared,
+    State(api): Shared,
     actor: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let Path((actor_type, id)) = actor?;
-    let vats = door.catalog.vats(&actor_type, Instant::now()).await?;
+    let vats = api.catalog.vats(&actor_type, Instant::now()).await?;
     let actor = ActorId { actor_type, id };
-    let kernel = door.kernel_of(&actor, vats);
-    let group = door.holders(kernel);
-    let leader = if group.contains(&door.me) {
-        door.inbox.inspect(kernel, move |node| node.leader(kernel)).await
+    let kernel = api.kernel_of(&actor, vats);
+    let group = api.holders(kernel);
+    let leader = if group.contains(&api.me) {
+        api.inbox.inspect(kernel, move |node| node.leader(kernel)).await
     } else {
-        door.surveyor.ask(&door.peers, &group, door.survey_patience()).await.leader(kernel, &group)
+        api.surveyor.ask(&api.peers, &group, api.survey_patience()).await.leader(kernel, &group)
     };
     Ok(Json(json!({"vat": vats.vat_name(actor.address()), "kernel": kernel, "leader": leader})))
 }
 
 async fn intervene(
-    State(door): Shared,
+    State(api): Shared,
     by: Author,
     target: Result<Path<(u64, u32, String)>, PathRejection>,
     details: Result<Query<Details>, QueryRejection>,
@@ -161,25 +161,25 @@ async fn intervene(
     let is_of_vouch =
         matches!(intervention, Intervention::List(..) | Intervention::VouchAsListed(_));
     let may_be_former = is_of_vouch && {
-        let map = door.control.map();
+        let map = api.control.map();
         map.group(kernel).is_some() && map.nodes().any(|(id, _)| id == node)
     };
-    if !door.holders(kernel).contains(&node) && !may_be_former {
+    if !api.holders(kernel).contains(&node) && !may_be_former {
         return Err(no_replica(node, kernel));
     }
     // The order may wait in that node's socket, and must not be carried out once we have given up.
-    let patience = door.settings.request_timeout / 4;
+    let patience = api.settings.request_timeout / 4;
     let Some(Response::Deadline(deadline)) =
-        door.peers.ask(node, Question::Deadline(patience), patience).await
+        api.peers.ask(node, Question::Deadline(patience), patience).await
     else {
         return Err(ApiError::unavailable(format!(
             "node {node} did not answer; see whether it is up"
         )));
     };
-    let revocation = door.control.watch_kept().borrow().last_revocation();
+    let revocation = api.control.watch_kept().borrow().last_revocation();
     let permit = Permit { deadline, revocation };
     by.check()?;
-    match door
+    match api
         .peers
         .ask(node, Question::Intervene(kernel, intervention, Some(permit)), patience)
         .await
@@ -265,7 +265,7 @@ fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
     })
 }
 
-impl Door {
+impl ApiState {
     pub(super) async fn survey_all(&self) -> Survey {
         self.surveyor.ask_all(&self.peers, self.survey_patience()).await
     }

@@ -27,7 +27,7 @@ use super::body::Drained;
 use super::guard::Visit;
 use super::meter::Metered;
 use super::pipeline::Watched;
-use super::{Door, body};
+use super::{ApiState, body};
 use crate::absence::Mark;
 use crate::listen::{Backlog, open_files_max};
 use crate::porch::{Porch, Seat};
@@ -49,22 +49,22 @@ const DEAF_LIMIT: Duration = Duration::from_secs(60);
 
 /// What all connections share.
 struct Host {
-    door: Arc<Door>,
+    api: Arc<ApiState>,
     tls: Option<TlsAcceptor>,
     protocols: auto::Builder<TokioExecutor>,
     service: TowerToHyperService<Router>,
 }
 
-/// Serves clients until the door closes and the last of them has been answered.
-pub async fn serve(mut listener: Backlog, door: Arc<Door>) {
-    let room = (door.settings.security.connections.get() as usize).min(open_files_max() / 2) as u32;
+/// Serves clients until the node closes and the last of them has been answered.
+pub async fn serve(mut listener: Backlog, api: Arc<ApiState>) {
+    let room = (api.settings.security.connections.get() as usize).min(open_files_max() / 2) as u32;
     let places = Arc::new(Semaphore::new(room as usize));
     let porch = Porch::new(STRANGERS_MAX.min(room.div_ceil(2) as usize));
-    let host = Arc::new(Host::new(door));
+    let host = Arc::new(Host::new(api));
     loop {
         let (socket, opened) = tokio::select! {
             accepted = listener.accept() => accepted,
-            () = host.door.closing() => break,
+            () = host.api.closing() => break,
         };
         if let Ok(place) = Arc::clone(&places).try_acquire_owned() {
             let (host, seat) = (Arc::clone(&host), porch.enter());
@@ -78,15 +78,15 @@ pub async fn serve(mut listener: Backlog, door: Arc<Door>) {
 }
 
 impl Host {
-    fn new(door: Arc<Door>) -> Self {
+    fn new(api: Arc<ApiState>) -> Self {
         let mut protocols = auto::Builder::new(TokioExecutor::new());
         // A client that has shut its side after sending still wants its answers.
         protocols.http1().half_close(true).timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
         protocols.http1().max_buf_size(2 * HEAD_BYTES_MAX as usize);
         protocols.http2().max_concurrent_streams(STREAMS_MAX).max_header_list_size(HEAD_BYTES_MAX);
-        let tls = door.trust.as_ref().map(|trust| Arc::clone(&trust.tls.for_clients).into());
-        let service = TowerToHyperService::new(super::router(Arc::clone(&door)));
-        Self { door, tls, protocols, service }
+        let tls = api.trust.as_ref().map(|trust| Arc::clone(&trust.tls.for_clients).into());
+        let service = TowerToHyperService::new(super::router(Arc::clone(&api)));
+        Self { api, tls, protocols, service }
     }
 
     async fn attend(&self, socket: TcpStream, opened: Mark, mut seat: Seat) {
@@ -94,7 +94,7 @@ impl Host {
         let talk = async {
             tune(&socket)?;
             // Or clients would be charged as strangers for all that they send meanwhile.
-            self.door.guard.ready().await;
+            self.api.guard.ready().await;
             let socket = Metered::new(socket, bill.clone());
             match &self.tls {
                 Some(tls) => self.talk(Metered::new(tls.accept(socket).await?, bill), &visit).await,
@@ -126,7 +126,7 @@ impl Host {
         let service = service_fn(|mut request: hyper::Request<_>| {
             if request.version() < Version::HTTP_2 {
                 let waited = pipeline.lock().next_request(Instant::now());
-                visit.note_queued(waited, &self.door.settings);
+                visit.note_queued(waited, &self.api.settings);
             }
             request.extensions_mut().insert(Arc::clone(visit));
             // HTTP/1.1 has one answer waiting at most.
@@ -144,15 +144,15 @@ impl Host {
         tokio::select! {
             biased;
             _ = &mut connection => return,
-            () = self.door.closing() => {}
+            () = self.api.closing() => {}
             () = visit.outlived() => {}
-            () = visit.gone_stale(&self.door.settings) => {}
+            () = visit.gone_stale(&self.api.settings) => {}
             () = visit.strained(STRANGER_ANSWERS) => {}
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {
             biased;
-            _ = timeout(self.door.settings.request_timeout, connection) => {}
+            _ = timeout(self.api.settings.request_timeout, connection) => {}
             () = visit.strained(2 * STRANGER_ANSWERS) => {}
         }
     }

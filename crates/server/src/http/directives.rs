@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::answer::turned_away;
 use super::error::{ApiError, failure_code};
 use super::route::{number, object, text};
-use super::{Author, Door, body};
+use super::{ApiState, Author, body};
 use crank_json::write_json;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -26,7 +26,7 @@ const _: () =
 pub type InKernel = Result<Path<u32>, PathRejection>;
 pub type Answered = Result<Json<Value>, ApiError>;
 
-impl Door {
+impl ApiState {
     pub(super) fn kernel_numbered(&self, kernel: u32) -> Result<KernelId, ApiError> {
         let missing = || ApiError::not_found(format!("there is no kernel {kernel}"));
         (kernel < self.settings.kernel.kernels).then_some(KernelId(kernel)).ok_or_else(missing)

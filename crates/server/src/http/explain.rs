@@ -22,7 +22,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use super::error::ApiError;
 use super::guard::bearer;
 use super::route::{Route, list_of, number, object, text};
-use super::{Door, Shared};
+use super::{ApiState, Shared};
 use crate::Explaining;
 use crate::trial::own_program;
 
@@ -103,7 +103,7 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn trace(
-    State(door): Shared,
+    State(api): Shared,
     headers: HeaderMap,
     subject: Result<Path<String>, PathRejection>,
     bounds: Given,
@@ -112,28 +112,28 @@ async fn trace(
     if let (Err(error), Err(_)) = (subject.parse::<RequestId>(), subject.parse::<DeliveryId>()) {
         return Err(ApiError::bad_request(error.to_string()));
     }
-    ask(&door, &headers, "trace", bounds?.flags(&["limit"]), Some(subject)).await
+    ask(&api, &headers, "trace", bounds?.flags(&["limit"]), Some(subject)).await
 }
 
-async fn state(State(door): Shared, headers: HeaderMap, actor: Actor, bounds: Given) -> Answered {
+async fn state(State(api): Shared, headers: HeaderMap, actor: Actor, bounds: Given) -> Answered {
     let (Path((actor_type, id)), flags) = (actor?, bounds?.flags(&["limit", "batch"]));
-    ask(&door, &headers, "state", flags, Some(format!("{actor_type}/{id}"))).await
+    ask(&api, &headers, "state", flags, Some(format!("{actor_type}/{id}"))).await
 }
 
-async fn changes(State(door): Shared, headers: HeaderMap, actor: Actor, bounds: Given) -> Answered {
+async fn changes(State(api): Shared, headers: HeaderMap, actor: Actor, bounds: Given) -> Answered {
     let Path((actor_type, id)) = actor?;
-    ask(&door, &headers, "changes", bounds?.page(), Some(format!("{actor_type}/{id}"))).await
+    ask(&api, &headers, "changes", bounds?.page(), Some(format!("{actor_type}/{id}"))).await
 }
 
 async fn list(
-    State(door): Shared,
+    State(api): Shared,
     headers: HeaderMap,
     kernel: Result<Path<u32>, PathRejection>,
     bounds: Given,
 ) -> Answered {
     let mut flags = bounds?.page();
     flags.push(format!("--kernel={}", kernel?.0));
-    ask(&door, &headers, "deliveries", flags, None).await
+    ask(&api, &headers, "deliveries", flags, None).await
 }
 
 impl Bounds {
@@ -153,7 +153,7 @@ impl Bounds {
 }
 
 async fn ask(
-    door: &Door,
+    api: &ApiState,
     headers: &HeaderMap,
     question: &str,
     flags: Vec<String>,
@@ -161,7 +161,7 @@ async fn ask(
 ) -> Answered {
     let elsewhere = format!("run `crank {question}` with this node's URL, on another machine");
     let cannot = |why: &dyn std::fmt::Display| ApiError::unavailable(format!("{why}; {elsewhere}"));
-    let (map, Explaining { memory_mib, niceness }) = (door.control.map(), door.settings.explaining);
+    let (map, Explaining { memory_mib, niceness }) = (api.control.map(), api.settings.explaining);
     if memory_mib == 0 {
         return Err(ApiError::not_found(format!("this node has --explain-mib 0; {elsewhere}")));
     }
@@ -172,10 +172,10 @@ async fn ask(
         let detail = "this node has enough questions about the past; wait, or ask another";
         ApiError::refused(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail)
     })?;
-    let me = map.node(door.me).ok_or_else(|| cannot(&"this node has left the cluster"))?;
+    let me = map.node(api.me).ok_or_else(|| cannot(&"this node has left the cluster"))?;
     // The advertised URL may work only from outside. But with TLS it is the name that the certificate has.
-    let listens = &door.settings.http_listen;
-    let is_usable = door.trust.is_none() && !listens.ends_with(":0");
+    let listens = &api.settings.http_listen;
+    let is_usable = api.trust.is_none() && !listens.ends_with(":0");
     let url = if is_usable { format!("http://{listens}") } else { me.profile.url.clone() };
 
     let mut command = Command::new(own_program().map_err(|error| cannot(&error))?);
@@ -183,8 +183,8 @@ async fn ask(
     command.arg(format!("--memory-mib={memory_mib}")).args(["--", &url]).args(subject);
     // The environment may hold more rights than the asker has. Unbidden, the allocator reserves a lot.
     command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RAYON_NUM_THREADS", "4");
-    if let Some(trust) = &door.trust {
-        let path = door.settings.data_dir.join(CA_FILE);
+    if let Some(trust) = &api.trust {
+        let path = api.settings.data_dir.join(CA_FILE);
         let (trust, file) = (trust.clone(), path.clone());
         let written = AUTHORITY_WRITTEN.get_or_try_init(async || {
             let write = tokio::task::spawn_blocking(move || trust.secret.write_authority(&file));
@@ -194,7 +194,7 @@ async fn ask(
         command.env("CRANK_CA_CERT", path).envs(bearer(headers).map(|it| ("CRANK_TOKEN", it)));
     }
     let answer =
-        tokio::time::timeout(PATIENCE.max(door.settings.request_timeout), run(command)).await;
+        tokio::time::timeout(PATIENCE.max(api.settings.request_timeout), run(command)).await;
     match answer.map_err(|_| cannot(&"no answer came in time"))?.map_err(|error| cannot(&error))? {
         (true, json) => Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response()),
         (false, json) => {

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::cluster::no_replica;
 use super::error::ApiError;
 use super::route::{Route, number, object, text};
-use super::{Door, Shared};
+use super::{ApiState, Shared};
 
 /// How long a replica tries to make sure that it is up to date. That is time enough to replace a leader.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(4);
@@ -49,13 +49,13 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn hash(
-    State(door): Shared,
+    State(api): Shared,
     target: Result<Path<(u32, u64)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let Path((kernel, batch)) = target?;
     let (kernel, batch) = (KernelId(kernel), BatchIndex(batch));
-    let history = history_of(&door, kernel)?;
-    let hash = match door.inbox.inspect(kernel, move |node| node.hash(kernel, batch)).await {
+    let history = history_of(&api, kernel)?;
+    let hash = match api.inbox.inspect(kernel, move |node| node.hash(kernel, batch)).await {
         Some(hash) => Some(hash),
         None => on_disk(move || history.hash(batch)).await?,
     };
@@ -65,74 +65,74 @@ async fn hash(
 }
 
 async fn inventory(
-    State(door): Shared,
+    State(api): Shared,
     kernel: Result<Path<u32>, PathRejection>,
 ) -> Result<Bytes, ApiError> {
     let kernel = KernelId(kernel?.0);
-    let history = history_of(&door, kernel)?;
+    let history = history_of(&api, kernel)?;
     // A kernel that has no leader can still be exported, though that export counts as short.
-    let may_be_behind = !catch_up(&door, kernel).await;
+    let may_be_behind = !catch_up(&api, kernel).await;
     // The tail comes first: batches move from it to the files, never back.
-    let tail = tail_of(&door, kernel).await?;
+    let tail = tail_of(&api, kernel).await?;
     let inventory = on_disk(move || history.take_stock(tail)).await?;
     Ok(Inventory { may_be_behind, ..inventory }.encode())
 }
 
 async fn file(
-    State(door): Shared,
+    State(api): Shared,
     target: Result<Path<(u32, String)>, PathRejection>,
 ) -> Result<Bytes, ApiError> {
     let Path((kernel, name)) = target?;
-    let history = history_of(&door, KernelId(kernel))?;
+    let history = history_of(&api, KernelId(kernel))?;
     let file = on_disk(move || history.file(&name)).await?;
     file.ok_or_else(|| ApiError::not_found("the history has no such file; list it again"))
 }
 
 async fn endorse(
-    State(door): Shared,
+    State(api): Shared,
     target: Result<Path<(u32, u64, String)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let Path((kernel, batch, cut)) = target?;
     let (kernel, batch) = (KernelId(kernel), BatchIndex(batch));
     let cut = cut.parse().map_err(|_| ApiError::not_found("a cut is 64 hex digits"))?;
-    let history = history_of(&door, kernel)?;
+    let history = history_of(&api, kernel)?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let now = Time(now.as_millis() as u64);
-    if !catch_up(&door, kernel).await {
+    if !catch_up(&api, kernel).await {
         let words =
             "this node cannot tell what an export leaves out: it hears no leader, or is behind";
         return Err(ApiError::unavailable(words.to_owned()));
     }
-    let tail = tail_of(&door, kernel).await?;
+    let tail = tail_of(&api, kernel).await?;
     match on_disk(move || history.cut_statement(tail, (batch, cut), now)).await? {
         Some(statement @ Statement::Cut { as_of, .. }) => {
-            let signature = door.custody.signer.sign(&statement).to_string();
+            let signature = api.custody.signer.sign(&statement).to_string();
             Ok(Json(json!({"as_of": as_of, "signature": signature})))
         }
         _ => Err(ApiError::not_found(format!("this node cannot vouch for batch {batch} yet"))),
     }
 }
 
-async fn key(State(door): Shared) -> Json<Value> {
-    Json(json!({"node": door.custody.node, "key": door.custody.signer.key().to_string()}))
+async fn key(State(api): Shared) -> Json<Value> {
+    Json(json!({"node": api.custody.node, "key": api.custody.signer.key().to_string()}))
 }
 
-async fn tail_of(door: &Door, kernel: KernelId) -> Result<Vec<Recorded>, ApiError> {
-    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
+async fn tail_of(api: &ApiState, kernel: KernelId) -> Result<Vec<Recorded>, ApiError> {
+    let tail = api.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
     let words = "ask another replica: this one's latest batches are damaged in memory";
     tail.ok_or_else(|| ApiError::unavailable(words.to_owned()))
 }
 
 /// Waits until the replica here has every batch from which anyone had an answer when this was called, and says
 /// whether it has. A follower learns that a batch has passed the gate only after the client does.
-async fn catch_up(door: &Door, kernel: KernelId) -> bool {
+async fn catch_up(api: &ApiState, kernel: KernelId) -> bool {
     let deadline = Instant::now() + CATCH_UP_LIMIT;
     let read = Operation::Read(Query::Standing, Freshness::Linearizable);
-    let Reply::Read(_, latest) = door.inbox.perform(kernel, read, CATCH_UP_LIMIT).await else {
+    let Reply::Read(_, latest) = api.inbox.perform(kernel, read, CATCH_UP_LIMIT).await else {
         return false;
     };
     loop {
-        let replicas = door.inbox.status().await;
+        let replicas = api.inbox.status().await;
         let replica = replicas.iter().find(|replica| replica.kernel == kernel && replica.answers);
         match replica {
             Some(replica) if replica.batch >= latest => return true,
@@ -142,8 +142,8 @@ async fn catch_up(door: &Door, kernel: KernelId) -> bool {
     }
 }
 
-fn history_of(door: &Door, kernel: KernelId) -> Result<Reader, ApiError> {
-    door.histories.get(kernel).ok_or_else(|| no_replica(door.me, kernel))
+fn history_of(api: &ApiState, kernel: KernelId) -> Result<Reader, ApiError> {
+    api.histories.get(kernel).ok_or_else(|| no_replica(api.me, kernel))
 }
 
 async fn on_disk<T: Send + 'static, E: std::fmt::Display + Send + 'static>(

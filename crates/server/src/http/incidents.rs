@@ -23,7 +23,7 @@ use super::answer::turned_away;
 use super::directives::{Answered, InKernel, as_json, at_batch, describe_outcome, noted};
 use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object, text};
-use super::{Author, Door, Shared};
+use super::{ApiState, Author, Shared};
 use crank_json::{Argument, write_json};
 
 /// How many standing messages a refused repair names, and how much of each one's argument.
@@ -108,29 +108,29 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn dead_letters(State(door): Shared, kernel: InKernel, page: Paging) -> Listed {
-    list(&door, kernel?.0, Query::DeadLetters { after: page?.after }).await
+async fn dead_letters(State(api): Shared, kernel: InKernel, page: Paging) -> Listed {
+    list(&api, kernel?.0, Query::DeadLetters { after: page?.after }).await
 }
 
-async fn stalled(State(door): Shared, kernel: InKernel, page: Paging) -> Listed {
-    list(&door, kernel?.0, Query::Stalled { after: page?.after }).await
+async fn stalled(State(api): Shared, kernel: InKernel, page: Paging) -> Listed {
+    list(&api, kernel?.0, Query::Stalled { after: page?.after }).await
 }
 
-async fn parked(State(door): Shared, kernel: InKernel) -> Listed {
-    list(&door, kernel?.0, Query::Parked).await
+async fn parked(State(api): Shared, kernel: InKernel) -> Listed {
+    list(&api, kernel?.0, Query::Parked).await
 }
 
-async fn recoveries(State(door): Shared, kernel: InKernel) -> Listed {
-    list(&door, kernel?.0, Query::Recoveries).await
+async fn recoveries(State(api): Shared, kernel: InKernel) -> Listed {
+    list(&api, kernel?.0, Query::Recoveries).await
 }
 
 async fn resolve(
-    State(door): Shared,
+    State(api): Shared,
     by: Author,
     target: Result<Path<(u32, u64)>, PathRejection>,
     body: Body,
 ) -> Answered {
-    let Resolution { remedy, key, accept_repeat, note } = door.read_json(body).await?;
+    let Resolution { remedy, key, accept_repeat, note } = api.read_json(body).await?;
     let Path((kernel, incident)) = target?;
     if matches!(remedy, Wanted::Call { .. }) {
         // It may be any method of any actor, and passes the app's own checks: as good as deploying code.
@@ -142,15 +142,15 @@ async fn resolve(
     let Hash(key) = Hash::of(key.unwrap_or_else(|| json!(by.key).to_string()).as_bytes());
     let key = u64::from_le_bytes(*key.first_chunk().expect("a hash has 32 bytes"));
     let command = Command::Resolve { incident, key, remedy: remedy.try_into()?, accept_repeat };
-    let kernel = door.kernel_numbered(kernel)?;
-    match door.direct(kernel, (&by, &note), command).await {
+    let kernel = api.kernel_numbered(kernel)?;
+    match api.direct(kernel, (&by, &note), command).await {
         Ok(batch) => Ok(Json(json!({"kernel": kernel, "batch": batch}))),
         Err(Reply::Refused(Problem { code: Code::MayRepeat, detail })) => {
             let detail = format!(
                 "{detail}. {} Calls to the outside leave no trace here, so compare the outside's \
                  records. To make the repair all the same, send it again with `accept_repeat` \
                  (`--accept-repeat`)",
-                describe_what_stands(&door, kernel, incident).await?
+                describe_what_stands(&api, kernel, incident).await?
             );
             Err(Problem::new(Code::MayRepeat, detail).into())
         }
@@ -160,13 +160,13 @@ async fn resolve(
 
 /// Asks every kernel which messages that lost batches sent for an incident's request have left effects.
 async fn describe_what_stands(
-    door: &Door,
+    api: &ApiState,
     kernel: KernelId,
     number: u64,
 ) -> Result<String, ApiError> {
-    let request = find_incident(door, kernel, number).await?.request_tag();
-    let kernels = 0..door.settings.kernel.kernels;
-    let ask = |kernel| door.ask(KernelId(kernel), Query::LostMessages(request));
+    let request = find_incident(api, kernel, number).await?.request_tag();
+    let kernels = 0..api.settings.kernel.kernels;
+    let ask = |kernel| api.ask(KernelId(kernel), Query::LostMessages(request));
     let (mut found, mut silent) = (Vec::new(), Vec::new());
     for (kernel, answer) in kernels.clone().zip(join_all(kernels.map(ask)).await) {
         match answer {
@@ -190,11 +190,15 @@ async fn describe_what_stands(
     Ok(words)
 }
 
-async fn find_incident(door: &Door, kernel: KernelId, number: u64) -> Result<Incident, ApiError> {
+async fn find_incident(
+    api: &ApiState,
+    kernel: KernelId,
+    number: u64,
+) -> Result<Incident, ApiError> {
     let after = number.saturating_sub(1);
     for query in [Query::Stalled { after }, Query::DeadLetters { after }] {
         if let (Answer::Stalled(page) | Answer::DeadLetters(page), _) =
-            door.ask(kernel, query).await?
+            api.ask(kernel, query).await?
             && let Some(incident) = page.into_iter().find(|it| it.number == number)
         {
             return Ok(incident);
@@ -215,9 +219,9 @@ fn summarise(incident: &Incident) -> Option<String> {
     Some(format!("{actor} {method} {args} (incident {kernel}:{number})"))
 }
 
-async fn list(door: &Door, kernel: u32, query: Query) -> Listed {
+async fn list(api: &ApiState, kernel: u32, query: Query) -> Listed {
     let incidents = |all: Vec<Incident>| raw(Vec::from_iter(all.iter().map(describe_incident)));
-    let (answer, batch) = door.ask(door.kernel_numbered(kernel)?, query).await?;
+    let (answer, batch) = api.ask(api.kernel_numbered(kernel)?, query).await?;
     let members = match answer {
         Answer::DeadLetters(all) => ("dead_letters", incidents(all)),
         Answer::Stalled(all) => ("stalled", incidents(all)),

@@ -21,7 +21,7 @@ use super::directives::{
 };
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Author, Door, Shared};
+use super::{ApiState, Author, Shared};
 
 const KERNELS_AT_ONCE: usize = 32;
 
@@ -108,9 +108,9 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn show_standing(State(door): Shared, kernel: InKernel) -> Answered {
-    let kernel = door.kernel_numbered(kernel?.0)?;
-    let (Standing { rules, quotas, limits, paused }, batch) = standing(&door, kernel).await?;
+async fn show_standing(State(api): Shared, kernel: InKernel) -> Answered {
+    let kernel = api.kernel_numbered(kernel?.0)?;
+    let (Standing { rules, quotas, limits, paused }, batch) = standing(&api, kernel).await?;
     let limit = |(vat, backlog): &(Vat, u64)| json!({"vat": vat.name, "backlog": backlog});
     let pause = |(Pause { vat, time, principal, note, .. }, waiting): &(Pause, u64)| {
         json!({
@@ -124,16 +124,16 @@ async fn show_standing(State(door): Shared, kernel: InKernel) -> Answered {
     })))
 }
 
-async fn logbook(State(door): Shared, kernel: InKernel) -> Answered {
-    let kernel = door.kernel_numbered(kernel?.0)?;
-    let (Answer::Logbook(entries), batch) = door.ask(kernel, Query::Logbook).await? else {
+async fn logbook(State(api): Shared, kernel: InKernel) -> Answered {
+    let kernel = api.kernel_numbered(kernel?.0)?;
+    let (Answer::Logbook(entries), batch) = api.ask(kernel, Query::Logbook).await? else {
         unreachable!("the answer to another question")
     };
     let entries: Value = entries.into_iter().map(describe_entry).collect();
     Ok(Json(json!({"kernel": kernel, "batch": batch, "logbook": entries})))
 }
 
-async fn set_quotas(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
+async fn set_quotas(State(api): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
     let NewQuotas {
         vat_backlog,
         kernel_backlog,
@@ -142,7 +142,7 @@ async fn set_quotas(State(door): Shared, by: Author, kernel: InKernel, body: Bod
         window_bytes,
         result_bytes,
         note,
-    } = door.read_json(body).await?;
+    } = api.read_json(body).await?;
     let changes = QuotaChanges {
         vat_backlog,
         kernel_backlog,
@@ -151,48 +151,47 @@ async fn set_quotas(State(door): Shared, by: Author, kernel: InKernel, body: Bod
         window_bytes,
         result_bytes,
     };
-    door.carry_out(door.kernel_numbered(kernel?.0)?, (&by, &note), Command::SetQuotas(changes))
-        .await
+    api.carry_out(api.kernel_numbered(kernel?.0)?, (&by, &note), Command::SetQuotas(changes)).await
 }
 
-async fn pause(State(door): Shared, by: Author, body: Body) -> Answered {
-    let OfVat { vat, note } = door.read_json(body).await?;
-    let (kernel, vat) = find_vat(&door, &vat).await?;
-    let done = door.carry_out(kernel, (&by, &note), Command::Pause(vat.clone())).await?;
-    door.confirm_pause(kernel, vat.id).await.map(|()| done)
+async fn pause(State(api): Shared, by: Author, body: Body) -> Answered {
+    let OfVat { vat, note } = api.read_json(body).await?;
+    let (kernel, vat) = find_vat(&api, &vat).await?;
+    let done = api.carry_out(kernel, (&by, &note), Command::Pause(vat.clone())).await?;
+    api.confirm_pause(kernel, vat.id).await.map(|()| done)
 }
 
-async fn resume(State(door): Shared, by: Author, body: Body) -> Answered {
-    let OfVat { vat, note } = door.read_json(body).await?;
-    let (kernel, vat) = find_vat(&door, &vat).await?;
-    let branches = door.paused_branches(kernel, vat.id).await?;
-    let done = door.carry_out(kernel, (&by, &note), Command::Resume(vat)).await?;
+async fn resume(State(api): Shared, by: Author, body: Body) -> Answered {
+    let OfVat { vat, note } = api.read_json(body).await?;
+    let (kernel, vat) = find_vat(&api, &vat).await?;
+    let branches = api.paused_branches(kernel, vat.id).await?;
+    let done = api.carry_out(kernel, (&by, &note), Command::Resume(vat)).await?;
     // A branch whose kernel is down has nothing to run, and is freed when that is back.
-    door.unreached_branches(kernel, branches).await;
+    api.unreached_branches(kernel, branches).await;
     Ok(done)
 }
 
-async fn limit(State(door): Shared, by: Author, body: Body) -> Answered {
-    let NewLimit { vat, backlog, note } = door.read_json(body).await?;
-    let (kernel, vat) = find_vat(&door, &vat).await?;
-    door.carry_out(kernel, (&by, &note), Command::LimitVat(vat, backlog)).await
+async fn limit(State(api): Shared, by: Author, body: Body) -> Answered {
+    let NewLimit { vat, backlog, note } = api.read_json(body).await?;
+    let (kernel, vat) = find_vat(&api, &vat).await?;
+    api.carry_out(kernel, (&by, &note), Command::LimitVat(vat, backlog)).await
 }
 
 /// Kernels under different rules work together, so this needs no moment at which all switch.
-async fn adopt_rules(State(door): Shared, by: Author, body: Body) -> Answered {
-    let NewRules { rules, note } = door.read_json(body).await?;
+async fn adopt_rules(State(api): Shared, by: Author, body: Body) -> Answered {
+    let NewRules { rules, note } = api.read_json(body).await?;
     // The map goes first. It refuses unless every node knows them, and then lets in none that does not.
     let require = |map: &Map| {
         by.check()?;
         let policy = *map.policy();
         Order::Set(Policy { rules: rules.max(policy.rules), ..policy }).facts(map)
     };
-    door.control.amend(require).await?;
+    api.control.amend(require).await?;
     // The map has changed, so nothing that goes wrong from here on is a refusal.
     let (by, adopt) = ((&by, &*note), Command::AdoptRules { rules });
     let adopted = async {
-        door.direct(KernelId(0), by, adopt.clone()).await?;
-        door.direct_the_rest(by, &adopt, KERNELS_AT_ONCE).await
+        api.direct(KernelId(0), by, adopt.clone()).await?;
+        api.direct_the_rest(by, &adopt, KERNELS_AT_ONCE).await
     };
     adopted.await.map_err(|reply| {
         let (Reply::Refused(problem) | Reply::Unknown(problem)) = reply else {
@@ -204,30 +203,30 @@ async fn adopt_rules(State(door): Shared, by: Author, body: Body) -> Answered {
     Ok(Json(json!({"rules": rules})))
 }
 
-async fn standing(door: &Door, kernel: KernelId) -> Result<(Standing, BatchIndex), ApiError> {
-    match door.ask(kernel, Query::Standing).await? {
+async fn standing(api: &ApiState, kernel: KernelId) -> Result<(Standing, BatchIndex), ApiError> {
+    match api.ask(kernel, Query::Standing).await? {
         (Answer::Standing(standing), batch) => Ok((standing, batch)),
         other => unreachable!("the answer to another question: {other:?}"),
     }
 }
 
 /// Reads a vat's name, or that of any of its actors.
-async fn find_vat(door: &Door, name: &str) -> Result<(KernelId, Vat), ApiError> {
+async fn find_vat(api: &ApiState, name: &str) -> Result<(KernelId, Vat), ApiError> {
     let misnamed =
         || ApiError::bad_request("a vat is TYPE/ID, TYPE#PLACE in a pool, or 16 hex digits");
     let vat = if let Some((actor_type, id)) = name.split_once('/') {
         let (vats, actor) =
-            (door.catalog.vats(actor_type, Instant::now()).await?, Address { actor_type, id });
+            (api.catalog.vats(actor_type, Instant::now()).await?, Address { actor_type, id });
         Vat { id: vats.vat_of(id), name: vats.vat_name(actor) }
     } else if let Some((actor_type, place)) = name.rsplit_once('#') {
-        let vats = door.catalog.vats(actor_type, Instant::now()).await?;
+        let vats = api.catalog.vats(actor_type, Instant::now()).await?;
         let id = place.parse().ok().and_then(|place| vats.in_pool(place));
         Vat { id: id.ok_or_else(misnamed)?, name: name.into() }
     } else {
         let id = u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);
         Vat::nameless(VatId(id.ok_or_else(misnamed)?))
     };
-    Ok((KernelId(vat.id.slot().home(door.settings.kernel.kernels)), vat))
+    Ok((KernelId(vat.id.slot().home(api.settings.kernel.kernels)), vat))
 }
 
 fn describe_entry(LogbookEntry { attempt, time, principal, note, command }: LogbookEntry) -> Value {

@@ -69,7 +69,7 @@ use crate::runtime::archives::Histories;
 use crate::runtime::inbox::Inbox;
 
 /// All that a request may touch.
-pub struct Door {
+pub struct ApiState {
     pub settings: Settings,
     pub guard: Guard,
     /// Absent where the cluster has no TLS or tokens.
@@ -99,7 +99,7 @@ pub enum Phase {
     Closing,
 }
 
-type Shared = axum::extract::State<Arc<Door>>;
+type Shared = axum::extract::State<Arc<ApiState>>;
 
 /// Every route that there is.
 fn routes() -> impl Iterator<Item = Route> {
@@ -126,9 +126,9 @@ fn routes() -> impl Iterator<Item = Route> {
     parts.into_iter().flat_map(|routes| routes())
 }
 
-fn router(door: Arc<Door>) -> Router {
-    let metrics = Arc::clone(&door.metrics);
-    let cluster = ClusterId::new(door.control.map().charter().id);
+fn router(api: Arc<ApiState>) -> Router {
+    let metrics = Arc::clone(&api.metrics);
+    let cluster = ClusterId::new(api.control.map().charter().id);
     let router = routes().fold(Router::new(), |router, route| route.add_to(router, &cluster));
     let finish = move |mut response: Response| {
         cluster.add_to(response.headers_mut());
@@ -139,7 +139,7 @@ fn router(door: Arc<Door>) -> Router {
         .fallback(no_route)
         .method_not_allowed_fallback(wrong_method)
         .layer(axum::middleware::map_response(finish))
-        .with_state(door)
+        .with_state(api)
 }
 
 /// A stranger can have this and the next, so neither repeats a long path.
@@ -156,7 +156,7 @@ async fn wrong_method(method: Method, uri: Uri) -> ApiError {
     ApiError::refused(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", detail)
 }
 
-impl Door {
+impl ApiState {
     fn kernel_of(&self, actor: &ActorId, vats: VatRule) -> KernelId {
         KernelId(vats.kernel_of(&actor.id, self.settings.kernel.kernels))
     }

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::directives::{Answered, InKernel};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Author, Door, Shared};
+use super::{ApiState, Author, Shared};
 use crate::cluster::control::issuers::{seeds, spare_last_issuer};
 use crate::cluster::control::{Unamended, sightings};
 
@@ -127,8 +127,8 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn list(State(door): Shared) -> Json<Value> {
-    let (survey, map) = (door.survey_all().await, door.control.map());
+async fn list(State(api): Shared) -> Json<Value> {
+    let (survey, map) = (api.survey_all().await, api.control.map());
     let describe = |(id, member): (NodeId, &crank_control::Member)| {
         let kernels: Vec<_> = map.held_by(id).collect();
         let leads =
@@ -152,59 +152,59 @@ async fn list(State(door): Shared) -> Json<Value> {
 fn stand(
     order: fn(NodeId) -> Order,
 ) -> impl Fn(Shared, Author, Node) -> futures_util::future::BoxFuture<'static, Answered> + Clone {
-    move |State(door), by, node| {
-        Box::pin(async move { obey(&door, &by, order(NodeId(node?.0))).await })
+    move |State(api), by, node| {
+        Box::pin(async move { obey(&api, &by, order(NodeId(node?.0))).await })
     }
 }
 
-async fn expel(State(door): Shared, by: Author, node: Node) -> Answered {
-    let (node, mut survey) = (NodeId(node?.0), sightings(&door.survey_all().await));
+async fn expel(State(api): Shared, by: Author, node: Node) -> Answered {
+    let (node, mut survey) = (NodeId(node?.0), sightings(&api.survey_all().await));
     // A replica that has only just started, or a node that was slow to answer, is no reason to refuse.
     for _ in 1..EXPEL_SURVEYS {
-        if door.control.map().expel(node, &survey).is_err() {
+        if api.control.map().expel(node, &survey).is_err() {
             tokio::time::sleep(EXPEL_PAUSE).await;
-            survey = sightings(&door.survey_all().await);
+            survey = sightings(&api.survey_all().await);
         }
     }
     // A seed that is lost already can still be shut out.
-    let seeds = seeds(door.trust.as_deref()).await;
+    let seeds = seeds(api.trust.as_deref()).await;
     let leaver = seeds.contains(&(node, true)).then_some(node);
     let decide =
         |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| map.expel(node, &survey));
-    let map = door.control.amend_for(Some((&by, &format!("Expel({node:?})"))), decide).await?;
+    let map = api.control.amend_for(Some((&by, &format!("Expel({node:?})"))), decide).await?;
     Ok(Json(json!({"version": map.version()})))
 }
 
-async fn shift(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
-    let Move { from, to } = door.read_json(body).await?;
-    obey(&door, &by, Order::Move(KernelId(kernel?.0), from, to)).await
+async fn shift(State(api): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
+    let Move { from, to } = api.read_json(body).await?;
+    obey(&api, &by, Order::Move(KernelId(kernel?.0), from, to)).await
 }
 
-async fn lead(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
-    let Lead { node } = door.read_json(body).await?;
-    obey(&door, &by, Order::Lead(KernelId(kernel?.0), node)).await
+async fn lead(State(api): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
+    let Lead { node } = api.read_json(body).await?;
+    obey(&api, &by, Order::Lead(KernelId(kernel?.0), node)).await
 }
 
-async fn unpin(State(door): Shared, by: Author, kernel: InKernel) -> Answered {
-    obey(&door, &by, Order::Unpin(KernelId(kernel?.0))).await
+async fn unpin(State(api): Shared, by: Author, kernel: InKernel) -> Answered {
+    obey(&api, &by, Order::Unpin(KernelId(kernel?.0))).await
 }
 
-async fn resize(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
-    let Size { replicas } = door.read_json(body).await?;
-    obey(&door, &by, Order::Resize(Some(KernelId(kernel?.0)), replicas)).await
+async fn resize(State(api): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
+    let Size { replicas } = api.read_json(body).await?;
+    obey(&api, &by, Order::Resize(Some(KernelId(kernel?.0)), replicas)).await
 }
 
-async fn resize_all(State(door): Shared, by: Author, body: Body) -> Answered {
-    let Size { replicas } = door.read_json(body).await?;
-    obey(&door, &by, Order::Resize(None, replicas)).await
+async fn resize_all(State(api): Shared, by: Author, body: Body) -> Answered {
+    let Size { replicas } = api.read_json(body).await?;
+    obey(&api, &by, Order::Resize(None, replicas)).await
 }
 
-async fn policy(State(door): Shared) -> Json<Policy> {
-    Json(*door.control.map().policy())
+async fn policy(State(api): Shared) -> Json<Policy> {
+    Json(*api.control.map().policy())
 }
 
-async fn set_policy(State(door): Shared, by: Author, body: Body) -> Result<Json<Policy>, ApiError> {
-    let changes: Changes = door.read_json(body).await?;
+async fn set_policy(State(api): Shared, by: Author, body: Body) -> Result<Json<Policy>, ApiError> {
+    let changes: Changes = api.read_json(body).await?;
     let set = |map: &Map| -> Result<Vec<Fact>, Problem> {
         let was = *map.policy();
         let policy = Policy {
@@ -217,16 +217,16 @@ async fn set_policy(State(door): Shared, by: Author, body: Body) -> Result<Json<
         };
         facts_of(Order::Set(policy), map)
     };
-    Ok(Json(*door.control.amend_for(Some((&by, &format!("{changes:?}"))), set).await?.policy()))
+    Ok(Json(*api.control.amend_for(Some((&by, &format!("{changes:?}"))), set).await?.policy()))
 }
 
-async fn obey(door: &Door, by: &Author, order: Order) -> Answered {
+async fn obey(api: &ApiState, by: &Author, order: Order) -> Answered {
     let leaver = if let Order::Remove(node) = order { Some(node) } else { None };
-    let seeds = if leaver.is_some() { seeds(door.trust.as_deref()).await } else { Vec::new() };
+    let seeds = if leaver.is_some() { seeds(api.trust.as_deref()).await } else { Vec::new() };
     let leaver = leaver.filter(|node| seeds.iter().any(|(seed, _)| seed == node));
     let decide =
         |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| facts_of(order, map));
-    let map = door.control.amend_for(Some((by, &format!("{order:?}"))), decide).await?;
+    let map = api.control.amend_for(Some((by, &format!("{order:?}"))), decide).await?;
     Ok(Json(json!({"version": map.version()})))
 }
 

@@ -21,9 +21,9 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn describe(State(door): Shared) -> Json<Value> {
+async fn describe(State(api): Shared) -> Json<Value> {
     // The fixed routes are worth having even while no kernel can list the apps.
-    let known = door.catalog.latest().await.unwrap_or_default();
+    let known = api.catalog.latest().await.unwrap_or_default();
     Json(document(known.apps.iter().map(|app| &app.manifest)))
 }
 

@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::route::{Route, number, object};
-use super::{Door, Shared, cluster};
+use super::{ApiState, Shared, cluster};
 use crate::pulse::Rates;
 
 /// A little less than a console's pause, so that one alone never sees the same answer twice.
@@ -36,29 +36,29 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn overview(State(door): Shared) -> impl IntoResponse {
+async fn overview(State(api): Shared) -> impl IntoResponse {
     static SHELF: Mutex<Option<(Instant, Bytes)>> = Mutex::const_new(None);
     let mut shelf = SHELF.lock().await;
     let json = match &*shelf {
         Some((made, json)) if made.elapsed() < SHELF_LIFE => json.clone(),
         _ => {
-            let json = look(&door).await;
+            let json = look(&api).await;
             shelf.insert((Instant::now(), json)).1.clone()
         }
     };
     ([(header::CONTENT_TYPE, "application/json")], json)
 }
 
-async fn look(door: &Door) -> Bytes {
-    let survey = door.survey_all().await;
-    let mut all = cluster::describe_surveyed(&survey, &door.control.map());
+async fn look(api: &ApiState) -> Bytes {
+    let survey = api.survey_all().await;
+    let mut all = cluster::describe_surveyed(&survey, &api.control.map());
     for node in all["nodes"].as_array_mut().into_iter().flatten() {
         let reading = node["id"].as_u64().and_then(|id| survey.reading(NodeId(id)));
         node["rates"] = json!(reading.map(|reading| Rates::of([reading])));
     }
     all["rates"] = json!(Rates::of(survey.nodes().filter_map(|(node, _)| survey.reading(node))));
-    all["node"] = json!(door.me);
+    all["node"] = json!(api.me);
     all["time_ms"] = crank_trust::now_ms().into();
-    all["shared_store"] = door.settings.archiving.store.is_some().into();
+    all["shared_store"] = api.settings.archiving.store.is_some().into();
     all.to_string().into()
 }

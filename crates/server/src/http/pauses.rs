@@ -7,13 +7,13 @@ use crank_kernel::{Answer, Code, KernelId, Problem, Query, StreamPosition};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Door;
+use super::ApiState;
 use super::error::ApiError;
 
 const KERNELS_AT_ONCE: usize = 256;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
 
-impl Door {
+impl ApiState {
     /// How many kernels have a branch that the pause of this vat covers.
     pub(super) async fn paused_branches(
         &self,

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::directives::{Answered, as_json, at_batch, describe_invocation};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Door, Shared};
+use super::{ApiState, Shared};
 
 const USUAL_LENGTH: u16 = 20;
 const LENGTH_MAX: u16 = 1000;
@@ -56,7 +56,7 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn portray(
-    State(door): Shared,
+    State(api): Shared,
     actor: Result<Path<(String, String)>, PathRejection>,
     wanted: Result<extract::Query<Wanted>, QueryRejection>,
 ) -> Answered {
@@ -67,20 +67,19 @@ async fn portray(
     let most = most.unwrap_or(USUAL_LENGTH).min(LENGTH_MAX);
     let (actor, framing) = (ActorId { actor_type, id }, Framing { map: map.zip(Some(from)), most });
 
-    let kernel =
-        door.kernel_of(&actor, door.catalog.vats(&actor.actor_type, Instant::now()).await?);
+    let kernel = api.kernel_of(&actor, api.catalog.vats(&actor.actor_type, Instant::now()).await?);
     let is_one_map = framing.map.is_some();
-    let (portrait, batch) = ask(&door, kernel, &actor, framing).await?;
+    let (portrait, batch) = ask(&api, kernel, &actor, framing).await?;
     let status = match portrait.maps.iter().find(|page| page.map.name == ESCROW_STATUS) {
         page if !is_one_map && page.is_none_or(|page| !page.more) => page.cloned(),
         _ => {
             let framing = Framing { map: Some((ESCROW_STATUS.into(), Bytes::new())), most: 1 };
-            ask(&door, kernel, &actor, framing).await?.0.maps.pop()
+            ask(&api, kernel, &actor, framing).await?.0.maps.pop()
         }
     };
     let count = status.and_then(|page| Some(count_branches(&page.rows.first()?.1.1))).unwrap_or(0);
     let name = |id: &str| format!("{}/{id}", actor.actor_type);
-    let kernels = 0..count.min(door.settings.kernel.kernels);
+    let kernels = 0..count.min(api.settings.kernel.kernels);
     let branches: Vec<_> = kernels.map(|kernel| name(&branch_id(&actor.id, kernel))).collect();
     let branch_of = Some(home_id(&actor.id)).filter(|home| *home != actor.id).map(name);
     let timers = portrait.timers.iter().map(|(due, invocation)| {
@@ -98,12 +97,12 @@ async fn portray(
 }
 
 async fn ask(
-    door: &Door,
+    api: &ApiState,
     kernel: KernelId,
     actor: &ActorId,
     framing: Framing,
 ) -> Result<(Box<Portrait>, BatchIndex), ApiError> {
-    match door.ask(kernel, Query::Actor(actor.clone(), framing)).await? {
+    match api.ask(kernel, Query::Actor(actor.clone(), framing)).await? {
         (Answer::Actor(portrait), batch) => Ok((portrait, batch)),
         other => unreachable!("the answer to another question: {other:?}"),
     }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::error::ApiError;
 use super::route::{Route, text};
-use super::{Door, Phase, Shared};
+use super::{ApiState, Phase, Shared};
 use crate::metrics::Scrape;
 
 const LOOK_SPACING: Duration = Duration::from_millis(2);
@@ -44,21 +44,21 @@ async fn health(version: Version) -> impl IntoResponse {
 
 /// Every replica here serves, and knows its leader. Clients do not need the control kernel's, nor one
 /// that is only on its way in or out.
-async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
-    probe(&door, obstacle).await
+async fn readiness(State(api): Shared) -> Result<&'static str, ApiError> {
+    probe(&api, obstacle).await
 }
 
 /// The trouble of one kernel does not count here. It shows on all of that kernel's nodes at once, and
 /// they still serve the other kernels.
-async fn traffic_readiness(State(door): Shared) -> Result<&'static str, ApiError> {
-    probe(&door, traffic_obstacle).await
+async fn traffic_readiness(State(api): Shared) -> Result<&'static str, ApiError> {
+    probe(&api, traffic_obstacle).await
 }
 
 async fn probe(
-    door: &Door,
-    obstacle: fn(&Door, &[ReplicaStatus]) -> Option<String>,
+    api: &ApiState,
+    obstacle: fn(&ApiState, &[ReplicaStatus]) -> Option<String>,
 ) -> Result<&'static str, ApiError> {
-    if *door.phase.borrow() != Phase::Open {
+    if *api.phase.borrow() != Phase::Open {
         return Err(ApiError::unavailable("this node is stopping; use another"));
     }
     // Anyone may ask, so all who wait share one look: the node's thread is not a stranger's to keep busy.
@@ -66,24 +66,23 @@ async fn probe(
     let (came, mut last) = (Instant::now(), LAST.lock().await);
     if last.as_ref().is_none_or(|(began, _)| *began < came) {
         sleep(LOOK_SPACING).await;
-        *last = Some((Instant::now(), door.inbox.status().await));
+        *last = Some((Instant::now(), api.inbox.status().await));
     }
-    match last.as_ref().and_then(|(_, replicas)| obstacle(door, replicas)) {
+    match last.as_ref().and_then(|(_, replicas)| obstacle(api, replicas)) {
         None => Ok("ready\n"),
-        Some(_) if door.trust.is_some() => Err(ApiError::unavailable("`crank status` says why")),
+        Some(_) if api.trust.is_some() => Err(ApiError::unavailable("`crank status` says why")),
         Some(obstacle) => Err(ApiError::unavailable(obstacle)),
     }
 }
 
-fn is_needed(door: &Door, replica: &ReplicaStatus) -> bool {
-    let map = door.control.map();
-    let stays =
-        |group: &Group| group.wanted.contains(&door.me) && !group.joining.contains(&door.me);
+fn is_needed(api: &ApiState, replica: &ReplicaStatus) -> bool {
+    let map = api.control.map();
+    let stays = |group: &Group| group.wanted.contains(&api.me) && !group.joining.contains(&api.me);
     replica.kernel != map.control() && map.group(replica.kernel).is_some_and(stays)
 }
 
-fn obstacle(door: &Door, replicas: &[ReplicaStatus]) -> Option<String> {
-    for replica in replicas.iter().filter(|replica| is_needed(door, replica)) {
+fn obstacle(api: &ApiState, replicas: &[ReplicaStatus]) -> Option<String> {
+    for replica in replicas.iter().filter(|replica| is_needed(api, replica)) {
         let why = match (replica.state, replica.leader) {
             (ReplicaState::Serving, Some(_)) => continue,
             (ReplicaState::Serving, None) => "it has no leader",
@@ -95,26 +94,26 @@ fn obstacle(door: &Door, replicas: &[ReplicaStatus]) -> Option<String> {
 }
 
 /// Trouble of this node's own: it is behind a leader, or it seems to be cut off from every one.
-fn traffic_obstacle(door: &Door, replicas: &[ReplicaStatus]) -> Option<String> {
+fn traffic_obstacle(api: &ApiState, replicas: &[ReplicaStatus]) -> Option<String> {
     let led =
         || replicas.iter().filter(|it| it.leader.is_some() && it.state != ReplicaState::Halted);
-    if let Some(behind) = led().find(|replica| !replica.answers && is_needed(door, replica)) {
+    if let Some(behind) = led().find(|replica| !replica.answers && is_needed(api, replica)) {
         return Some(format!("kernel {} is catching up on this node", behind.kernel));
     }
-    let is_cut_off = led().next().is_none() && replicas.iter().any(|it| is_needed(door, it));
+    let is_cut_off = led().next().is_none() && replicas.iter().any(|it| is_needed(api, it));
     is_cut_off.then(|| "no replica on this node has a leader".to_owned())
 }
 
-async fn metrics(State(door): Shared) -> impl IntoResponse {
-    let (replicas, tally) = tokio::join!(door.inbox.status(), door.inbox.tally());
+async fn metrics(State(api): Shared) -> impl IntoResponse {
+    let (replicas, tally) = tokio::join!(api.inbox.status(), api.inbox.tally());
     let scrape = Scrape {
-        me: door.me,
-        metrics: &door.metrics,
+        me: api.me,
+        metrics: &api.metrics,
         tally,
         replicas,
-        map: &door.control.map(),
-        trust: door.trust.as_deref(),
-        has_shared_store: door.custody.has_shared_store(),
+        map: &api.control.map(),
+        trust: api.trust.as_deref(),
+        has_shared_store: api.custody.has_shared_store(),
     };
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], scrape.render())
 }

@@ -17,7 +17,7 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use tokio::sync::Semaphore;
 
-use super::Door;
+use super::ApiState;
 use super::error::ApiError;
 use crate::cluster::desk::{self, NodeRoutes, Question, Relayed};
 
@@ -37,16 +37,16 @@ pub fn other_node(headers: &HeaderMap, me: NodeId) -> Result<Option<NodeId>, Api
 }
 
 /// Gets a path from another node. Only that node's own answer is ever a 404.
-pub async fn get(door: &Door, node: NodeId, path: String) -> Result<Response, ApiError> {
-    if door.control.map().node(node).is_none() {
+pub async fn get(api: &ApiState, node: NodeId, path: String) -> Result<Response, ApiError> {
+    if api.control.map().node(node).is_none() {
         return Err(ApiError::unavailable(format!("this node knows of no node {node}")));
     }
     let silent =
         || ApiError::unavailable(format!("node {node} did not answer; see whether it is up"));
     // A node that is down must not hold a turn for as long as a file may take.
-    door.peers.ask(node, Question::Deadline(PING_LIMIT), PING_LIMIT).await.ok_or_else(silent)?;
+    api.peers.ask(node, Question::Deadline(PING_LIMIT), PING_LIMIT).await.ok_or_else(silent)?;
     let _turn = RELAYS.acquire().await;
-    match door.peers.ask(node, Question::Get(path), ANSWER_LIMIT).await {
+    match api.peers.ask(node, Question::Get(path), ANSWER_LIMIT).await {
         Some(desk::Response::Relayed(Relayed { status, content_type, body })) => {
             let status = StatusCode::from_u16(status).map_err(|_| silent())?;
             Ok((status, [(header::CONTENT_TYPE, content_type)], body).into_response())
@@ -55,7 +55,7 @@ pub async fn get(door: &Door, node: NodeId, path: String) -> Result<Response, Ap
     }
 }
 
-impl NodeRoutes for Door {
+impl NodeRoutes for ApiState {
     fn get(self: Arc<Self>, path: String) -> BoxFuture<'static, Relayed> {
         Box::pin(async move {
             if let Some(relayed) = pack(answer(self, &path).await).await {
@@ -67,8 +67,8 @@ impl NodeRoutes for Door {
     }
 }
 
-async fn answer(door: Arc<Door>, path: &str) -> Response {
-    static UNGUARDED: LazyLock<Router<Arc<Door>>> = LazyLock::new(|| {
+async fn answer(api: Arc<ApiState>, path: &str) -> Response {
+    static UNGUARDED: LazyLock<Router<Arc<ApiState>>> = LazyLock::new(|| {
         let routes = super::routes().filter_map(|route| Some((route.path, route.for_peers?)));
         routes.fold(Router::new(), |router, (path, handler)| router.route(path, handler))
     });
@@ -76,7 +76,7 @@ async fn answer(door: Arc<Door>, path: &str) -> Response {
         return ApiError::bad_request("that is no path").into_response();
     };
     let Ok(response) =
-        TowerToHyperService::new(UNGUARDED.clone().with_state(door)).call(request).await;
+        TowerToHyperService::new(UNGUARDED.clone().with_state(api)).call(request).await;
     response
 }
 

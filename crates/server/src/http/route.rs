@@ -21,7 +21,7 @@ use super::guard::Visit;
 use super::identity::ClusterId;
 use super::parameters::KnownParameters;
 use super::trace_context::Span;
-use super::{Door, body, relay};
+use super::{ApiState, body, relay};
 
 /// Parameters of these names are numbers, in whichever path they stand.
 const NUMBERED: [&str; 3] = ["kernel", "node", "batch"];
@@ -34,9 +34,9 @@ pub struct Route {
     pub method: Method,
     pub path: &'static str,
     /// Makes the handler, once the route's parameters are all known.
-    handler: Box<dyn FnOnce(Checks) -> MethodRouter<Arc<Door>> + Send>,
+    handler: Box<dyn FnOnce(Checks) -> MethodRouter<Arc<ApiState>> + Send>,
     /// The handler without its guard, if other nodes may [`relay`] to it.
-    pub for_peers: Option<MethodRouter<Arc<Door>>>,
+    pub for_peers: Option<MethodRouter<Arc<ApiState>>>,
     /// Its operation object in OpenAPI.
     pub description: Value,
 }
@@ -48,14 +48,18 @@ struct Checks {
 }
 
 impl Route {
-    pub fn get<T: 'static>(path: &'static str, need: Need, by: impl Handler<T, Arc<Door>>) -> Self {
+    pub fn get<T: 'static>(
+        path: &'static str,
+        need: Need,
+        by: impl Handler<T, Arc<ApiState>>,
+    ) -> Self {
         Self::new(Method::GET, path, need, by)
     }
 
     pub fn post<T: 'static>(
         path: &'static str,
         need: Need,
-        by: impl Handler<T, Arc<Door>>,
+        by: impl Handler<T, Arc<ApiState>>,
     ) -> Self {
         Self::new(Method::POST, path, need, by)
     }
@@ -64,16 +68,16 @@ impl Route {
     pub fn of_node<T: 'static>(
         path: &'static str,
         need: Need,
-        handler: impl Handler<T, Arc<Door>>,
+        handler: impl Handler<T, Arc<ApiState>>,
     ) -> Self {
         let for_peers = Some(on(MethodFilter::GET, handler.clone()));
-        let here_or_there = move |State(door): State<Arc<Door>>, request: Request| async move {
-            match relay::other_node(request.headers(), door.me)? {
+        let here_or_there = move |State(api): State<Arc<ApiState>>, request: Request| async move {
+            match relay::other_node(request.headers(), api.me)? {
                 Some(node) => {
                     let path = request.uri().path().to_owned();
-                    relay::get(&door, node, path).await
+                    relay::get(&api, node, path).await
                 }
-                None => Ok::<_, ApiError>(handler.call(request, door).await),
+                None => Ok::<_, ApiError>(handler.call(request, api).await),
             }
         };
         let meaning = "The node that is meant, if not the one that is asked.";
@@ -89,12 +93,12 @@ impl Route {
         method: Method,
         path: &'static str,
         need: Need,
-        handler: impl Handler<T, Arc<Door>>,
+        handler: impl Handler<T, Arc<ApiState>>,
     ) -> Self {
         let filter = MethodFilter::try_from(method.clone()).expect("a common method");
         let handler = Box::new(move |checks| {
             let checks = Arc::new(checks);
-            on(filter, move |State(door), request| guard(door, request, (need, checks), handler))
+            on(filter, move |State(api), request| guard(api, request, (need, checks), handler))
         });
         let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
         let parameter = |name: &str| {
@@ -113,7 +117,11 @@ impl Route {
     }
 
     /// Has a router serve it.
-    pub fn add_to(self, router: Router<Arc<Door>>, cluster: &ClusterId) -> Router<Arc<Door>> {
+    pub fn add_to(
+        self,
+        router: Router<Arc<ApiState>>,
+        cluster: &ClusterId,
+    ) -> Router<Arc<ApiState>> {
         let checks = Checks { cluster: cluster.clone(), parameters: self.known_parameters() };
         router.route(self.path, (self.handler)(checks))
     }
@@ -192,21 +200,21 @@ impl Route {
 
 /// Runs a handler, if the guard admits its request.
 async fn guard<T: 'static>(
-    door: Arc<Door>,
+    api: Arc<ApiState>,
     mut request: Request,
     (need, checks): (Need, Arc<Checks>),
-    handler: impl Handler<T, Arc<Door>>,
+    handler: impl Handler<T, Arc<ApiState>>,
 ) -> Response {
     // Before the token, which another cluster would only call forged.
     if let Err(refusal) = checks.cluster.check(request.headers()) {
         return refusal.into_response();
     }
     if need != Need::Nothing {
-        door.guard.ready().await;
+        api.guard.ready().await;
     }
     let span = Span::begin(&request);
     let is_multiplexed = request.version() >= Version::HTTP_2;
-    let (places, watch) = match door.guard.admit(&request, need) {
+    let (places, watch) = match api.guard.admit(&request, need) {
         Ok(admitted) => admitted.map_or_else(Default::default, |(pass, places)| {
             let watch = Visit::of(&request).watch(&pass);
             request.extensions_mut().insert(pass);
@@ -217,7 +225,7 @@ async fn guard<T: 'static>(
     if let Err(refusal) = checks.parameters.check(request.uri()) {
         return refusal.into_response();
     }
-    let (answer, is_counted) = (handler.call(request, door), places.are_counted());
+    let (answer, is_counted) = (handler.call(request, api), places.are_counted());
     let answer = async { (answer.await, places) };
     // As a task, since hanging up must not free the places of a request that is still in the node's queues.
     let (mut response, places) = match is_counted {

@@ -28,7 +28,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::actors::{Action, Wish};
+use super::actors::{Action, ActorRequest};
 use super::answer::{Success, interpret, request_of, withheld, write_line};
 use super::body::{JSON_BYTES_MAX, chunk_holding};
 use super::error::ApiError;
@@ -36,7 +36,7 @@ use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
 use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
-use super::{Door, Pass, Shared};
+use super::{ApiState, Pass, Shared};
 use crate::absence::Arrival;
 use crate::runtime::inbox::{Errand, LineReply, ReplyTo};
 use crank_json::Argument;
@@ -81,7 +81,7 @@ struct Line<'a> {
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 struct Stream {
-    door: Arc<Door>,
+    api: Arc<ApiState>,
     pass: Pass,
     lines: Lines,
     /// When the last chunk was read.
@@ -114,7 +114,7 @@ pub fn routes() -> Vec<Route> {
 
 /// Starts a stream.
 async fn open(
-    State(door): Shared,
+    State(api): Shared,
     pass: Pass,
     Extension(visit): Extension<Arc<Visit>>,
     body: Body,
@@ -124,7 +124,7 @@ async fn open(
     let (reply_to, replies) = mpsc::unbounded_channel();
     let (chunks, mut written) = mpsc::channel(1);
     let stream = Stream {
-        door,
+        api,
         pass,
         lines: Lines::new(JSON_BYTES_MAX),
         came: Instant::now(),
@@ -150,12 +150,12 @@ impl Stream {
         mut replies: mpsc::UnboundedReceiver<LineReply>,
         chunks: mpsc::Sender<Result<Bytes, Infallible>>,
     ) {
-        let (door, pass, visit) =
-            (Arc::clone(&self.door), self.pass.clone(), Arc::clone(&self.visit));
+        let (api, pass, visit) =
+            (Arc::clone(&self.api), self.pass.clone(), Arc::clone(&self.visit));
         let mut closing = std::pin::pin!(async {
             tokio::select! {
-                () = door.closing() => {}
-                () = visit.gone_stale(&door.settings) => {}
+                () = api.closing() => {}
+                () = visit.gone_stale(&api.settings) => {}
                 _ = pass.lapsed() => sleep(LAPSE_NOTICE).await,
             }
         });
@@ -168,7 +168,7 @@ impl Stream {
             if !wants_more {
                 unread_since.get_or_insert_with(Instant::now);
             } else if let Some(since) = unread_since.take() {
-                visit.note_unread(since.elapsed(), &door.settings);
+                visit.note_unread(since.elapsed(), &api.settings);
             }
             tokio::select! {
                 // Finishing work comes before taking on more.
@@ -182,7 +182,7 @@ impl Stream {
                     self.unread.reserve(ready.len() * 256);
                     let now = Instant::now();
                     for LineReply { index, came, kernel, reply } in ready.drain(..) {
-                        door.metrics.reply(&reply, now - came);
+                        api.metrics.reply(&reply, now - came);
                         pass.allowance().charge_for_refusal(&reply);
                         self.answer(index, &interpret(kernel, reply));
                     }
@@ -220,8 +220,8 @@ impl Stream {
 
     /// Starts the next lines.
     async fn submit(&mut self) {
-        self.door.guard.ready().await;
-        let (known, mut errands) = (self.door.catalog.known(), Vec::new());
+        self.api.guard.ready().await;
+        let (known, mut errands) = (self.api.catalog.known(), Vec::new());
         let (has_lapsed, mut is_penalised) = (self.pass.check().is_err(), false);
         for _ in 0..STRIDE {
             let mut held = 0;
@@ -234,18 +234,18 @@ impl Stream {
                 held = cost;
                 parse(line)
             };
-            let Some(wish) = self.lines.next(admit) else { break };
+            let Some(request) = self.lines.next(admit) else { break };
             is_penalised |= held == 0;
             let index = self.next_index;
             self.next_index += 1;
             let routed = async {
-                let wish: Wish = wish?;
-                wish.check(&self.pass)?;
-                let vats = match known.vats(&wish.actor.actor_type) {
+                let request: ActorRequest = request?;
+                request.check(&self.pass)?;
+                let vats = match known.vats(&request.actor.actor_type) {
                     Some(vats) => vats,
-                    None => self.door.catalog.vats(&wish.actor.actor_type, self.came).await?,
+                    None => self.api.catalog.vats(&request.actor.actor_type, self.came).await?,
                 };
-                Ok((self.door.kernel_of(&wish.actor, vats), wish))
+                Ok((self.api.kernel_of(&request.actor, vats), request))
             };
             let routed = routed.await;
             match &routed {
@@ -254,11 +254,11 @@ impl Stream {
                 Err(_) => self.places.give_back(held),
             }
             match routed {
-                Ok((kernel, wish)) => errands.push(Errand {
+                Ok((kernel, request)) => errands.push(Errand {
                     kernel,
-                    operation: wish.into_operation(&self.pass),
+                    operation: request.into_operation(&self.pass),
                     arrival: self.arrival,
-                    patience: self.door.settings.request_timeout,
+                    patience: self.api.settings.request_timeout,
                     reply_to: ReplyTo::Line(self.reply_to.clone(), index, self.came),
                 }),
                 Err(error) => self.answer(index, &Err(error)),
@@ -276,7 +276,7 @@ impl Stream {
         }
         if !errands.is_empty() {
             self.unanswered += errands.len();
-            self.door.inbox.submit(errands).await;
+            self.api.inbox.submit(errands).await;
         }
         if is_penalised {
             sleep(PENALTY).await;
@@ -293,11 +293,11 @@ impl Stream {
             self.unread.truncate(start);
             status = write_line(&mut self.unread, index, &Err(withheld(request_of(answer))));
         }
-        self.door.metrics.answer(status);
+        self.api.metrics.answer(status);
     }
 }
 
-fn parse(line: Result<&[u8], TooLong>) -> Result<Wish, ApiError> {
+fn parse(line: Result<&[u8], TooLong>) -> Result<ActorRequest, ApiError> {
     let line = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
     let line: Line<'_> = serde_json::from_slice(line).map_err(|error| match line.contains(&0) {
         true => ApiError::bad_json(error).advising("bad_json", "a batch must be UTF-8, not UTF-16"),
@@ -312,5 +312,5 @@ fn parse(line: Result<&[u8], TooLong>) -> Result<Wish, ApiError> {
         _ => return Err(ApiError::bad_request("a line needs either `method` or `view`")),
     };
     let actor = ActorId { actor_type: line.actor_type, id: line.id };
-    Ok(Wish { actor, argument: line.args, action })
+    Ok(ActorRequest { actor, argument: line.args, action })
 }

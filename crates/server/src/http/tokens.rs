@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::error::ApiError;
 use super::guard::bearer;
 use super::route::{Route, list_of, number, object, text};
-use super::{Author, Door, Pass, Shared};
+use super::{ApiState, Author, Pass, Shared};
 use crate::cluster::trust::{Revoked, Trust};
 
 pub fn routes() -> Vec<Route> {
@@ -54,9 +54,9 @@ async fn describe_own(pass: Pass) -> Json<Value> {
     Json(pass.grant().map_or_else(nameless, Grant::describe))
 }
 
-async fn grant(State(door): Shared, head: HeaderMap, body: Body) -> Result<Json<Value>, ApiError> {
-    let terms = door.read_json(body).await?;
-    let trust = trust_of(&door)?;
+async fn grant(State(api): Shared, head: HeaderMap, body: Body) -> Result<Json<Value>, ApiError> {
+    let terms = api.read_json(body).await?;
+    let trust = trust_of(&api)?;
     let token = trust.grant(bearer(&head).unwrap_or_default(), terms).await?;
     let foreign = || ApiError::unavailable("a seed has the key of another authority");
     let mut answer = trust.secret.tokens().check(&token).ok_or_else(foreign)?.describe();
@@ -64,15 +64,15 @@ async fn grant(State(door): Shared, head: HeaderMap, body: Body) -> Result<Json<
     Ok(Json(answer))
 }
 
-async fn list(State(door): Shared) -> Json<Value> {
-    let map = door.control.map();
+async fn list(State(api): Shared) -> Json<Value> {
+    let map = api.control.map();
     let all = Revoked::all(&map).map(|(revoked, at_ms)| describe_revocation(&revoked, at_ms));
     Json(json!({"revocations": all.collect::<Value>()}))
 }
 
-async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
-    let revoked: Revoked = door.read_json(body).await?;
-    let trust = trust_of(&door)?;
+async fn revoke(State(api): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
+    let revoked: Revoked = api.read_json(body).await?;
+    let trust = trust_of(&api)?;
     if let Revoked::Principal(principal) = &revoked {
         crank_trust::check_principal(principal)
             .map_err(|why| ApiError::bad_request(why.to_string()))?;
@@ -81,17 +81,15 @@ async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Valu
     // By the latest map, and only once, since the question comes again after the fact was taken.
     let date_in = |map: &Map| *date.get_or_init(|| revoked.date(map, now_ms));
     let decide = |map: &Map| by.check().map(|()| Vec::from_iter(revoked.fact(map, date_in(map))));
-    let map = door.control.amend_for(Some((&by, &format!("Revoke({revoked:?})"))), decide).await?;
-    door.control.until_kept().await;
+    let map = api.control.amend_for(Some((&by, &format!("Revoke({revoked:?})"))), decide).await?;
+    api.control.until_kept().await;
     tracing::info!("{} revoked {revoked:?}", by.pass.principal());
     Ok(Json(describe_revocation(&revoked, revoked.time(&map).unwrap_or(now_ms))))
 }
 
-fn trust_of(door: &Door) -> Result<&Trust, ApiError> {
+fn trust_of(api: &ApiState) -> Result<&Trust, ApiError> {
     let detail = "this cluster lets everyone in; start its nodes with --join-secret";
-    door.trust
-        .as_deref()
-        .ok_or_else(|| ApiError::refused(StatusCode::CONFLICT, "no_tokens", detail))
+    api.trust.as_deref().ok_or_else(|| ApiError::refused(StatusCode::CONFLICT, "no_tokens", detail))
 }
 
 fn describe_revocation(revoked: &Revoked, at_ms: u64) -> Value {

@@ -2,7 +2,7 @@
 //!
 //! A request with a `traceparent` becomes one span of that trace. The response names the span, and a
 //! line in the log ties it to the request's id, from which `crank trace` finds every delivery. The
-//! context goes no further than the door: it is in no batch, so it cannot bear on a hash.
+//! context goes no further than this node: it is in no batch, so it cannot bear on a hash.
 
 use std::num::NonZeroU64;
 use std::time::Instant;

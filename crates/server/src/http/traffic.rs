@@ -37,13 +37,13 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn traffic(
-    State(door): Shared,
+    State(api): Shared,
     kernel: InKernel,
     length: Result<extract::Query<Length>, QueryRejection>,
 ) -> Answered {
-    let kernel = door.kernel_numbered(kernel?.0)?;
+    let kernel = api.kernel_numbered(kernel?.0)?;
     let most = length?.most.unwrap_or(USUAL_LENGTH).min(LENGTH_MAX);
-    let (answer, batch) = door.ask(kernel, Query::Traffic { most }).await?;
+    let (answer, batch) = api.ask(kernel, Query::Traffic { most }).await?;
     let Answer::Traffic(Traffic { since, until, fuel, vats, lanes, streams }) = answer else {
         unreachable!("the answer to another question: {answer:?}")
     };

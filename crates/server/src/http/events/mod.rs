@@ -32,14 +32,14 @@ use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
 use super::guard::{Places, weight};
 use super::route::{Route, number, text};
-use super::{Door, Pass, Shared};
+use super::{ApiState, Pass, Shared};
 
 const EVENT_STREAM: &str = "text/event-stream";
 /// The longest silence, so that clients and proxies can tell a quiet kernel from a dead node.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
-struct Wish {
+struct ActorRequest {
     kernel: Option<u32>,
     after: Option<String>,
     #[serde(rename = "type")]
@@ -50,10 +50,10 @@ struct Wish {
 }
 
 struct Listener {
-    door: Arc<Door>,
+    api: Arc<ApiState>,
     pass: Pass,
     kernel: KernelId,
-    wish: Wish,
+    request: ActorRequest,
     /// How far it has read, and how far the client knows that it has.
     cursor: Cursor,
     told: Option<Cursor>,
@@ -83,13 +83,13 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn open(
-    State(door): Shared,
+    State(api): Shared,
     pass: Pass,
     headers: HeaderMap,
-    wish: Result<Query<Wish>, QueryRejection>,
+    request: Result<Query<ActorRequest>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let Query(wish) = wish?;
-    let kernel = door.kernel_numbered(wish.kernel.ok_or_else(|| {
+    let Query(request) = request?;
+    let kernel = api.kernel_numbered(request.kernel.ok_or_else(|| {
         ApiError::bad_request(
             "each kernel has its own events, so add `kernel=K`: /v1/route/{type}/{id} names an \
              actor's, and `crank events` hears them all",
@@ -97,7 +97,7 @@ async fn open(
     })?)?;
     // A browser that reconnects repeats its first URL, and says in this header how far it has got since.
     let resumed = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
-    let since = match resumed.as_deref().filter(|id| !id.is_empty()).or(wish.after.as_deref()) {
+    let since = match resumed.as_deref().filter(|id| !id.is_empty()).or(request.after.as_deref()) {
         None | Some("") => Since::Oldest,
         Some("now") => Since::Now,
         Some(cursor) => Since::After(cursor.parse().map_err(|_| {
@@ -106,7 +106,7 @@ async fn open(
     };
     let mut places = Places::default();
     pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
-    let first = Page::read(&door, kernel, since, Freshness::Linearizable).await?;
+    let first = Page::read(&api, kernel, since, Freshness::Linearizable).await?;
 
     let (out, mut chunks) = mpsc::channel(1);
     let told = match since {
@@ -116,7 +116,7 @@ async fn open(
     };
     let (cursor, last_sent) = (first.after, Instant::now());
     let listener =
-        Listener { door, pass, kernel, wish, cursor, told, out, last_sent, _places: places };
+        Listener { api, pass, kernel, request, cursor, told, out, last_sent, _places: places };
     // The last frame waits in the body for as long as the client takes, and holds nothing else.
     let last = stream::once(tokio::spawn(listener.run(first)));
     let chunks = stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok).chain(last);
@@ -128,22 +128,22 @@ async fn open(
 impl Listener {
     /// Gives the last frame, which says why there are no more.
     async fn run(mut self, first: Page) -> Bytes {
-        let (door, pass, out) = (Arc::clone(&self.door), self.pass.clone(), self.out.clone());
+        let (api, pass, out) = (Arc::clone(&self.api), self.pass.clone(), self.out.clone());
         let problem = tokio::select! {
             ended = self.relay(first) => ended.err(),
             () = out.closed() => None,
-            () = door.closing() => Some(ApiError::unavailable("this node is stopping; use another")),
+            () = api.closing() => Some(ApiError::unavailable("this node is stopping; use another")),
             lapse = pass.lapsed() => Some(lapse),
         };
         problem.map_or(frame::END, |problem| frame::problem(&problem))
     }
 
     async fn relay(&mut self, first: Page) -> Result<(), ApiError> {
-        let (door, kernel) = (Arc::clone(&self.door), self.kernel);
+        let (api, kernel) = (Arc::clone(&self.api), self.kernel);
         self.mark_progress().await;
         self.pass_on(&first.frames).await?;
         let mut tail = Tail::none();
-        while self.wish.follow != Some(false) || self.cursor.number < first.end.number {
+        while self.request.follow != Some(false) || self.cursor.number < first.end.number {
             let frames = match timeout_at(self.last_sent + SILENCE_MAX, tail.after(self.cursor))
                 .await
             {
@@ -151,9 +151,9 @@ impl Listener {
                 Ok(None) => {
                     // Not from this node's own replica: one that is cut off would say for ever that there is no news.
                     let (since, freshness) = (Since::After(self.cursor), Freshness::Linearizable);
-                    let page = Page::read(&door, kernel, since, freshness).await?;
+                    let page = Page::read(&api, kernel, since, freshness).await?;
                     if page.is_level() {
-                        tail = Tails::join(&door, kernel, &page);
+                        tail = Tails::join(&api, kernel, &page);
                     }
                     page.frames
                 }
@@ -169,7 +169,7 @@ impl Listener {
     }
 
     async fn pass_on(&mut self, frames: &[Arc<Frame>]) -> Result<(), ApiError> {
-        self.door.guard.ready().await;
+        self.api.guard.ready().await;
         self.pass.check()?;
         let mut chunk = Vec::new();
         for frame in frames {
@@ -189,7 +189,7 @@ impl Listener {
     fn wants(&self, Frame { actor, topic, .. }: &Frame) -> bool {
         let fits =
             |wanted: &Option<String>, is| wanted.as_deref().is_none_or(|wanted| wanted == is);
-        let Wish { actor_type, id, topic: wanted_topic, .. } = &self.wish;
+        let ActorRequest { actor_type, id, topic: wanted_topic, .. } = &self.request;
         fits(actor_type, &*actor.actor_type)
             && fits(id, &*actor.id)
             && fits(wanted_topic, topic)

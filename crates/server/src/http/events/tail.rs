@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::frame::Frame;
-use crate::http::Door;
+use crate::http::ApiState;
 use crate::http::answer::turned_away;
 use crate::http::error::ApiError;
 
@@ -46,13 +46,13 @@ struct Recent {
 
 impl Page {
     pub async fn read(
-        door: &Door,
+        api: &ApiState,
         kernel: KernelId,
         since: Since,
         freshness: Freshness,
     ) -> Result<Self, ApiError> {
         let read = Operation::Read(Query::Events(since), freshness);
-        match door.inbox.perform(kernel, read, door.settings.request_timeout).await {
+        match api.inbox.perform(kernel, read, api.settings.request_timeout).await {
             Reply::Read(Answer::Events(page), batch) => {
                 let frames = page.events.into_iter().map(|it| Arc::new(Frame::new(kernel, it)));
                 Ok(Self { after: page.after, frames: frames.collect(), end: page.end, batch })
@@ -73,22 +73,27 @@ impl Page {
 
 impl Tails {
     /// The kernel's tail. If there is none, one starts where this page ends.
-    pub fn join(door: &Arc<Door>, kernel: KernelId, page: &Page) -> Tail {
-        let mut tails = door.tails.0.lock();
+    pub fn join(api: &Arc<ApiState>, kernel: KernelId, page: &Page) -> Tail {
+        let mut tails = api.tails.0.lock();
         let recent = tails.entry(kernel).or_insert_with(|| {
             let (after, frames) = (page.reach(), VecDeque::new());
-            tokio::spawn(Self::follow(Arc::clone(door), kernel, after, page.batch));
+            tokio::spawn(Self::follow(Arc::clone(api), kernel, after, page.batch));
             watch::Sender::new(Recent { after, frames, bytes: 0 })
         });
         Tail(Some(recent.subscribe()))
     }
 
-    async fn follow(door: Arc<Door>, kernel: KernelId, mut cursor: Cursor, mut batch: BatchIndex) {
+    async fn follow(
+        api: Arc<ApiState>,
+        kernel: KernelId,
+        mut cursor: Cursor,
+        mut batch: BatchIndex,
+    ) {
         let mut freshness = Freshness::News(batch);
         loop {
-            let page = Page::read(&door, kernel, Since::After(cursor), freshness).await;
+            let page = Page::read(&api, kernel, Since::After(cursor), freshness).await;
             let is_level = {
-                let mut tails = door.tails.0.lock();
+                let mut tails = api.tails.0.lock();
                 let Some(page) = page.ok().filter(|_| !tails[&kernel].is_closed()) else {
                     return drop(tails.remove(&kernel));
                 };
