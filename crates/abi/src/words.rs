@@ -39,6 +39,7 @@ macro_rules! words {
 
 words! {
     u64: [u8; 8], u64::to_le_bytes, u64::from_le_bytes;
+    [u8; 8]: Self, std::convert::identity, std::convert::identity;
     [u8; 16]: Self, std::convert::identity, std::convert::identity;
     [u8; 32]: Self, std::convert::identity, std::convert::identity;
 }

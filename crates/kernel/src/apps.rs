@@ -247,7 +247,7 @@ impl Apps {
     pub fn active(&self) -> Vec<App> {
         let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
         let app = |Kept { program, .. }: &Kept| {
-            let manifest = program.manifest.clone();
+            let manifest = Manifest::clone(&program.manifest);
             let has_more = |other: &&Manifest| {
                 other.name == manifest.name
                     && other.types.iter().any(|it| manifest.actor_type(&it.name).is_none())
@@ -262,7 +262,7 @@ impl Apps {
 
     /// Those of the released modules that are kept, with each app's latest first.
     pub fn manifests(&self) -> impl DoubleEndedIterator<Item = &Manifest> {
-        self.kept.iter().filter(|kept| kept.career.release > 0).map(|kept| &kept.program.manifest)
+        self.kept.iter().filter(|kept| kept.career.release > 0).map(|kept| &*kept.program.manifest)
     }
 
     /// App by app, with the latest release first.

@@ -316,6 +316,15 @@ impl Queue {
         }
     }
 
+    /// Whether a message for this lane could be delivered in the turn under way, and be ahead of nothing in its vat but
+    /// other lanes of the vat whose turn that is.
+    #[inline]
+    pub fn would_overtake_nobody(&self, lane: Lane) -> bool {
+        let Some(&vat) = self.vat_places.get(&lane.to) else { return self.gets_turns(lane.to) };
+        self.rotation.front().is_some_and(|(_, front)| front == vat)
+            && self.place_of(vat, lane).is_none()
+    }
+
     fn gets_turns(&self, vat: VatId) -> bool {
         !self.is_suspended(vat) && !self.rests.contains(vat)
     }

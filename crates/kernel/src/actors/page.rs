@@ -116,12 +116,19 @@ impl<'a> Page<'a> {
     pub fn get(self, sought: Sought<'_>, hash: u16) -> Option<usize> {
         // The root comes first, if it is there.
         let table = if sought.kind == 0 { self.table.get(..1)? } else { self.table };
-        for (at, item) in table.iter().enumerate() {
-            if item[2..] == hash.to_le_bytes() && sought.is(self.entry(at).path) {
+        let matches =
+            |item: &[u8; TABLE_ITEM_BYTES]| u32::from_le_bytes(*item) >> 16 == u32::from(hash);
+        // A test of eight at once, without a branch for each, is a few vector instructions.
+        let misses = |eight: &&[_; 8]| !eight.iter().fold(false, |any, item| any | matches(item));
+        let mut at = 0;
+        loop {
+            at += 8 * table[at..].as_chunks().0.iter().take_while(misses).count();
+            at += table[at..].iter().position(matches)?;
+            if sought.is(self.entry(at).path) {
                 return Some(at);
             }
+            at += 1;
         }
-        None
     }
 
     /// Where a path is, or else where it would go.
@@ -231,6 +238,16 @@ pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Optio
     if let Some(entry) = entry {
         entry.write(&mut page[new_entries_at + start..][..bytes]);
     }
+}
+
+/// Replaces a value by one of the same length.
+#[inline]
+pub(super) fn overwrite(page: &mut [u8], at: usize, Value { checksum, bytes }: Value<'_>) {
+    let old = Page::open(page);
+    let entries_at = page.len() - old.entries.len();
+    let (start, end) = (entries_at + old.start(at), entries_at + number(&old.table[at]));
+    page[start + 2..start + ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    page[end - bytes.len()..end].copy_from_slice(bytes);
 }
 
 /// Takes the upper half, by size, out of a page of two entries or more.

@@ -3,6 +3,7 @@
 use crank_abi::{Address, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::collections::encoding::append;
 use crate::collections::name::Name;
 
 /// An actor's slot, which tells whose records must move with it; its type after its length; its id.
@@ -62,8 +63,12 @@ impl ActorName {
 
 impl RowName {
     pub fn new(map: &str, key: &[u8]) -> Self {
+        Self::of(map.as_bytes(), key)
+    }
+
+    fn of(map: &[u8], key: &[u8]) -> Self {
         let length = u8::try_from(map.len()).expect("names are checked before they are used");
-        Self(Name::of([&[length], map.as_bytes(), key]))
+        Self(Name::of([&[length], map, key]))
     }
 
     /// The first name after all of a map's rows.
@@ -109,6 +114,27 @@ impl<'a> Sought<'a> {
 
     pub fn row(map: &'a [u8], key: &'a [u8]) -> Self {
         Self { kind: 1, map, key }
+    }
+
+    /// Appends what its [`Place`] encodes to.
+    #[inline(always)]
+    pub fn spell(self, bytes: &mut Vec<u8>) {
+        match self.kind {
+            0 => bytes.push(0),
+            1 => {
+                append(bytes, &(1_u8, 1 + self.map.len() + self.key.len(), self.map.len() as u8));
+                bytes.extend_from_slice(self.map);
+                bytes.extend_from_slice(self.key);
+            }
+            _ => append(bytes, &self.place()),
+        }
+    }
+
+    pub fn place(self) -> Place {
+        match self.kind {
+            1 => Place::Row(RowName::of(self.map, self.key)),
+            kind => Path { kind, name: self.key }.place(),
+        }
     }
 
     #[inline(always)]

@@ -88,6 +88,7 @@ impl Crank<'_> {
         let new = timers + fetches.sum::<u64>();
         let grows = new > 0 || image.is_some_and(|image| task.grows_to(image, effects));
         let may_leave_letters = timers > 0 || effects.has_fallible_send;
+        let grows = grows && !self.state.holds_little(new);
         let own = image.filter(|_| grows).map_or(0, |image| task.weight_with(image, effects));
 
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();

@@ -18,6 +18,7 @@ use std::hash::Hash;
 
 use crank_abi::{Envelope, Failure, FailureKind};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::admission::jams::Trail;
@@ -37,6 +38,11 @@ const PRINCIPALS_PART: u64 = 4;
 const METHODS_PART: u64 = 16;
 const ACTORS_PART: u64 = 32;
 
+/// No limit on a request or a principal is lower than this, while the kernel holds less.
+const LITTLE_BYTES: u64 = *REQUEST_BYTES.start();
+const _: () = assert!(LITTLE_BYTES <= (HELD_BYTES_MAX - LITTLE_BYTES) / REQUEST_SHARE);
+const _: () = assert!(LITTLE_BYTES <= ADMITTED_BYTES_MAX / 2);
+
 /// The request that has caused something. What the kernel does of its own accord has the default.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Origin {
@@ -53,6 +59,7 @@ pub(crate) struct Origin {
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
+#[serde(from = "ByteArray<12>", into = "ByteArray<12>")]
 pub(crate) struct Account {
     pub principal: [u8; 4],
     method: [u8; 2],
@@ -96,6 +103,27 @@ impl Account {
 
     pub fn calls(self) -> Calls {
         (self.principal, self.method)
+    }
+}
+
+impl From<Account> for ByteArray<12> {
+    #[inline]
+    fn from(account: Account) -> Self {
+        let Account {
+            principal: [a, b, c, d],
+            method: [e, f],
+            actor: [g, h],
+            request: [i, j, k, l],
+        } = account;
+        Self::new([a, b, c, d, e, f, g, h, i, j, k, l])
+    }
+}
+
+impl From<ByteArray<12>> for Account {
+    #[inline]
+    fn from(bytes: ByteArray<12>) -> Self {
+        let [a, b, c, d, e, f, g, h, i, j, k, l] = bytes.into_array();
+        Self { principal: [a, b, c, d], method: [e, f], actor: [g, h], request: [i, j, k, l] }
     }
 }
 
@@ -166,7 +194,7 @@ impl Usage {
         (*total, sorted(principals), sorted(methods), sorted(actors), sorted(requests))
     }
 
-    fn change(&mut self, account: Account, bytes: i64) {
+    pub fn change(&mut self, account: Account, bytes: i64) {
         self.total = self.total.strict_add_signed(bytes);
         change(&mut self.principals, account.principal, bytes);
         change(&mut self.methods, account.calls(), bytes);
@@ -300,6 +328,20 @@ impl Held {
 }
 
 impl State {
+    /// Whether the kernel holds so little that nobody can be at a limit, even with so much more. It usually does, and
+    /// nothing need then be known of who holds what.
+    #[inline]
+    pub fn holds_little(&self, more: u64) -> bool {
+        let others = [self.alarms.usage(), self.fetches.usage(), self.incidents.usage()];
+        self.tasks.bytes() + others.map(Usage::total).iter().sum::<u64>() + more < LITTLE_BYTES
+    }
+
+    /// Why a new request that would leave work behind must be refused, if it must.
+    #[inline]
+    pub fn refusal_for_tasks(&self, origin: Origin) -> Option<Problem> {
+        if self.holds_little(0) { None } else { self.held_for(origin).refusal() }
+    }
+
     pub fn held_for(&self, Origin { account, .. }: Origin) -> Held {
         let mut held = Held::default();
         for usage in

@@ -51,6 +51,8 @@ pub(crate) const CONVERSION_FUEL: u64 = 4 * CRANK_FUEL;
 pub const BATCH_FUEL: u64 = 8_000_000;
 /// What a vat or a lane may spend before the next one's turn: a few ordinary deliveries.
 pub const TURN_FUEL: u64 = 100_000;
+/// A turn that has spent this much makes no further [direct delivery](crate::queue::mail).
+pub(crate) const DIRECT_FUEL: u64 = 2 * TURN_FUEL;
 /// A crank that costs more than this, and more than its batch's budget, makes its vat rest.
 pub(crate) const COSTLY_FUEL: u64 = 8_000_000;
 /// For a rest, a batch with nothing to do counts as so many. The longest crank is then followed by a few of them,

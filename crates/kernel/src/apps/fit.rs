@@ -34,7 +34,7 @@ impl Apps {
             return Err(refusal(heading.into(), &found));
         }
         for kept in self.of_app(&new.name).filter(|kept| kept.career.release > 0) {
-            let old = &kept.program.manifest;
+            let old = &*kept.program.manifest;
             for was in &old.types {
                 let is = new.actor_type(&was.name);
                 is.inspect(|is| compare_state(was, is, &mut found));

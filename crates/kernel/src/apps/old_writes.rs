@@ -33,12 +33,12 @@ pub(crate) fn check_old_writes(
     let mut changes = BTreeMap::new();
     let mut is_destroyed = false;
     for write in lens.state.actors.written().filter(|it| !matches!(it.place, Place::Timer(_))) {
-        is_destroyed |= *write.place == Place::Root && write.after.is_none();
-        if let Some((_, after)) = changes.get_mut(write.place) {
+        is_destroyed |= write.place == Place::Root && write.after.is_none();
+        if let Some((_, after)) = changes.get_mut(&write.place) {
             *after = write.after;
         } else if let Some(before) = write.before {
             let stored = unmark(before.read()?);
-            let (map, actor_type) = (map_of(write.place), lens.actor.actor_type);
+            let (map, actor_type) = (map_of(&write.place), lens.actor.actor_type);
             // `check_new_map` has judged the rows of any other map.
             if stored.0 > lens.own_shape(map)
                 && map.is_none_or(|map| lens.program.has_map(actor_type, map))
@@ -50,7 +50,7 @@ pub(crate) fn check_old_writes(
 
     let mut check = Check { lens, fuel, allows_removal: BTreeMap::new() };
     let mut merged = Vec::new();
-    for (place, (stored, after)) in changes {
+    for (place, &(stored, after)) in &changes {
         // What is written after a `destroy` belongs to a new actor, which inherits nothing.
         match after.filter(|_| !is_destroyed) {
             Some(after) => {

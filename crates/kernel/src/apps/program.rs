@@ -1,6 +1,7 @@
 //! A module that is ready to run, and what it says of itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use crank_abi::{Access, ActorType, Manifest, Method, VERSION, split_version};
 use crank_sandbox::{LoadError, Module, Sandbox};
@@ -15,7 +16,7 @@ use crate::{Fault, Hash, NAME_BYTES_MAX};
 pub(crate) struct Program {
     pub hash: Hash,
     pub module: Module,
-    pub manifest: Manifest,
+    pub manifest: Arc<Manifest>,
     pub manifest_bytes: usize,
     has_migrations: bool,
 }
@@ -36,7 +37,9 @@ impl Program {
             .and_then(check_names);
         Ok(manifest.map(|manifest| {
             let has_migrations = manifest.types.iter().any(|it| !it.migrations.is_empty());
-            Self { hash: Hash::of(wasm), module, manifest, manifest_bytes, has_migrations }
+            let hash = Hash::of(wasm);
+            let manifest = share(hash, manifest);
+            Self { hash, module, manifest, manifest_bytes, has_migrations }
         }))
     }
 
@@ -84,6 +87,19 @@ pub(super) fn places(actor_type: &ActorType) -> impl Iterator<Item = (Option<&st
     [(None, &*actor_type.state_schema)].into_iter().chain(maps).map(|(map, latest)| {
         let migrations = actor_type.migrations.iter().filter(|it| it.map.as_deref() == map);
         (map, migrations.map(|it| &*it.before_schema).chain([latest]).collect())
+    })
+}
+
+/// Gives all kernels of a process one copy of a module's manifest. Every crank reads it, and a node takes turns among many
+/// kernels, so a copy for each would always be out of the cache.
+fn share(module: Hash, manifest: Manifest) -> Arc<Manifest> {
+    static SHARED: Mutex<BTreeMap<Hash, Weak<Manifest>>> = Mutex::new(BTreeMap::new());
+    let mut shared = SHARED.lock().unwrap_or_else(PoisonError::into_inner);
+    shared.retain(|_, it| it.strong_count() > 0);
+    shared.get(&module).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let manifest = Arc::new(manifest);
+        shared.insert(module, Arc::downgrade(&manifest));
+        manifest
     })
 }
 

@@ -97,15 +97,8 @@ impl Crank<'_> {
         self.observe(|trace| trace.failure = Some(failure.clone()));
         let (vat, time) = (self.state.apps.name_vat(self.vat, Some(actor)), self.state.head.time);
         let note = failure.message.clone();
-        self.state.mail.pause(Pause {
-            vat,
-            time,
-            principal: None,
-            note,
-            branches: 0,
-            is_inherited: false,
-        });
-        self.is_held_back = true;
+        let pause = Pause { vat, time, principal: None, note, branches: 0, is_inherited: false };
+        self.held_back = Some(Box::new(pause));
     }
 }
 

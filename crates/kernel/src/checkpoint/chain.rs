@@ -49,6 +49,11 @@ impl Chain {
         append(&mut self.0, value);
     }
 
+    /// Adds pieces that are spelt already, each after its link.
+    pub fn add_steps(&mut self, steps: &[u8]) {
+        self.0.extend_from_slice(steps);
+    }
+
     /// Fetches the room that the next crank will write to. A transcript outlives its batch, so it is cold.
     pub fn prefetch(&mut self) {
         let room = self.0.spare_capacity_mut();

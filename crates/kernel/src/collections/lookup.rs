@@ -109,6 +109,12 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
     }
 }
 
+impl<K: Hash + Eq, V> Default for Lookup<K, V> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<K: Hash + Eq, V> FromIterator<(K, V)> for Lookup<K, V> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
         let mut lookup = Self::new();

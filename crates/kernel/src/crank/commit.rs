@@ -78,7 +78,7 @@ impl Crank<'_> {
                       try again shortly";
         let jammed = || is_suspect.then(|| Problem::new(Code::Overloaded, detail));
         leaves_work
-            .then(|| self.state.held_for(task.origin).refusal().or_else(messages).or_else(jammed))?
+            .then(|| self.state.refusal_for_tasks(task.origin).or_else(messages).or_else(jammed))?
     }
 
     /// Whether the run that has just ended would feed something that is over its limit.
@@ -216,11 +216,9 @@ impl Crank<'_> {
         {
             self.state.diverge = None;
         }
-        for (position, written) in self.state.actors.written().enumerate() {
-            // A crank writes to one actor only.
-            let actor = (position == 0).then_some(written.actor);
-            self.work.chain.add(Link::Write, &(actor, &written.place, &written.after));
-            if let Some(trace) = &mut self.trace {
+        self.work.chain.add_steps(self.state.actors.steps());
+        if let Some(trace) = &mut self.trace {
+            for written in self.state.actors.written() {
                 trace.writes.extend(Write::of(&written)?);
             }
         }

@@ -1,5 +1,6 @@
 //! The waiting tasks, and how many of them each module has.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use crank_abi::VatId;
 
 use crate::actors::ActorName;
-use crate::admission::usage::{Account, Usage};
+use crate::admission::usage::{Account, Origin, Usage};
 use crate::api::id::TaskId;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::table::HashedTable;
@@ -16,12 +17,19 @@ use crate::crank::task::{Phase, Task};
 use crate::queue::message::{Body, Message, Waiter};
 use crate::{Fault, Hash};
 
+/// A few dozen tasks.
+const UNCOUNTED_BYTES: u64 = 64 << 10;
+
 pub(crate) struct Tasks {
     table: HashedTable<TaskId, Arc<Task>>,
     write_counters: WriteCounters,
     /// Derived. There are seldom more than two.
     counts: Vec<(Hash, u64)>,
-    usage: Usage,
+    /// Derived: the sum of their weights.
+    bytes: u64,
+    /// Derived: the same by account. Only a kernel that holds much asks for it, so it is worked out when that first happens,
+    /// and kept up until little is left.
+    usage: OnceCell<Box<Usage>>,
     /// Derived. By vat, those that [wait for an escrow](Task::awaits_escrow).
     undecided: BTreeMap<VatId, u64>,
 }
@@ -29,13 +37,14 @@ pub(crate) struct Tasks {
 impl Tasks {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = HashedTable::<TaskId, Arc<Task>>::restore(Section::Tasks, saved)?;
-        let (mut counts, mut usage, mut undecided) = (Vec::new(), Usage::new(), BTreeMap::new());
+        let (mut counts, mut bytes, mut undecided) = (Vec::new(), 0, BTreeMap::new());
         for (_, task) in table.sorted() {
             count(&mut counts, task, 1);
             count_undecided(&mut undecided, task, 1);
-            usage.add(task.origin, task.weight());
+            bytes += task.weight();
         }
-        Ok(Self { table, write_counters: WriteCounters::restore(saved)?, counts, usage, undecided })
+        let (write_counters, usage) = (WriteCounters::restore(saved)?, OnceCell::new());
+        Ok(Self { table, write_counters, counts, bytes, usage, undecided })
     }
 
     pub fn insert(&mut self, mut task: Arc<Task>) {
@@ -44,7 +53,7 @@ impl Tasks {
         }
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
-        self.usage.add(task.origin, task.weight());
+        self.weigh(task.origin, task.weight().cast_signed());
         let earlier = self.table.insert(&{ task.id }, task);
         assert!(earlier.is_none(), "a task is out of the table while it runs");
     }
@@ -57,7 +66,7 @@ impl Tasks {
         }
         count(&mut self.counts, &task, -1);
         count_undecided(&mut self.undecided, &task, -1);
-        self.usage.remove(task.origin, task.weight());
+        self.weigh(task.origin, -task.weight().cast_signed());
         Some(task)
     }
 
@@ -69,8 +78,31 @@ impl Tasks {
         &mut self.write_counters
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn usage(&self) -> &Usage {
-        &self.usage
+        self.usage.get_or_init(|| {
+            let mut usage = Box::new(Usage::new());
+            self.table.values().for_each(|task| usage.add(task.origin, task.weight()));
+            usage
+        })
+    }
+
+    /// Stops counting by account, if there is so little that to begin again is cheap.
+    pub fn end_batch(&mut self) {
+        if self.bytes < UNCOUNTED_BYTES {
+            self.usage.take();
+        }
+    }
+
+    #[inline]
+    fn weigh(&mut self, origin: Origin, bytes: i64) {
+        self.bytes = self.bytes.strict_add_signed(bytes);
+        if let Some(usage) = self.usage.get_mut() {
+            usage.change(origin.account, bytes);
+        }
     }
 
     /// The request for which a message would run a handler, or the default. Damage is reported by its delivery.
@@ -138,10 +170,10 @@ impl Part for Tasks {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, write_counters, counts, usage, undecided } = self;
+        let Self { table, write_counters, counts, bytes, usage: _, undecided } = self;
         table.list(listing);
         write_counters.list(listing);
-        listing.unsaved("Tasks::usage", || usage.describe());
+        listing.unsaved("Tasks::usage", || (bytes, self.usage().describe()));
         listing.unsaved("Tasks::undecided", || undecided);
         listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));
     }

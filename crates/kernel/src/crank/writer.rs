@@ -5,7 +5,7 @@ use crank_abi::{
     Address, Ask, CallId, Caller, Envelope, FETCH_BYTES_MAX, Location, TimerId, home_id,
 };
 
-use crate::actors::{ActorName, Place, RowName};
+use crate::actors::{ActorName, Place};
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::apps::Program;
 use crate::apps::old_writes::{check_new_map, check_old_writes, has_newer_root};
@@ -62,7 +62,7 @@ impl Answers for Writer<'_, '_> {
                 check_row(map, key)?;
                 match value {
                     Some(value) => self.store(Some((map, key)), value)?,
-                    None => self.remove(Place::Row(RowName::new(map, key))),
+                    None => _ = self.crank.state.actors.write_row(self.name, (map, key), None),
                 }
                 self.note_writes(writes, Some(map));
             }
@@ -184,8 +184,10 @@ impl<'a> Writer<'a, '_> {
     fn store(&mut self, row: Option<(&str, &[u8])>, value: &[u8]) -> Result<(), Halt> {
         check_size("a stored value", value, VALUE_BYTES_MAX)?;
         let value = self.lens().mark(row.map(|(map, _)| map), value);
-        let place = row.map_or(Place::Root, |(map, key)| Place::Row(RowName::new(map, key)));
-        self.crank.state.actors.write(self.name, place, Some(&value));
+        match row {
+            Some(row) => self.crank.state.actors.write_row(self.name, row, Some(&value)),
+            None => self.crank.state.actors.write(self.name, Place::Root, Some(&value)),
+        };
         Ok(())
     }
 

@@ -205,7 +205,7 @@ impl Crank<'_> {
 
     /// Why the kernel would not let a message start on the candidate, were that active.
     fn refusal(&self, candidate: &Program, start: &Start<'_>) -> Option<Failure> {
-        let (Manifest { name: app, .. }, to) = (&candidate.manifest, start.envelope.to);
+        let (Manifest { name: app, .. }, to) = (&*candidate.manifest, start.envelope.to);
         let method = candidate.manifest.actor_type(to.actor_type)?.method(start.envelope.method)?;
         let caller = self.state.caller_to_check(start)?;
         self.state.apps.check_access(caller, app, to, method).err()

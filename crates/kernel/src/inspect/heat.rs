@@ -13,8 +13,10 @@ use std::mem;
 use crank_abi::VatId;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::actors::ActorName;
+use crate::collections::lookup::Lookup;
 use crate::queue::message::{Body, Message};
-use crate::{ActorId, Time};
+use crate::{NAME_BYTES_MAX, Time};
 
 /// A report covers the period under way and the one before.
 const PERIOD_MS: u64 = 5_000;
@@ -38,7 +40,8 @@ pub(crate) struct Heat {
 struct Period {
     began: Time,
     samples: u64,
-    vats: BTreeMap<VatId, Share>,
+    fuel: u64,
+    vats: Lookup<VatId, Share>,
 }
 
 /// What one vat is estimated to have had.
@@ -47,7 +50,7 @@ pub(crate) struct Share {
     pub fuel: u64,
     pub deliveries: f64,
     /// One of its actors, by which to name it.
-    pub actor: Option<ActorId>,
+    pub actor: Option<ActorName>,
 }
 
 impl Heat {
@@ -65,18 +68,23 @@ impl Heat {
         let age_ms = now.0 - self.current.began.0;
         if age_ms >= PERIOD_MS {
             let ended = mem::replace(&mut self.current, Period { began: now, ..Period::default() });
-            let spent: u64 = ended.vats.values().map(|share| share.fuel).sum();
-            self.stride = spent / SAMPLES / (age_ms / PERIOD_MS);
+            self.stride = ended.fuel / SAMPLES / (age_ms / PERIOD_MS);
             let idle = || Period { began: now, ..Period::default() };
             self.previous = if age_ms < 2 * PERIOD_MS { ended } else { idle() };
         }
-        let share = self.current.vats.entry(message.lane.to).or_default();
+        let vat = message.lane.to;
+        self.current.fuel += stands_for;
+        if self.current.vats.get(&vat).is_none() {
+            self.current.vats.add(vat, Share::default());
+        }
+        let share = self.current.vats.get_mut(&vat).expect("just added");
         share.fuel += stands_for;
         share.deliveries += stands_for as f64 / fuel as f64;
         if share.actor.is_none()
             && let Ok(Body::Start(start)) = message.open().map(|letter| letter.body)
+            && start.envelope.to.actor_type.len() <= NAME_BYTES_MAX
         {
-            share.actor = Some(ActorId::new(start.envelope.to.actor_type, start.envelope.to.id));
+            share.actor = Some(ActorName::new(vat, start.envelope.to));
         }
         self.current.samples += 1;
         if self.current.samples.is_multiple_of(SAMPLES) {
@@ -88,8 +96,8 @@ impl Heat {
 
     /// Since when it has counted, and what.
     pub fn report(&self) -> (Time, BTreeMap<VatId, Share>) {
-        let mut vats = self.previous.vats.clone();
-        for (vat, share) in &self.current.vats {
+        let mut vats = BTreeMap::from_iter(self.previous.vats.unordered(0).cloned());
+        for (vat, share) in self.current.vats.unordered(0) {
             let sum = vats.entry(*vat).or_default();
             (sum.fuel, sum.deliveries) = (sum.fuel + share.fuel, sum.deliveries + share.deliveries);
             sum.actor = sum.actor.take().or_else(|| share.actor.clone());

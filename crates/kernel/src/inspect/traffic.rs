@@ -5,10 +5,11 @@ use std::cmp::Reverse;
 use crank_abi::{Address, Caller, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::actors::ActorName;
 use crate::crank::task::open_start;
 use crate::queue::message::{Body, Message, Sender, Waiter};
 use crate::state::State;
-use crate::{ActorId, Fault, KernelId, Time, Vat};
+use crate::{Fault, KernelId, Time, Vat};
 
 /// A kernel's busiest vats, lanes and streams, each list with the most first.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +72,7 @@ impl State {
         let fuel = shares.values().map(|share| share.fuel).sum();
         let vats =
             largest(shares, most, |(vat, share)| (share.fuel, *vat)).map(|(vat, share)| HotVat {
-                vat: self.apps.name_vat(vat, share.actor.as_ref().map(ActorId::address)),
+                vat: self.apps.name_vat(vat, share.actor.as_ref().and_then(ActorName::address)),
                 fuel: share.fuel,
                 deliveries: share.deliveries.round() as u64,
                 backlog: self.mail.backlog(vat),

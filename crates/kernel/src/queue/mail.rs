@@ -15,6 +15,7 @@
 
 mod admission;
 mod backlog;
+mod direct;
 mod levers;
 mod news;
 mod parking;
@@ -23,11 +24,11 @@ mod suspects;
 mod undecided;
 
 use std::collections::BTreeMap;
-use std::mem;
 
 use crank_abi::VatId;
 
 use self::backlog::Backlog;
+use self::direct::Direct;
 use self::levers::Levers;
 pub use self::levers::{Pause, Standing};
 use self::news::News;
@@ -64,6 +65,7 @@ pub(crate) struct Mail {
     quotas: Quotas,
     levers: Levers,
     run_queue: Queue,
+    direct: Direct,
     suspects: Suspects,
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
@@ -74,8 +76,8 @@ pub(crate) struct Mail {
     backlog: Backlog,
     /// Derived from the run queue.
     queued_requests: u64,
-    /// What the crank under way has raised its vat's `unsettled` to.
-    sent_up_to: u64,
+    /// The most that the turn under way has raised a vat's `unsettled` to, and that vat.
+    sent_up_to: (u64, VatId),
     /// How many messages it has sent, and to whom the last.
     posted: (usize, VatId),
 }
@@ -111,6 +113,7 @@ impl Mail {
             quotas,
             levers,
             run_queue,
+            direct: Direct::default(),
             suspects: Suspects::restore(saved)?,
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
@@ -119,7 +122,7 @@ impl Mail {
             unsettled: unsettled.into_iter().collect(),
             backlog,
             queued_requests,
-            sent_up_to: 0,
+            sent_up_to: (0, VatId(0)),
             posted: (0, VatId(0)),
         })
     }
@@ -129,13 +132,20 @@ impl Mail {
         self.posted = (self.posted.0 + 1, message.lane.to);
         let vat = message.lane.to;
         let kernel = self.slots.owner(vat);
+        if kernel == self.id {
+            return self.post_here(message);
+        }
         let must_wait = |outbox: &Queue| outbox.backlog(vat) > 0 || outbox.is_suspended(vat);
-        if kernel != self.id
-            && !self.outboxes.get(&kernel).is_some_and(must_wait)
+        if !self.outboxes.get(&kernel).is_some_and(must_wait)
             && self.streams.has_room(kernel, &self.quotas, 2)
         {
             return self.streams.send(kernel, Frame::Message(message));
         }
+        self.enqueue(kernel, message);
+    }
+
+    /// Puts a message that was made on this kernel in the run queue, or in the outbox for another kernel.
+    fn enqueue(&mut self, kernel: KernelId, message: Message) {
         match message.lane.from {
             Sender::Client(_) => self.queued_requests += 1,
             Sender::Clock | Sender::Kernel => {}
@@ -144,7 +154,7 @@ impl Mail {
             Sender::Vat(sender) => {
                 let sent = self.unsettled.remove(&sender).unwrap_or(0) + message.weight();
                 self.unsettled.add(sender, sent);
-                self.sent_up_to = self.sent_up_to.max(sent);
+                self.sent_up_to = self.sent_up_to.max((sent, sender));
             }
         }
         self.backlog.count(&message, 1);
@@ -227,28 +237,46 @@ impl Mail {
         messages
     }
 
-    /// The next message to deliver. [`Self::delivered`] must follow.
+    /// Begins a turn, and gives its first message. [`Self::delivered`] or [`Self::hold_back`] must follow.
     pub fn next(&mut self) -> Option<Message> {
         self.forget_sends();
-        self.run_queue.front().cloned()
+        let message = self.run_queue.front()?.clone();
+        // News of lost batches goes before all else in its vat, and there may be more of it.
+        if message.lane.from != Sender::Kernel {
+            self.direct.begin_turn();
+        }
+        Some(message)
+    }
+
+    /// Pauses the vat of a message that cannot be delivered yet. That ends the turn.
+    #[cold]
+    pub fn hold_back(&mut self, pause: Pause) {
+        self.end_direct();
+        self.pause(pause);
+    }
+
+    pub fn end_batch(&mut self) {
+        self.forget_sends();
+        self.direct.end_batch();
     }
 
     /// Messages are also posted outside any crank. Those must not count towards the next, which may
     /// come after a restore.
-    pub fn forget_sends(&mut self) {
+    fn forget_sends(&mut self) {
         self.posted = (0, VatId(0));
-        self.sent_up_to = 0;
+        self.sent_up_to = (0, VatId(0));
     }
 
-    /// Ends the crank that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.
+    /// Ends the turn that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.
     /// Its own is if it is far behind, has sent far more than has been delivered, or sends or gets a burst.
     pub fn delivered(&mut self, fuel: u64) -> Option<[VatId; 2]> {
+        self.end_direct();
         let lane_length = self.run_queue.front_lane_length();
         let (message, backlog) = self.run_queue.pop(fuel);
         let vat = message.lane.to;
         self.settle(&message);
-        let sent = mem::take(&mut self.sent_up_to);
-        self.park_if_runaway(vat, sent);
+        let (sent, sender) = self.sent_up_to;
+        self.park_if_runaway(sender, sent);
         let from = match message.lane.from {
             Sender::Vat(sender) => self.slots.owner(sender),
             Sender::Client(_) | Sender::Clock | Sender::Kernel => self.id,
@@ -392,6 +420,7 @@ impl Part for Mail {
             quotas,
             levers,
             run_queue,
+            direct,
             suspects,
             outboxes,
             streams,
@@ -419,6 +448,7 @@ impl Part for Mail {
         listing.unsaved("Mail::queued_requests", || queued_requests);
         listing.unsaved("Mail::sent_up_to", || sent_up_to);
         listing.unsaved("Mail::posted", || posted);
+        listing.unsaved("Mail::direct", || direct);
     }
 }
 

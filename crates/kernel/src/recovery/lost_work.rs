@@ -332,7 +332,7 @@ impl Crank<'_> {
         match &run.result {
             _ if is_same && run.waits => {
                 self.start(message, start, handle_of(start))?;
-                run.waits = self.is_held_back;
+                run.waits = self.held_back.is_some();
                 self.state.incidents.set(Kind::Stalled, number, Some(first));
             }
             Some(result) if is_same => {

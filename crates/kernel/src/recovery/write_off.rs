@@ -179,7 +179,7 @@ impl State {
 
     pub fn crank_without_guest<'k>(&'k mut self, vat: VatId, work: &'k mut Work) -> Crank<'k> {
         let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: 0 };
-        Crank { state: self, work, id, vat, fuel: 0, is_held_back: false, trace: None }
+        Crank { state: self, work, id, vat, fuel: 0, held_back: None, trace: None }
     }
 }
 
@@ -213,7 +213,7 @@ impl Crank<'_> {
         } else {
             self.write_off(message, failure)?;
         }
-        let left = count - u32::from(!self.is_held_back);
+        let left = count - u32::from(self.held_back.is_none());
         self.state.eras.orphans.extend((left > 0).then_some((checksum, left)));
         Ok(true)
     }

@@ -87,7 +87,7 @@ impl<K: Field + Hash + Ord, V: Field> HashedTable<K, V> {
 
 impl<K: Field + Hash + Ord, V: Field> Part for HashedTable<K, V> {
     fn checkpoint(&mut self, delta: &mut Delta) {
-        for (key, value) in mem::replace(&mut self.young, Lookup::new()).into_unordered() {
+        for (key, value) in mem::take(&mut self.young).into_unordered() {
             self.old.add(key.clone(), self.changes.insert(key, value));
         }
         self.changes.checkpoint(delta);

@@ -299,3 +299,73 @@ fn no_packet_panics_a_kernel() {
         b.flush(Time(0)).unwrap();
     }
 }
+
+/// Begins a turn of vat 0, and has it send to these vats.
+fn turn_that_sends(mail: &mut Mail, receivers: &[u64]) {
+    mail.post(message(100, 0, 0));
+    while mail.next().unwrap().lane.to != VatId(0) {
+        mail.delivered(TURN_FUEL);
+    }
+    (0..).zip(receivers).for_each(|(number, to)| mail.post(message(0, *to, number)));
+}
+
+#[test]
+fn a_message_for_an_idle_vat_is_delivered_in_the_turn_that_sent_it() {
+    let mut mail = mail(0, &mut Saved::default());
+    turn_that_sends(&mut mail, &[2]);
+    assert_eq!(mail.next_direct(0), Some(message(0, 2, 0)));
+    mail.post(message(2, 0, 7));
+    assert_eq!(mail.next_direct(0), Some(message(2, 0, 7)));
+    mail.delivered(0);
+    assert!(!mail.is_runnable());
+}
+
+#[test]
+fn direct_delivery_keeps_the_order_of_sends_however_many_there_are_and_wherever_the_turn_ends() {
+    for (count, direct) in (1..8).flat_map(|count| (0..8).map(move |direct| (count, direct))) {
+        let mut mail = mail(0, &mut Saved::default());
+        turn_that_sends(&mut mail, &vec![2; count]);
+        let mut got: Vec<_> = (0..direct).map_while(|_| mail.next_direct(0)).collect();
+        mail.post(message(0, 2, count as u64));
+        mail.delivered(0);
+        got.extend(std::iter::from_fn(|| deliver(&mut mail)));
+        assert_eq!(got, Vec::from_iter((0..=count as u64).map(|number| message(0, 2, number))));
+    }
+}
+
+#[test]
+fn a_message_waits_if_its_vat_has_a_backlog_or_no_turns_or_the_turn_is_spent() {
+    let obstacles: [fn(&mut Mail) -> u64; 3] = [
+        |mail| {
+            mail.run_queue.push(message(4, 2, 0));
+            0
+        },
+        |mail| {
+            mail.run_queue.suspend(VatId(2));
+            0
+        },
+        |_| crate::api::rules::DIRECT_FUEL,
+    ];
+    for obstacle in obstacles {
+        let mut mail = mail(0, &mut Saved::default());
+        turn_that_sends(&mut mail, &[2]);
+        let spent = obstacle(&mut mail);
+        assert_eq!(mail.next_direct(spent), None);
+        mail.delivered(0);
+        assert_eq!(mail.queued_in(message(0, 2, 0).lane).count(), 1);
+    }
+}
+
+#[test]
+fn after_a_costly_direct_delivery_the_rest_of_the_batch_is_queued() {
+    let mut mail = mail(0, &mut Saved::default());
+    for is_direct in [true, false] {
+        turn_that_sends(&mut mail, &[2]);
+        assert_eq!(mail.next_direct(0).is_some(), is_direct);
+        mail.count_direct(TURN_FUEL + 1);
+        mail.delivered(0);
+    }
+    mail.end_batch();
+    turn_that_sends(&mut mail, &[4]);
+    assert!(mail.next_direct(0).is_some());
+}
