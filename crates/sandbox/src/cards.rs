@@ -17,6 +17,7 @@ impl Cards {
     }
 
     /// Adds the card of an address, and says whether it is new.
+    #[inline(always)]
     pub fn insert(&mut self, address: usize) -> bool {
         let card = address / CARD_BYTES;
         let (word, bit) = (&mut self.0[card / WORD_CARDS], 1 << (card % WORD_CARDS));
@@ -24,11 +25,13 @@ impl Cards {
     }
 
     /// Adds some of the 64 cards that follow `64 * word` others.
+    #[inline(always)]
     pub fn insert_word(&mut self, word: usize, bits: u64) {
         self.0[word] |= bits;
     }
 
     /// Removes the cards that reach no further than this address.
+    #[inline(always)]
     pub fn remove_below(&mut self, address: usize) {
         let count = (address + CARD_BYTES).saturating_sub(REACH_BYTES) / CARD_BYTES;
         self.0[..count / WORD_CARDS].fill(0);
@@ -42,16 +45,20 @@ impl Cards {
     }
 
     /// At least as many bytes as the [`parts`](Self::parts) have, in a time that depends only on the size of memory.
+    #[inline(always)]
     pub fn bytes_max(&self) -> usize {
-        let bytes = |&word: &u64| {
-            let run_ends = word & !(word >> 1);
-            word.count_ones() as usize * CARD_BYTES
-                + run_ends.count_ones() as usize * (REACH_BYTES - CARD_BYTES)
-        };
-        self.0.iter().filter(|&&word| word != 0).map(bytes).sum()
+        let (mut cards, mut runs) = (0, 0);
+        for &word in &self.0 {
+            if word != 0 {
+                cards += word.count_ones() as usize;
+                runs += (word & !(word >> 1)).count_ones() as usize;
+            }
+        }
+        cards * CARD_BYTES + runs * (REACH_BYTES - CARD_BYTES)
     }
 
     /// The parts of memory that the cards stand for: in order, apart from each other, and in whole lines.
+    #[inline(always)]
     pub fn parts(&self) -> Parts<'_> {
         Parts { words: &self.0, next_word: 0, bits: 0 }
     }

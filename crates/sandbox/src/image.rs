@@ -15,12 +15,16 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Fault;
+use crate::rules::MAX_MEMORY_BYTES;
+use crate::simd::{Line, Simd};
 
 pub const WORD_BYTES: usize = 8;
 pub const LINE_BYTES: usize = 8 * WORD_BYTES;
 const CHECKSUM_BYTES: usize = 8;
-
-type Line = [u8; LINE_BYTES];
+/// The longest number that is written: that of the lines in the largest memory.
+const NUMBER_BYTES_MAX: usize = 3;
+const _: () = assert!(MAX_MEMORY_BYTES / LINE_BYTES < 1 << (7 * NUMBER_BYTES_MAX));
+const LINE_RECORD_BYTES_MAX: usize = 1 + NUMBER_BYTES_MAX + LINE_BYTES;
 
 /// A waiting task: how the guest's memory and globals differ from the module's pristine image.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -45,88 +49,82 @@ impl Image {
 
 /// The most bytes in the image of a guest that has changed so many bytes of memory and globals.
 pub fn image_bytes_max(changed_bytes: usize) -> usize {
-    const NUMBER_BYTES_MAX: usize = 3;
-    changed_bytes / LINE_BYTES * (1 + NUMBER_BYTES_MAX + LINE_BYTES)
-        + NUMBER_BYTES_MAX
-        + 2
-        + CHECKSUM_BYTES
+    changed_bytes / LINE_BYTES * LINE_RECORD_BYTES_MAX + NUMBER_BYTES_MAX + 2 + CHECKSUM_BYTES
 }
 
-/// Writes an image into a buffer that outlives it.
-pub struct ImageWriter<'a>(&'a mut Vec<u8>);
+/// Writes an image, by way of a buffer that outlives it.
+pub struct ImageWriter<'a> {
+    buffer: &'a mut [u8],
+    length: usize,
+}
 
 impl<'a> ImageWriter<'a> {
-    pub fn new(buffer: &'a mut Vec<u8>, pages_grown: usize) -> Self {
-        buffer.clear();
-        let mut writer = Self(buffer);
-        writer.number(pages_grown);
-        writer
+    /// The buffer must have [`image_bytes_max`].
+    pub fn new(buffer: &'a mut [u8], pages_grown: usize) -> Self {
+        let length = write_number(buffer.first_chunk_mut().expect("it has room"), pages_grown);
+        Self { buffer, length }
     }
 
     /// Records where `now` differs from `pristine`, looking only within `parts`, which are in
     /// order, apart from each other and in whole lines.
+    #[inline(always)]
     pub fn patch(
         &mut self,
-        now: &[u8],
-        pristine: &[u8],
+        simd: Simd,
+        (now, pristine): (&[u8], &[u8]),
         parts: impl Iterator<Item = Range<usize>>,
     ) {
         let (now, pristine) = (now.as_chunks().0, pristine.as_chunks().0);
         let mut next_line = 0;
         for part in parts {
-            let lines =
-                part.start / LINE_BYTES..(part.end / LINE_BYTES).max(part.start / LINE_BYTES);
+            let lines = part.start / LINE_BYTES..part.end / LINE_BYTES;
             let pairs = now[lines.clone()].iter().zip(&pristine[lines.clone()]);
             for (line, (now, pristine)) in lines.zip(pairs) {
-                if differ(now, pristine) {
-                    self.line(line - next_line, now, pristine);
+                let mask = simd.differing_words(now, pristine);
+                if mask != 0 {
+                    self.line(line - next_line, mask, now);
                     next_line = line + 1;
                 }
             }
         }
-        self.0.push(0);
+        self.buffer[self.length] = 0;
+        self.length += 1;
     }
 
     /// Has no branch for each word, since which of them differ cannot be foreseen.
-    #[inline(never)]
-    fn line(&mut self, skipped: usize, now: &Line, pristine: &Line) {
-        let mask_at = self.0.len();
-        self.0.push(0);
-        self.number(skipped);
-        let start = self.0.len();
-        self.0.extend_from_slice(now);
-        let (kept, _) = self.0[start..].as_chunks_mut::<WORD_BYTES>();
-        let (mut mask, mut count) = (0, 0);
-        for (bit, (now, pristine)) in
-            now.as_chunks().0.iter().zip(pristine.as_chunks::<WORD_BYTES>().0).enumerate()
-        {
-            kept[count] = *now;
-            mask |= u8::from(now != pristine) << bit;
-            count += usize::from(now != pristine);
+    #[inline(always)]
+    fn line(&mut self, skipped: usize, mask: u8, now: &Line) {
+        let record: &mut [u8; LINE_RECORD_BYTES_MAX] =
+            self.buffer[self.length..].first_chunk_mut().expect("it has room");
+        record[0] = mask;
+        let head = 1 + write_number(record[1..].first_chunk_mut().expect("it is longer"), skipped);
+        let (kept, _) = record[head..][..LINE_BYTES].as_chunks_mut::<WORD_BYTES>();
+        for (bit, word) in now.as_chunks().0.iter().enumerate() {
+            // A word that does not differ is overwritten by the next that does.
+            kept[(mask & ((1 << bit) - 1)).count_ones() as usize] = *word;
         }
-        self.0[mask_at] = mask;
-        self.0.truncate(start + count * WORD_BYTES);
+        self.length += head + mask.count_ones() as usize * WORD_BYTES;
     }
 
     pub fn finish(self, module_hash: &[u8; 32]) -> Image {
-        let checksum = checksum(self.0, module_hash);
-        self.0.extend_from_slice(&checksum);
-        Image(self.0.as_slice().into())
-    }
-
-    fn number(&mut self, mut number: usize) {
-        while number >= 0x80 {
-            self.0.push(number as u8 | 0x80);
-            number >>= 7;
-        }
-        self.0.push(number as u8);
+        let image = &mut self.buffer[..self.length + CHECKSUM_BYTES];
+        let (body, end) = image.split_at_mut(self.length);
+        end.copy_from_slice(&checksum(body, module_hash));
+        Image((&*image).into())
     }
 }
 
-/// Most lines do not, and `!=` would call `memcmp` for each.
+/// Returns how many bytes it took.
 #[inline(always)]
-fn differ(left: &Line, right: &Line) -> bool {
-    left.iter().zip(right).fold(0, |any, (left, right)| any | (left ^ right)) != 0
+fn write_number(target: &mut [u8; NUMBER_BYTES_MAX], number: usize) -> usize {
+    let (low, middle, high) = (number as u8, (number >> 7) as u8, (number >> 14) as u8);
+    let length;
+    (*target, length) = match number {
+        ..0x80 => ([low, 0, 0], 1),
+        0x80..0x4000 => ([low | 0x80, middle, 0], 2),
+        _ => ([low | 0x80, middle | 0x80, high], 3),
+    };
+    length
 }
 
 /// Reads an image in the order in which it was written, trusting none of it.
@@ -141,6 +139,7 @@ impl<'a> ImageReader<'a> {
     }
 
     /// Applies the next patch, and tells `written` the address of each line that it changes.
+    #[inline(always)]
     pub fn patch(
         &mut self,
         target: &mut [u8],
@@ -155,10 +154,10 @@ impl<'a> ImageReader<'a> {
             }
             let line = next_line + self.number()?;
             let (words, _) = lines.get_mut(line).ok_or_else(damaged)?.as_chunks_mut::<WORD_BYTES>();
-            while mask != 0 {
-                let (word, rest) = self.0.split_first_chunk().ok_or_else(damaged)?;
-                words[mask.trailing_zeros() as usize] = *word;
-                (self.0, mask) = (rest, mask & (mask - 1));
+            let changed = self.0.split_off(..mask.count_ones() as usize * WORD_BYTES);
+            for word in changed.ok_or_else(damaged)?.as_chunks().0 {
+                words[mask.trailing_zeros() as usize % 8] = *word;
+                mask &= mask.wrapping_sub(1);
             }
             written(line * LINE_BYTES);
             next_line = line + 1;
@@ -166,7 +165,7 @@ impl<'a> ImageReader<'a> {
     }
 
     /// Reads at most 28 bits, so that no arithmetic on the result can overflow.
-    #[inline]
+    #[inline(always)]
     fn number(&mut self) -> Result<usize, Fault> {
         let mut number = 0;
         for shift in [0, 7, 14, 21] {

@@ -15,9 +15,10 @@ use crate::module::Compiled;
 use crate::rules::{
     CARD_FUEL, GROWN_FUEL, MAX_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, PAGE_FUEL, TRAP_FUEL, bytes_fuel,
 };
+use crate::simd::Simd;
 use crate::{End, Fault, Host, Image, Paused, Run, warm};
 
-/// A buffer that one large run has stretched is cut back to this.
+/// A buffer that a large run has stretched beyond this is not kept.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 /// An instance of a module.
@@ -29,7 +30,6 @@ pub struct Instance {
     store: Store<Link>,
     crank_run: TypedFunc<u32, i32>,
     dirty: Cards,
-    image_buffer: Vec<u8>,
     /// The size of memory when it was last measured.
     memory_bytes: usize,
 }
@@ -47,7 +47,6 @@ impl Instance {
             crank_run: instance.get_typed_func(&mut store, EXPORT_RUN)?,
             store,
             dirty: Cards::default(),
-            image_buffer: Vec::new(),
             memory_bytes: 0,
         });
         instance.measure();
@@ -82,7 +81,9 @@ impl Instance {
         self.store.data_mut().memories().ledger().open(fuel as i32, self.memory_bytes);
         let returned = warm::on_guest_stack(|| self.call(entry, host))?;
 
-        self.measure();
+        if self.store.data_mut().memories().ledger().has_grown() {
+            self.measure();
+        }
         let mut ledger = self.store.data_mut().memories().ledger();
         let fuel_left = ledger.least_fuel();
         let trapped = returned.as_ref().is_err_and(|error| error.is::<Trap>());
@@ -90,7 +91,10 @@ impl Instance {
             // Some processors write the first part of a store that runs off the end of memory.
             ledger.mark(self.memory_bytes.saturating_sub(WORD_BYTES)..self.memory_bytes);
         }
-        let cards = ledger.sweep(self.memory_bytes, &mut self.dirty);
+        let cards = Simd::run(
+            #[inline(always)]
+            |simd| ledger.sweep(simd, self.memory_bytes, &mut self.dirty),
+        );
 
         // The work around the guest's own is charged for, but cannot fail the run.
         let around = restored
@@ -109,6 +113,7 @@ impl Instance {
     }
 
     /// Takes note of any growth.
+    #[cold]
     fn measure(&mut self) {
         self.memory_bytes = Memories::measure(&mut self.store);
         self.dirty.cover(self.memory_bytes);
@@ -125,7 +130,10 @@ impl Instance {
         let (memory, mut ledger) = self.store.data_mut().memories().both();
         let mut cards = 0;
         reader.patch(ledger.globals(self.module.pristine.globals.len()), |_| {})?;
-        reader.patch(memory, |line| cards += u64::from(self.dirty.insert(line)))?;
+        Simd::run(
+            #[inline(always)]
+            |_| reader.patch(memory, |line| cards += u64::from(self.dirty.insert(line))),
+        )?;
         Ok(cards * CARD_FUEL + bytes_fuel(2 * image.0.len() + pages_grown * PAGE_BYTES))
     }
 
@@ -235,19 +243,35 @@ impl Instance {
     }
 
     pub fn image_bytes_max(&self) -> usize {
-        image_bytes_max(self.dirty.bytes_max() + self.module.pristine.globals.len())
+        image_bytes_max(
+            Simd::run(
+                #[inline(always)]
+                |_| self.dirty.bytes_max(),
+            ) + self.module.pristine.globals.len(),
+        )
     }
 
     /// The image of the task that waits on this instance.
     pub fn image(&mut self) -> Image {
-        let pristine = &self.module.pristine;
+        let (pristine, bytes_max) = (&self.module.pristine, self.image_bytes_max());
         let pages_grown = (self.memory_bytes - pristine.memory_bytes) / PAGE_BYTES;
-        let mut writer = ImageWriter::new(&mut self.image_buffer, pages_grown);
         let (memory, mut ledger) = self.store.data_mut().memories().both();
         let globals = &*ledger.globals(pristine.globals.len());
-        writer.patch(globals, &pristine.globals, std::iter::once(0..globals.len()));
-        writer.patch(memory, &pristine.memory, self.dirty.parts());
-        writer.finish(&self.module.hash)
+        warm::with_buffer(bytes_max, |buffer| {
+            Simd::run(
+                #[inline(always)]
+                |simd| {
+                    let mut writer = ImageWriter::new(buffer, pages_grown);
+                    writer.patch(
+                        simd,
+                        (globals, &pristine.globals),
+                        std::iter::once(0..globals.len()),
+                    );
+                    writer.patch(simd, (memory, &pristine.memory), self.dirty.parts());
+                    writer.finish(&self.module.hash)
+                },
+            )
+        })
     }
 
     /// Makes memory and the globals pristine. Memory must not have grown.
@@ -263,9 +287,8 @@ impl Instance {
             }
         }
         self.dirty.clear();
-        for buffer in [&mut link.pending, &mut self.image_buffer] {
-            buffer.clear();
-            buffer.shrink_to(KEPT_BUFFER_BYTES);
+        if link.pending.capacity() > KEPT_BUFFER_BYTES {
+            link.pending = Vec::new();
         }
     }
 }

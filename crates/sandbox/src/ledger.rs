@@ -3,7 +3,7 @@
 //! The guest was validated as having one memory, so none of its own instructions can name this one.
 //!
 //! ```text
-//! meter | depth | verdict | a load's price | spare fuel for loads | a pinned value | zero | the guest's mutable globals, a word each | a mark for each card
+//! meter | depth | verdict | a load's price | spare fuel for loads | a pinned value | zero | has grown | the guest's mutable globals, a word each | a mark for each card
 //! ```
 //!
 //! The meter holds two counts in one word, so that one subtraction pays for a run of instructions and counts its loads.
@@ -20,6 +20,7 @@ use crate::image::{LINE_BYTES, WORD_BYTES};
 use crate::rules::{
     MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES, load_fuel,
 };
+use crate::simd::Simd;
 
 /// The name under which the rewritten module exports the ledger.
 pub const EXPORT: &str = "ledger";
@@ -47,6 +48,8 @@ pub const LOAD_REMAINDER: usize = 32;
 pub const PINNED: usize = 40;
 /// Never written.
 pub const ZERO: usize = 48;
+/// Not zero once the guest has grown its memory in this run.
+pub const HAS_GROWN: usize = 56;
 /// The first of the guest's mutable globals.
 pub const GLOBALS: usize = 64;
 /// The first card's mark.
@@ -61,7 +64,7 @@ pub const PAGES: u64 = (MARKS + MAX_MEMORY_BYTES / CARD_BYTES + 1).div_ceil(PAGE
 pub const BYTES: usize = PAGES as usize * PAGE_BYTES;
 
 /// Marks are searched this many at a time, which is one page's worth.
-const GROUP: usize = PAGE_BYTES / CARD_BYTES;
+const PAGE_CARDS: usize = PAGE_BYTES / CARD_BYTES;
 
 /// Why injected code trapped, where neither counter tells.
 #[derive(Clone, Copy)]
@@ -80,6 +83,7 @@ impl Ledger<'_> {
     pub fn open(&mut self, fuel: i32, memory_bytes: usize) {
         self.write(DEPTH, MAX_DEPTH_WEIGHT);
         self.write(VERDICT, 0);
+        self.write(HAS_GROWN, 0);
         let price = load_fuel((memory_bytes / PAGE_BYTES) as u64) as i32;
         let loads = if price > 1 { fuel / price } else { fuel };
         self.set_meter(fuel.into(), loads.into());
@@ -113,6 +117,10 @@ impl Ledger<'_> {
         self.write(METER, loads * ONE_LOAD + fuel);
     }
 
+    pub fn has_grown(&self) -> bool {
+        self.read(HAS_GROWN) != 0
+    }
+
     pub fn is_too_deep(&self) -> bool {
         self.read(DEPTH) < 0
     }
@@ -137,23 +145,22 @@ impl Ledger<'_> {
     }
 
     /// Moves the marks into `dirty`, and returns how many there were.
-    pub fn sweep(&mut self, memory_bytes: usize, dirty: &mut Cards) -> u64 {
+    #[inline(always)]
+    pub fn sweep(&mut self, simd: Simd, memory_bytes: usize, dirty: &mut Cards) -> u64 {
         let mut count = 0;
         let cards = memory_bytes / CARD_BYTES;
         // That mark covers nothing now, but would if a later run grew the memory.
         self.0[MARKS + cards] = 0;
-        let (groups, _) = self.0[MARKS..][..cards].as_chunks_mut::<GROUP>();
-        for (group_index, group) in groups.iter_mut().enumerate() {
-            if !any(group) {
+        let (pages, _) = self.0[MARKS..][..cards].as_chunks_mut::<PAGE_CARDS>();
+        for (page, marks) in pages.iter_mut().enumerate() {
+            if marks.iter().fold(0, |any, mark| any | mark) == 0 {
                 continue;
             }
-            for (half, marks) in group.as_chunks_mut::<64>().0.iter_mut().enumerate() {
-                if any(marks) {
-                    let bits = bits_of(marks);
-                    dirty.insert_word(2 * group_index + half, bits);
-                    count += u64::from(bits.count_ones());
-                    marks.fill(0);
-                }
+            for (half, marks) in marks.as_chunks_mut().0.iter_mut().enumerate() {
+                let bits = simd.bits_of(marks);
+                dirty.insert_word(2 * page + half, bits);
+                count += u64::from(bits.count_ones());
+                marks.fill(0);
             }
         }
         count
@@ -166,15 +173,4 @@ impl Ledger<'_> {
     fn write(&mut self, address: usize, value: i64) {
         self.0[address..][..WORD_BYTES].copy_from_slice(&value.to_le_bytes());
     }
-}
-
-#[inline(always)]
-fn any<const N: usize>(marks: &[u8; N]) -> bool {
-    marks.as_chunks().0.iter().fold(0, |any, word| any | u64::from_le_bytes(*word)) != 0
-}
-
-/// A bit for each of 64 marks. A mark is the byte 1, so one product gathers eight of them in its top byte.
-fn bits_of(marks: &[u8; 64]) -> u64 {
-    let gather = |word| u64::from_le_bytes(word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    marks.as_chunks().0.iter().rev().fold(0, |bits, word| bits << 8 | gather(*word))
 }

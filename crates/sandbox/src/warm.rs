@@ -1,9 +1,9 @@
-//! What each thread keeps between runs: a few instances, and a stack to run them on.
+//! What each thread keeps between runs: a few instances, a stack to run them on, and a buffer for images.
 //!
 //! Guests get a stack of their own so that the depth limit can be generous, and can be the same
 //! whatever thread calls. It is address space: only the part that a guest has reached is memory.
 //!
-//! Both are taken out for the length of a run. So a run that faults or panics never puts a spoiled
+//! Each is taken out for the length of a run. So a run that faults or panics never puts a spoiled
 //! instance back, and a host may start another run from within an ask.
 
 use std::cell::RefCell;
@@ -22,6 +22,8 @@ pub const GUEST_STACK_BYTES: usize = 4 * MAX_DEPTH_WEIGHT as usize;
 const HOST_STACK_BYTES: usize = 8 << 20;
 /// An instance reserves 8 GiB of addresses and several mappings, and a process can have only so many.
 const MAX_INSTANCES: usize = 32;
+/// A buffer that one large image has needed is not kept.
+const MAX_BUFFER_BYTES: usize = 2 << 20;
 
 thread_local! {
     /// Pristine instances. The most recently used comes last.
@@ -29,6 +31,7 @@ thread_local! {
     static INSTANCES: RefCell<Vec<Box<Instance>>> = const { RefCell::new(Vec::new()) };
     /// One for each run that has been under way at once.
     static STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
+    static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A pristine instance of the module.
@@ -63,6 +66,20 @@ pub fn on_guest_stack<T>(work: impl FnOnce() -> T) -> Result<T, Fault> {
     let outcome = corosensei::on_stack(&mut stack, work);
     STACKS.with_borrow_mut(|stacks| stacks.push(stack));
     Ok(outcome)
+}
+
+/// Does `work` with a buffer of at least so many bytes, whose contents are left over from earlier work.
+#[inline]
+pub fn with_buffer<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+    let mut buffer = BUFFER.take();
+    if buffer.len() < bytes {
+        buffer = vec![0; bytes.next_power_of_two()];
+    }
+    let outcome = work(&mut buffer);
+    if buffer.len() <= MAX_BUFFER_BYTES {
+        BUFFER.set(buffer);
+    }
+    outcome
 }
 
 #[cold]
