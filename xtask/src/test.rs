@@ -34,15 +34,18 @@ impl Options {
         install("fmt", "rustfmt")?;
         install("clippy", "clippy")?;
         // The server embeds the console, so that comes before anything that compiles the server.
-        side_by_side([check_format, crate::console::build])?;
         if self.lints_only {
+            side_by_side([check_format, crate::console::build])?;
             return side_by_side([lint_rust, lint_scripts]);
         }
+        let after_console = || {
+            crate::console::build()?;
+            side_by_side([build_tests, lint_rust, lint_scripts])
+        };
         side_by_side([
-            build_tests,
             build_apps,
-            lint_rust,
-            lint_scripts,
+            after_console,
+            check_format,
             check_dependencies,
             install_programs,
         ])?;
@@ -79,7 +82,8 @@ fn check_format() -> Result<()> {
 
 /// Clippy has a folder of its own, since Cargo lets one command at a time use a folder.
 fn lint_rust() -> Result<()> {
-    let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
+    let mut clippy = cargo_on_spare_cores();
+    clippy.args(["clippy", "--all-targets", "--keep-going"]);
     run(clippy.args(EVERYTHING).args(["--target-dir", "target/clippy", "--", "-D", "warnings"]))
 }
 
@@ -93,8 +97,10 @@ fn check_dependencies() -> Result<()> {
     crate::dependencies::Options { offline: true }.run()
 }
 
+/// It gives way to the apps, which can use only a core each and so take longest.
 fn build_tests() -> Result<()> {
-    run(cargo(&["build", "--bins", "--tests", "--target-dir", "target"]).args(EVERYTHING))
+    let mut build = command("nice", &["-n", "10", "cargo", "build", "--bins", "--tests"]);
+    run(build.args(["--target-dir", "target"]).args(EVERYTHING))
 }
 
 /// Tests would build these themselves, but against their time limits.
