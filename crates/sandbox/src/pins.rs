@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use wasmparser::{FuncValidator, FunctionBody, Operator, ValType, ValidatorResources};
 
 use crate::function::{is_load, is_store, nan_type};
+use crate::liveness::{Locals, find_liveness};
 use crate::refusal::Refusal;
 
 /// A lower limit pins more ordinary code, and a higher one lets a guest's fuel last longer. See `journal/the-optimiser.md`.
@@ -33,6 +34,7 @@ pub fn find_pins(
 ) -> Result<Pins, Refusal> {
     validator.read_locals(&mut body.get_binary_reader())?;
     let slots = vec![FIXED; FIRST_LOCAL + validator.len_locals() as usize];
+    let liveness = find_liveness(body, validator.len_locals())?;
     let mut walk = Walk {
         validator,
         values: Values { all: vec![Value { weight: 0, source: None }], pins: Pins::new() },
@@ -42,6 +44,9 @@ pub fn find_pins(
     };
     for operator in body.get_operators_reader()?.into_iter_with_offsets() {
         let (operator, offset) = operator?;
+        if let Some(live) = liveness.get(&offset) {
+            walk.forget_dead_locals(live);
+        }
         walk.step(&operator, offset)?;
     }
     Ok(walk.values.pins)
@@ -224,6 +229,16 @@ impl Walk {
                 let Some(result) = result_type else { return };
                 let weight = inherited + own_weight(operator, operand_type, result);
                 self.operands.push(self.values.add(weight, Source::Instruction(offset, result)));
+            }
+        }
+    }
+
+    /// A value that will not be read is never computed, so it does not leave its run.
+    fn forget_dead_locals(&mut self, live: &Locals) {
+        let Some(slots) = &mut self.slots else { return };
+        for (local, value) in slots[FIRST_LOCAL..].iter_mut().enumerate() {
+            if !live.contains(local) {
+                *value = FIXED;
             }
         }
     }
