@@ -5,6 +5,7 @@
 
 pub mod chain;
 pub mod changes;
+mod delta;
 pub mod root;
 #[cfg(test)]
 pub mod shadow;
@@ -12,14 +13,15 @@ pub mod transcript;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-use crate::collections::encoding::{append, decode_own, encode};
-use crate::{BatchIndex, Fault, RootSum};
+pub(crate) use self::delta::Sealer;
+pub use self::delta::{Delta, Records};
+use crate::Fault;
+use crate::collections::encoding::{append, decode_own};
 
 /// One piece of a kernel's state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -107,107 +109,6 @@ pub(crate) struct Change<K, V> {
     pub after: Option<V>,
 }
 
-/// What has changed since the last checkpoint. Cheap to take on the crank loop; the work is in
-/// [`seal`](Self::seal), which any thread can do while the kernel runs on.
-pub struct Delta {
-    batch: BatchIndex,
-    sections: Vec<SealSection>,
-}
-
-type SealSection = Box<dyn FnOnce(&mut Sealer<'_>) + Send>;
-
-/// Turns changes into records, and counts them into the root.
-pub(crate) struct Sealer<'a> {
-    sum: &'a mut RootSum,
-    /// All keys and values share one buffer, which costs less than an allocation for each.
-    bytes: Vec<u8>,
-    spans: Vec<(Range<usize>, Option<Range<usize>>)>,
-    scratch: Vec<u8>,
-}
-
-impl Sealer<'_> {
-    pub fn change<V: Serialize>(
-        &mut self,
-        section: Section,
-        key: &impl Serialize,
-        before: Option<V>,
-        after: Option<V>,
-    ) {
-        let Self { sum, bytes, spans, scratch } = self;
-        let start = bytes.len();
-        append(bytes, &(section as u8, key));
-        let middle = bytes.len();
-        after.iter().for_each(|value| append(bytes, value));
-        let (key, value) = bytes[start..].split_at(middle - start);
-        let (before, after) = (before.map(|it| encode(scratch, &it)), after.map(|_| value));
-        if before == after {
-            return bytes.truncate(start);
-        }
-        before.inspect(|value| sum.remove(key, value));
-        after.inspect(|value| sum.add(key, value));
-        spans.push((start..middle, after.map(|_| middle..bytes.len())));
-    }
-}
-
-impl Delta {
-    pub(crate) fn new(batch: BatchIndex) -> Self {
-        Self { batch, sections: Vec::new() }
-    }
-
-    /// The batch after which it was taken.
-    pub fn batch(&self) -> BatchIndex {
-        self.batch
-    }
-
-    /// Encodes the changes, in the order of their keys, and moves `sum` from the last checkpoint's
-    /// records to this one's.
-    pub fn seal(self, sum: &mut RootSum) -> Vec<Record> {
-        let sealer = self.encode(sum);
-        let bytes = Bytes::from(sealer.bytes);
-        let record = |(key, value): (_, Option<_>)| Record {
-            key: bytes.slice(key),
-            value: value.map(|value| bytes.slice(value)),
-        };
-        let mut records: Vec<_> = sealer.spans.into_iter().map(record).collect();
-        // A key that was removed and then written again has two changes, and the write stands.
-        records.sort_by(|a, b| (&a.key, a.value.is_none()).cmp(&(&b.key, b.value.is_none())));
-        records.dedup_by(|later, earlier| later.key == earlier.key);
-        records
-    }
-
-    /// Only moves `sum`, for one who wants the root and not the records.
-    pub fn add_to(self, sum: &mut RootSum) {
-        self.encode(sum);
-    }
-
-    fn encode(self, sum: &mut RootSum) -> Sealer<'_> {
-        let mut sealer = Sealer { sum, bytes: Vec::new(), spans: Vec::new(), scratch: Vec::new() };
-        self.sections.into_iter().for_each(|seal_section| seal_section(&mut sealer));
-        sealer
-    }
-
-    pub(crate) fn push<K: Field, V: Field>(
-        &mut self,
-        section: Section,
-        changes: impl Iterator<Item = Change<K, V>> + Send + 'static,
-    ) {
-        self.push_with(move |sealer| {
-            changes.for_each(|it| sealer.change(section, &it.key, it.before, it.after));
-        });
-    }
-
-    /// Leaves even the finding of some changes to the thread that seals.
-    pub(crate) fn push_with(&mut self, seal: impl FnOnce(&mut Sealer<'_>) + Send + 'static) {
-        self.sections.push(Box::new(seal));
-    }
-}
-
-impl fmt::Debug for Delta {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Delta").field("batch", &self.batch).finish_non_exhaustive()
-    }
-}
-
 /// Every record of a live kernel.
 #[derive(Default)]
 pub(crate) struct Listing {
@@ -233,41 +134,33 @@ impl Listing {
 
 /// The records of a checkpoint, from which each part of a kernel takes its own.
 #[derive(Default)]
-pub(crate) struct Saved(BTreeMap<Option<u8>, Vec<(Bytes, Bytes)>>);
+pub(crate) struct Saved(BTreeMap<Option<u8>, Vec<Encoded>>);
 
-/// The key or the value of a saved record.
-pub(crate) struct Encoded(Bytes);
-
-impl Encoded {
-    pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> Result<T, Fault> {
-        decode_own(&self.0)
-    }
-}
+/// The length of a key, and that key and its value end to end.
+type Encoded = (usize, Box<[u8]>);
 
 impl Saved {
+    #[cfg(test)]
     pub fn new(records: impl IntoIterator<Item = (Bytes, Bytes)>) -> Self {
         let mut saved = Self::default();
-        for (key, value) in records {
-            saved.0.entry(key.first().copied()).or_default().push((key, value));
-        }
+        records.into_iter().for_each(|(key, value)| saved.add(&key, &value));
         saved
     }
 
-    /// Takes one section's records, in the order of their decoded keys.
+    pub fn add(&mut self, key: &[u8], value: &[u8]) {
+        let section = self.0.entry(key.first().copied()).or_default();
+        section.push((key.len(), [key, value].concat().into()));
+    }
+
+    /// Takes one section's records, in the order of their decoded keys. Each is freed as it is decoded.
     pub fn take<K: Field + Ord, V: Field>(
         &mut self,
         section: Section,
     ) -> Result<BTreeMap<K, V>, Fault> {
-        self.each(section).map(|(key, value)| Ok((key.decode()?, value.decode()?))).collect()
-    }
-
-    /// Takes them as they lie, for a part that has no use for a sorted copy.
-    pub fn each(&mut self, section: Section) -> impl Iterator<Item = (Encoded, Encoded)> + use<> {
-        let records = self.0.remove(&Some(section as u8)).unwrap_or_default().into_iter();
-        records.map(|(mut key, value)| {
-            key.advance(1);
-            (Encoded(key), Encoded(value))
-        })
+        let decode = |(key_bytes, record): Encoded| {
+            Ok((decode_own(&record[1..key_bytes])?, decode_own(&record[key_bytes..])?))
+        };
+        self.0.remove(&Some(section as u8)).unwrap_or_default().into_iter().map(decode).collect()
     }
 
     /// Checks that no record is left over.

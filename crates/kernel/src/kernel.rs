@@ -7,11 +7,11 @@ use crank_abi::Envelope;
 use crank_sandbox::Sandbox;
 
 use crate::admin::obey::Objection;
-use crate::checkpoint::{Listing, Part, Saved};
+use crate::checkpoint::{Listing, Part};
 use crate::state::State;
 use crate::{
     Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, RULES,
-    Settings,
+    Restorer, Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.
@@ -44,9 +44,11 @@ impl Kernel {
         id: KernelId,
         settings: Settings,
         sandbox: Sandbox,
-        records: impl Iterator<Item = (Bytes, Bytes)>,
+        mut records: impl Iterator<Item = (Bytes, Bytes)>,
     ) -> Result<Self, Fault> {
-        State::restore(id, &settings, sandbox, Saved::new(records)).map(|state| Self { state })
+        let mut restorer = Restorer::default();
+        records.try_for_each(|(key, value)| restorer.add(&key, &value))?;
+        restorer.finish(id, &settings, sandbox)
     }
 
     /// Runs the next batch.

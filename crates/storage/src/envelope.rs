@@ -4,28 +4,15 @@
 //! kind (4 bytes) | version (2) | content | XXH3-128 of all that (16)
 //! ```
 
-use std::io::Read;
-
 use bytes::Bytes;
 use crank_kernel::Hash;
+use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// The version of every format in this crate.
 pub const VERSION: u16 = crank_kernel::FORMAT as u16;
-
-/// Nothing unpacks to more than this, whatever its bytes claim.
-pub(crate) const UNPACKED_BYTES_MAX: usize = 1 << 30;
-
-/// How hard to compress: zstd's level. This runs on the same cores as the kernels.
-#[derive(Clone, Copy)]
-pub(crate) enum Effort {
-    /// For what will soon be written again.
-    Least = 1,
-    /// For what is kept for ever. It looks further back, and so finds more names that it has seen.
-    Some = 3,
-}
 
 /// Four letters that say what a file holds.
 pub(crate) type Kind = [u8; 4];
@@ -63,13 +50,17 @@ impl Damage {
 /// Encodes a value and wraps it.
 pub(crate) fn wrap(kind: Kind, value: &impl Serialize) -> Bytes {
     let header = [&kind[..], &VERSION.to_le_bytes()].concat();
-    let mut bytes = postcard::to_extend(value, header).expect("our own types encode");
+    let content_bytes: usize =
+        postcard::serialize_with_flavor(value, Size::default()).expect("our own types encode");
+    let mut bytes = Vec::with_capacity(header.len() + content_bytes + size_of::<u128>());
+    bytes.extend(header);
+    let mut bytes = postcard::to_extend(value, bytes).expect("our own types encode");
     bytes.extend(xxh3_128(&bytes).to_le_bytes());
     bytes.into()
 }
 
 /// The reverse of [`wrap`].
-pub(crate) fn unwrap<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Result<T, Damage> {
+pub(crate) fn unwrap<'a, T: Deserialize<'a>>(kind: Kind, bytes: &'a [u8]) -> Result<T, Damage> {
     let (found, version, content) = open(bytes)?;
     Damage::unless(found == kind, "it is another kind of file")?;
     OtherFormat::unless_ours(version).map_err(|other| Damage(format!("it {other}")))?;
@@ -100,20 +91,6 @@ pub fn check_format(file: &[u8]) -> Result<(), OtherFormat> {
     let json = || unwrap_json(file).map(|it: Numbered| it.format.unwrap_or(1));
     let version = open(file).map(|(_, version, _)| version).or_else(|_| json());
     version.map_or(Ok(()), OtherFormat::unless_ours)
-}
-
-/// Compresses.
-pub(crate) fn pack(bytes: &[u8], effort: Effort) -> Bytes {
-    zstd::bulk::compress(bytes, effort as i32).expect("compressing to memory cannot fail").into()
-}
-
-/// The reverse of [`pack`], unless that gives more than `bytes_max`.
-pub(crate) fn unpack(packed: &[u8], bytes_max: usize) -> Result<Bytes, Damage> {
-    let mut bytes = Vec::new();
-    let decoder = zstd::Decoder::with_buffer(packed).map_err(Damage::new)?;
-    decoder.take(bytes_max as u64 + 1).read_to_end(&mut bytes).map_err(Damage::new)?;
-    Damage::unless(bytes.len() <= bytes_max, "it unpacks to too much")?;
-    Ok(bytes.into())
 }
 
 /// Wraps a value that people should be able to read: JSON, with a checksum over every byte.

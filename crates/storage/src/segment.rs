@@ -10,13 +10,14 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{self, Damage, Kind};
+use crate::packing::{self, Effort, Packer};
 use crate::{Signature, Statement, Summary};
 
 /// The folder that holds a kernel's segments.
 pub const FOLDER: &str = "history";
 
 /// The most that a segment's batches and their hashes may take up before compression.
-pub const BYTES_MAX: usize = envelope::UNPACKED_BYTES_MAX;
+pub const BYTES_MAX: usize = packing::UNPACKED_BYTES_MAX;
 
 const KIND: Kind = *b"CWHS";
 
@@ -86,8 +87,7 @@ impl Span {
 impl Segment {
     /// Whether a segment of these batches would unpack to no more than a limit, and so could be read.
     pub(crate) fn fits(batches: &[Recorded], bytes_max: usize) -> bool {
-        let bytes = postcard::serialize_with_flavor(&rows(batches), Size::default());
-        bytes.is_ok_and(|bytes: usize| bytes <= bytes_max.min(BYTES_MAX))
+        unpacked_bytes(batches) <= bytes_max.min(BYTES_MAX)
     }
 
     /// A segment of the batches that follow a summary, or none of none. Moves the summary to their end.
@@ -95,10 +95,17 @@ impl Segment {
         let span = Span { first: summary.batch.next(), last: batches.last()?.index };
         assert!(batches.iter().map(|batch| batch.index.0).eq(span.first.0..=span.last.0));
         let before = summary.clone();
-        // The copy comes first: a bit that flips in between then spoils the digest, which others check.
-        let rows = postcard::to_allocvec(&rows(batches)).expect("batches encode");
-        batches.iter().for_each(|batch| summary.advance(batch));
-        let packed = envelope::pack(&rows, envelope::Effort::Some);
+        let mut packer = Packer::new(unpacked_bytes(batches), Effort::Some);
+        let room = &mut [0; 64];
+        packer.push(postcard::to_slice(&batches.len(), room).expect("a number fits"));
+        for recorded in batches {
+            // The copy comes first: a bit that flips in between then spoils the digest, which others check.
+            let head = postcard::to_slice(&(recorded.hash, recorded.batch.len()), room);
+            packer.push(head.expect("a hash and a number fit"));
+            packer.push(&recorded.batch);
+            summary.advance(recorded);
+        }
+        let packed = packer.finish();
         Some(Self { kernel, span, before, digest: summary.digest, packed, attestation: None })
     }
 
@@ -195,7 +202,9 @@ impl Segment {
 
     /// Its batches, as read under a lower limit than [`BYTES_MAX`].
     pub fn batches_within(&self, bytes_max: usize) -> Result<Vec<Recorded>, Damage> {
-        let bytes = envelope::unpack(&self.packed, bytes_max.min(BYTES_MAX))?;
+        let mut bytes = Vec::new();
+        packing::unpack(&self.packed, bytes_max.min(BYTES_MAX), &mut bytes)?;
+        let bytes = Bytes::from(bytes);
         let rows: Vec<(Hash, &[u8])> = postcard::from_bytes(&bytes).map_err(Damage::new)?;
         let indexes = self.span.first.0..=self.span.last.0;
         let count = indexes.end() - indexes.start() + 1;
@@ -248,7 +257,8 @@ impl Segment {
     }
 }
 
-/// What a segment compresses.
-fn rows(batches: &[Recorded]) -> Vec<(Hash, &Bytes)> {
-    batches.iter().map(|batch| (batch.hash, &batch.batch)).collect()
+/// The size of what a segment compresses: a list of each batch's hash and bytes.
+fn unpacked_bytes(batches: &[Recorded]) -> usize {
+    let rows: Vec<_> = batches.iter().map(|batch| (batch.hash, &batch.batch)).collect();
+    postcard::serialize_with_flavor(&rows, Size::default()).expect("batches encode")
 }

@@ -32,7 +32,8 @@ impl Summary {
     /// Takes in the next batch.
     pub fn advance(&mut self, recorded: &Recorded) {
         let mut digest = blake3::Hasher::new();
-        digest.update(&self.digest.0).update(&recorded.hash.0).update(&recorded.batch);
+        // BLAKE3 hashes chunks side by side only if it is given them at once, so the long part comes first.
+        digest.update(&recorded.batch).update(&recorded.hash.0).update(&self.digest.0);
         (self.batch, self.digest) = (recorded.index, Hash(*digest.finalize().as_bytes()));
 
         // One that cannot be read is still covered by the digest, and fails whoever runs it.

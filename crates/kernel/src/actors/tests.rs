@@ -16,8 +16,15 @@ fn row(map: &str, key: &[u8]) -> Place {
     Place::Row(RowName::new(map, key))
 }
 
+fn restored(shadow: &Shadow) -> Actors {
+    let mut actors = Actors::default();
+    shadow.records().iter().for_each(|(key, value)| _ = actors.restore_record(key, value).unwrap());
+    actors.finish_restoring(&mut shadow.saved()).unwrap();
+    actors
+}
+
 fn filled() -> Actors {
-    let mut actors = Actors::restore(&mut Saved::default()).unwrap();
+    let mut actors = Actors::default();
     for id in ["", "a", "ab"] {
         for map in ["", "m", "mm", "n"] {
             for key in [&b""[..], b"a", b"m", b"\xff\xff"] {
@@ -124,8 +131,7 @@ fn of_a_page_that_changed_only_the_values_that_did_are_written() {
 #[test]
 fn pages_hold_what_a_tree_would_through_splits_roll_backs_and_restores() {
     let mut random = SmallRng::seed_from_u64(1);
-    let (mut actors, mut shadow) =
-        (Actors::restore(&mut Saved::default()).unwrap(), Shadow::default());
+    let (mut actors, mut shadow) = (Actors::default(), Shadow::default());
     let mut model = BTreeMap::<(ActorName, Place), Vec<u8>>::new();
     let key = |number: usize| [vec![7; number % 11 * (number % 97)], vec![number as u8]].concat();
     for crank in 0..4000 {
@@ -156,7 +162,7 @@ fn pages_hold_what_a_tree_would_through_splits_roll_backs_and_restores() {
         if random.random_ratio(1, 20) {
             shadow.follow(&mut actors);
             if random.random() {
-                actors = Actors::restore(&mut shadow.saved()).unwrap();
+                actors = restored(&shadow);
             }
         }
 
@@ -185,7 +191,7 @@ fn pages_hold_what_a_tree_would_through_splits_roll_backs_and_restores() {
 /// With so many short rows, some pages hold two whose hashes are the same.
 #[test]
 fn large_actors_with_the_same_keys_find_their_own_rows_as_those_come_and_go() {
-    let mut actors = Actors::restore(&mut Saved::default()).unwrap();
+    let mut actors = Actors::default();
     let keys = || (0..30_000_u32).map(|number| number.wrapping_mul(0x9e37_79b9).to_be_bytes());
     let value = |id: &str, key: [u8; 4]| [id.as_bytes()[0], key[3]];
     for (id, key) in keys().flat_map(|key| [("a", key), ("b", key)]) {
@@ -213,7 +219,7 @@ fn an_actor_may_have_a_branch_for_as_long_as_that_has_anything_stored() {
     actors.commit();
     shadow.follow(&mut actors);
     assert!(actors.may_have_branch(home) && actors.exists(&branch));
-    assert!(Actors::restore(&mut shadow.saved()).unwrap().may_have_branch(home));
+    assert!(restored(&shadow).may_have_branch(home));
     actors.write(&branch, row("m", b"k"), None);
     assert!(!actors.may_have_branch(home) && !actors.exists(&branch));
     actors.roll_back();

@@ -38,7 +38,8 @@ impl RootSum {
 
     fn combine(&mut self, key: &[u8], value: &[u8], operation: impl Fn(u16, u16) -> u16) {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&(key.len() as u64).to_le_bytes()).update(key).update(value);
+        // BLAKE3 hashes chunks side by side only if it is given them at once, so the long part comes first.
+        hasher.update(value).update(key).update(&(key.len() as u64).to_le_bytes());
         let mut stretched = [[0; 2]; LANES];
         hasher.finalize_xof().fill(stretched.as_flattened_mut());
         for (lane, bytes) in self.0.iter_mut().zip(&stretched) {

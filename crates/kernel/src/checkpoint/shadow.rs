@@ -35,6 +35,10 @@ impl Shadow {
         changes
     }
 
+    pub fn records(&self) -> &BTreeMap<Bytes, Bytes> {
+        &self.records
+    }
+
     pub fn saved(&self) -> Saved {
         Saved::new(self.records.clone())
     }

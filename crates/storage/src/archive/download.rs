@@ -7,7 +7,7 @@ use crank_node::NodeId;
 
 use super::message::{Chunk, File, Message};
 use super::{Handled, Remark};
-use crate::envelope::UNPACKED_BYTES_MAX;
+use crate::packing::UNPACKED_BYTES_MAX;
 
 /// How many chunks answer one request. Most files fit, and cost one round trip.
 pub(super) const WINDOW_CHUNKS: usize = 8;

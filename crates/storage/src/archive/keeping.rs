@@ -12,7 +12,7 @@ use crank_node::archive::{Checkpoint, Recorded, Report};
 use super::{Archive, ArchiveError, Phase, Remark, Result};
 use crate::checkpoint::{CheckpointError, Layer, MANIFEST, Manifest, PIECES, PieceId, merge};
 use crate::segment::Segment;
-use crate::{StoreError, Summary};
+use crate::{StoreError, Summary, pace};
 
 /// After a merge ran out of room, none is tried for this long. Each try takes the last bytes from the log.
 const MERGE_PAUSE_TICKS: u64 = 30;
@@ -46,7 +46,7 @@ struct Sealed {
     agreed: bool,
     layer: Layer,
     /// The files of its pieces that are not yet written.
-    files: Vec<Bytes>,
+    files: Vec<(PieceId, Bytes)>,
     summary: Summary,
     /// The file of its segment, as yet without an attestation. None once it is written.
     segment: Option<Bytes>,
@@ -66,9 +66,8 @@ impl Keeping {
     }
 
     fn bytes(&self) -> usize {
-        let files =
-            self.sealed.iter().flat_map(|sealed| sealed.segment.iter().chain(&sealed.files));
-        files.map(Bytes::len).sum()
+        let pieces = self.sealed.iter().flat_map(|sealed| &sealed.files).map(|(_, file)| file);
+        self.sealed.iter().flat_map(|sealed| &sealed.segment).chain(pieces).map(Bytes::len).sum()
     }
 }
 
@@ -89,8 +88,9 @@ impl Archive {
         if !Segment::fits(&batches, self.config.tuning.segment_bytes) {
             return self.give_up(format!("the batches up to {batch} are too large for a segment"));
         }
-        let (layer, files) =
-            Layer::draft(delta.seal(&mut keeping.sum), self.config.tuning.piece_bytes);
+        let records = delta.encode(&mut keeping.sum, &mut || pace::progress(pace::RECORD_BYTES));
+        let (layer, files) = Layer::draft(records.iter(), self.config.tuning.piece_bytes);
+        drop(records);
         let segment = Segment::new(self.config.kernel, &mut keeping.summary, &batches);
         let (segment, summary) = (segment.map(|it| it.encode()), keeping.summary.clone());
         keeping.history = summary.fingerprint();
@@ -140,8 +140,8 @@ impl Archive {
                 self.give_up(DAMAGED_IN_MEMORY.into());
                 return Ok(false);
             };
-            while let Some(file) = sealed.files.last() {
-                if !self.put(&PieceId::of(file).name(), file.clone())? {
+            while let Some((id, file)) = sealed.files.last() {
+                if !self.put(&id.name(), file.clone())? {
                     return Ok(false);
                 }
                 sealed.files.pop();

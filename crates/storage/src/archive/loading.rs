@@ -247,9 +247,9 @@ impl Archive {
             }
         }
 
-        let records = records.into_iter().map(|(key, value)| Record { key, value: Some(value) });
+        let records = records.iter().map(|(key, value)| (&key[..], Some(&value[..])));
         let (layer, files) = Layer::draft(records, self.config.tuning.piece_bytes);
-        for (id, file) in layer.pieces.iter().zip(files) {
+        for (id, file) in files {
             if !self.put(&id.name(), file)? {
                 return Ok(());
             }

@@ -1,11 +1,10 @@
 //! Records in the order of their keys, cut into pieces.
 
 use bytes::Bytes;
-use crank_kernel::Record;
 use serde::{Deserialize, Serialize};
 
-use super::piece::{Contents, Draft, Rows};
-use super::{CheckpointError, PieceId, Pieces};
+use super::PieceId;
+use super::piece::{Contents, Draft, Row};
 
 /// What one checkpoint changed, or several that were merged.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,14 +19,6 @@ pub(crate) struct Layer {
     pub removals: u64,
 }
 
-/// Reads a layer, holding one piece at a time.
-pub(super) struct Cursor<'a> {
-    unread: std::slice::Iter<'a, PieceId>,
-    rows: Rows,
-    /// The piece and all its rows, if the last record that was taken is its first.
-    opened: Option<(PieceId, Rows)>,
-}
-
 /// Cuts sorted records into pieces.
 pub(super) struct Writer {
     layer: Layer,
@@ -37,18 +28,14 @@ pub(super) struct Writer {
 
 impl Layer {
     /// A layer and its files, in memory.
-    pub fn draft(
-        records: impl IntoIterator<Item = Record>,
+    pub fn draft<'a>(
+        rows: impl Iterator<Item = Row<'a>>,
         piece_bytes: usize,
-    ) -> (Self, Vec<Bytes>) {
+    ) -> (Self, Vec<(PieceId, Bytes)>) {
         let mut writer = Writer::new(piece_bytes);
-        let mut files: Vec<_> = records.into_iter().filter_map(|it| writer.push(&it)).collect();
+        let mut files: Vec<_> = rows.filter_map(|row| writer.push(row)).collect();
         files.extend(writer.cut());
-        (writer.finish(), files.into_iter().map(|(_, file)| file).collect())
-    }
-
-    pub(super) fn cursor(&self) -> Cursor<'_> {
-        Cursor { unread: self.pieces.iter(), rows: Rows::default(), opened: None }
+        (writer.finish(), files)
     }
 }
 
@@ -58,10 +45,10 @@ impl Writer {
     }
 
     /// Adds a record, and returns the piece and its file if that filled one.
-    pub fn push(&mut self, record: &Record) -> Option<(PieceId, Bytes)> {
-        self.draft.push(record);
+    pub fn push(&mut self, row: Row<'_>) -> Option<(PieceId, Bytes)> {
+        self.draft.push(row);
         self.layer.records += 1;
-        self.layer.removals += u64::from(record.value.is_none());
+        self.layer.removals += u64::from(row.1.is_none());
         if self.draft.bytes() >= self.piece_bytes { self.cut() } else { None }
     }
 
@@ -89,29 +76,5 @@ impl Writer {
     pub fn finish(self) -> Layer {
         assert_eq!(self.draft.bytes(), 0, "the last piece was cut");
         self.layer
-    }
-}
-
-impl Cursor<'_> {
-    pub fn take(&mut self, pieces: Pieces<'_>) -> Result<Option<Record>, CheckpointError> {
-        self.opened = None;
-        loop {
-            if let Some(record) = self.rows.take()? {
-                return Ok(Some(record));
-            }
-            let Some(&id) = self.unread.next() else { return Ok(None) };
-            self.rows = Rows::open(id, pieces)?;
-            self.opened = Some((id, self.rows.clone()));
-        }
-    }
-
-    /// The piece that begins with the last record that was taken, if one does.
-    pub fn opened(&self) -> Option<&(PieceId, Rows)> {
-        self.opened.as_ref()
-    }
-
-    /// Passes over the rest of the piece that is being read.
-    pub fn skip_piece(&mut self) {
-        self.rows = Rows::default();
     }
 }

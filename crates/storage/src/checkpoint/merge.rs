@@ -15,16 +15,14 @@
 //! A piece in whose range no other layer has a key is taken over as it is. Records that are added in the
 //! order of their keys and never changed, as idempotency keys are, are thus not written again at every merge.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use bytes::Bytes;
-use crank_kernel::{KernelId, Record};
+use crank_kernel::KernelId;
 
-use super::layer::{Cursor, Writer};
+use super::layer::Writer;
+use super::merged::Merged;
 use super::piece::Contents;
 use super::{CheckpointError, Layer, PieceId, Pieces};
-use crate::{Damage, Store};
+use crate::{Store, pace};
 
 /// How many layers are merged at once, by the kernel's number. The first is their mean.
 const FAN_INS: [u64; 5] = [8, 6, 9, 7, 10];
@@ -67,11 +65,14 @@ pub(crate) fn merge(
     loop {
         let filled = match merged.take_piece(may_stay)? {
             Some((id, contents)) => writer.push_piece(id, &contents),
-            None => match merged.next().transpose()? {
-                Some(record) if keeps_removals || record.value.is_some() => writer.push(&record),
-                Some(_) => None,
-                None => break,
-            },
+            None => {
+                let Some(row @ (_, value)) = merged.current() else { break };
+                let filled =
+                    if keeps_removals || value.is_some() { writer.push(row) } else { None };
+                pace::progress(pace::RECORD_BYTES / 4);
+                merged.advance()?;
+                filled
+            }
         };
         filled.map(put).transpose()?;
     }
@@ -79,73 +80,11 @@ pub(crate) fn merge(
     Ok(Layer { tier: layers[start].tier.saturating_add(1), ..writer.finish() })
 }
 
-/// The newest record for each key in some layers, in the order of the keys.
-pub(super) struct Merged<'a> {
-    pieces: Pieces<'a>,
-    /// Newest first.
-    cursors: Vec<Cursor<'a>>,
-    /// Each cursor's next record: its key, the cursor's place and its value.
-    heads: BinaryHeap<Reverse<(Bytes, usize, Option<Bytes>)>>,
-}
-
-impl<'a> Merged<'a> {
-    pub fn new(layers: &'a [Layer], pieces: Pieces<'a>) -> Result<Self, CheckpointError> {
-        let cursors = layers.iter().rev().map(Layer::cursor).collect();
-        let mut merged = Self { pieces, cursors, heads: BinaryHeap::new() };
-        (0..layers.len()).try_for_each(|place| merged.advance(place, None))?;
-        Ok(merged)
-    }
-
-    fn advance(&mut self, place: usize, after: Option<&Bytes>) -> Result<(), CheckpointError> {
-        if let Some(Record { key, value }) = self.cursors[place].take(self.pieces)? {
-            Damage::unless(after < Some(&key), "its records are out of order")?;
-            self.heads.push(Reverse((key, place, value)));
-        }
-        Ok(())
-    }
-
-    /// Takes a whole piece, if the next records are those of one and it passes a test.
-    fn take_piece(
-        &mut self,
-        test: impl Fn(&Contents) -> bool,
-    ) -> Result<Option<(PieceId, Contents)>, CheckpointError> {
-        let Some(&Reverse((_, place, _))) = self.heads.peek() else { return Ok(None) };
-        let Some(&(id, ref rows)) = self.cursors[place].opened() else { return Ok(None) };
-        let contents = rows.contents()?;
-        let heads_within = self.heads.iter().filter(|Reverse((key, ..))| *key <= contents.last_key);
-        if heads_within.count() > 1 || !test(&contents) {
-            return Ok(None);
-        }
-        self.heads.pop();
-        self.cursors[place].skip_piece();
-        self.advance(place, Some(&contents.last_key))?;
-        Ok(Some((id, contents)))
-    }
-
-    fn take(&mut self) -> Result<Option<Record>, CheckpointError> {
-        let Some(Reverse((key, place, value))) = self.heads.pop() else { return Ok(None) };
-        self.advance(place, Some(&key))?;
-        while let Some(&Reverse((ref next, older, _))) = self.heads.peek()
-            && *next == key
-        {
-            self.heads.pop();
-            self.advance(older, Some(&key))?;
-        }
-        Ok(Some(Record { key, value }))
-    }
-}
-
-impl Iterator for Merged<'_> {
-    type Item = Result<Record, CheckpointError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.take().transpose()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+
+    use crank_kernel::Record;
 
     use super::*;
     use crate::MemoryStore;
@@ -163,8 +102,10 @@ mod tests {
     }
 
     fn write(changes: &Changes, store: &MemoryStore) -> Layer {
-        let (layer, files) = Layer::draft(records(changes), PIECE_BYTES);
-        files.into_iter().for_each(|file| store.put(&PieceId::of(&file).name(), file).unwrap());
+        let records = records(changes);
+        let rows = records.iter().map(|it| (&it.key[..], it.value.as_deref()));
+        let (layer, files) = Layer::draft(rows, PIECE_BYTES);
+        files.into_iter().for_each(|(id, file)| store.put(&id.name(), file).unwrap());
         layer
     }
 
@@ -203,7 +144,12 @@ mod tests {
 
             let merged = [merge(&layers, start, PIECE_BYTES, &store).unwrap()];
             let pieces: Pieces<'_> = &|id| store.get(&id.name());
-            let found: Vec<_> = Merged::new(&merged, pieces).unwrap().map(Result::unwrap).collect();
+            let (mut reader, mut found) = (Merged::new(&merged, pieces).unwrap(), Vec::new());
+            while let Some((key, value)) = reader.current() {
+                let copy = Bytes::copy_from_slice;
+                found.push(Record { key: copy(key), value: value.map(copy) });
+                reader.advance().unwrap();
+            }
             assert_eq!(found, records(&newest), "seed {seed}");
             let counts = |layer: &Layer| (layer.bytes, layer.records, layer.removals);
             assert_eq!(counts(&merged[0]), counts(&write(&newest, &store)), "seed {seed}");

@@ -7,14 +7,20 @@
 pub mod landmark;
 mod layer;
 pub(crate) mod merge;
+mod merged;
 mod piece;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum, Sandbox, Settings};
+use crank_kernel::{
+    BatchIndex, Fault, Hash, Kernel, KernelId, Restorer, RootSum, Sandbox, Settings,
+};
 use crank_node::archive::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use layer::Layer;
+use merged::Merged;
 pub use piece::PieceId;
 
 use crate::envelope::{self, Damage, Kind};
@@ -60,6 +66,15 @@ pub enum CheckpointError {
     Machine(Fault),
 }
 
+impl From<Fault> for CheckpointError {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Damaged(reason) => Damage(reason).into(),
+            fault => Self::Machine(fault),
+        }
+    }
+}
+
 impl Manifest {
     /// The state before the first batch.
     pub fn genesis(kernel: KernelId) -> Self {
@@ -100,22 +115,11 @@ impl Manifest {
         sandbox: &Sandbox,
         pieces: Pieces<'_>,
     ) -> Result<(Kernel, RootSum), CheckpointError> {
-        let mut sum = RootSum::default();
-        let mut failure = None;
-        let records = merge::Merged::new(&self.layers, pieces)?
-            .map_while(|record| record.map_err(|error| failure = Some(error)).ok())
-            .filter_map(|record| {
-                let value = record.value?;
-                sum.add(&record.key, &value);
-                // Copies, or one record that the kernel holds on to would pin its whole piece.
-                Some((Bytes::copy_from_slice(&record.key), Bytes::copy_from_slice(&value)))
-            });
-        let restored = Kernel::restore(self.kernel, settings.clone(), sandbox.clone(), records);
-        failure.map_or_else(|| self.check(restored, sum), Err)
+        self.restore_with_help(settings, sandbox, pieces, 0)
     }
 
-    /// The same, sooner and in more memory: so many other threads sum the records while this one builds
-    /// the kernel.
+    /// The same, but sooner: so many other threads sum the records while this one builds the kernel. Each
+    /// reads the pieces for itself, which costs far less than summing.
     pub fn restore_with_help(
         &self,
         settings: &Settings,
@@ -123,42 +127,53 @@ impl Manifest {
         pieces: Pieces<'_>,
         helpers: usize,
     ) -> Result<(Kernel, RootSum), CheckpointError> {
+        let (mut restorer, mut sum) = (Restorer::default(), RootSum::default());
         if helpers == 0 {
-            return self.restore(settings, sandbox, pieces);
+            self.each_record(pieces, |key, value| {
+                sum.add(key, value);
+                restorer.add(key, value)
+            })?;
+            return self.check(restorer.finish(self.kernel, settings, sandbox.clone())?, sum);
         }
-        let mut records = Vec::new();
-        for record in merge::Merged::new(&self.layers, pieces)? {
-            let Record { key, value } = record?;
-            records.extend(value.map(|value| (key, value)));
-        }
-        let records = &records;
+        let fetch = |id| Ok::<_, StoreError>((id, pieces(id)?));
+        let files: BTreeMap<_, _> = self.pieces().map(fetch).collect::<Result<_, _>>()?;
+        let pieces = |id| Ok(files[&id].clone());
         let sum_share = |share: usize| {
-            let mut sum = RootSum::default();
-            // Records of one kind lie together, and kinds differ a hundredfold in size.
-            let ours = records.chunks(256).skip(share).step_by(helpers).flatten();
-            ours.for_each(|(key, value)| sum.add(key, value));
-            sum
+            let (mut sum, mut turns) = (RootSum::default(), (0..helpers).cycle());
+            self.each_record(&pieces, |key, value| {
+                if turns.next() == Some(share) {
+                    sum.add(key, value);
+                }
+                Ok(())
+            })
+            .map(|()| sum)
         };
         std::thread::scope(|scope| {
             let shares: Vec<_> =
                 (0..helpers).map(|it| scope.spawn(move || sum_share(it))).collect();
-            let (settings, sandbox) = (settings.clone(), sandbox.clone());
-            let restored = Kernel::restore(self.kernel, settings, sandbox, records.iter().cloned());
-            let mut sum = RootSum::default();
-            shares.into_iter().for_each(|it| sum.join(&it.join().expect("summing cannot panic")));
-            self.check(restored, sum)
+            self.each_record(&pieces, |key, value| restorer.add(key, value))?;
+            let kernel = restorer.finish(self.kernel, settings, sandbox.clone())?;
+            for share in shares {
+                sum.join(&share.join().expect("summing cannot panic")?);
+            }
+            self.check(kernel, sum)
         })
     }
 
-    fn check(
+    fn each_record(
         &self,
-        restored: Result<Kernel, Fault>,
-        sum: RootSum,
-    ) -> Result<(Kernel, RootSum), CheckpointError> {
-        let kernel = restored.map_err(|fault| match fault {
-            Fault::Damaged(reason) => Damage(reason).into(),
-            fault => CheckpointError::Machine(fault),
-        })?;
+        pieces: Pieces<'_>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), Fault>,
+    ) -> Result<(), CheckpointError> {
+        let mut merged = Merged::new(&self.layers, pieces)?;
+        while let Some((key, value)) = merged.current() {
+            value.map(|value| visit(key, value)).transpose()?;
+            merged.advance()?;
+        }
+        Ok(())
+    }
+
+    fn check(&self, kernel: Kernel, sum: RootSum) -> Result<(Kernel, RootSum), CheckpointError> {
         Damage::unless(sum.root() == self.checkpoint.root, "its records do not match its root")?;
         Damage::unless(kernel.batch() == self.checkpoint.batch, "it is of another batch")?;
         let is_agreed = self.summary.fingerprint() == self.checkpoint.history;

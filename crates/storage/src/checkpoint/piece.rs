@@ -1,15 +1,19 @@
 //! A run of records in one compressed file.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use crank_kernel::{Hash, Record};
+use crank_kernel::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointError, PIECES, Pieces};
 use crate::envelope::{self, Damage, Kind};
+use crate::packing::{self, Effort, Packer};
 
 const KIND: Kind = *b"CWCP";
 
-type Row<'a> = (&'a [u8], Option<&'a [u8]>);
+/// A key and its value, or none if it was removed.
+pub(crate) type Row<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// The hash of a piece's file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,9 +23,15 @@ pub struct PieceId(Hash);
 #[derive(Default)]
 pub(super) struct Draft(Vec<u8>);
 
-/// What is left to read of a piece.
-#[derive(Default, Clone)]
-pub(super) struct Rows(Bytes);
+/// An unpacked piece, and a place in it.
+#[derive(Default)]
+pub(super) struct Rows {
+    bytes: Vec<u8>,
+    /// Where the current row and its parts are. It is empty before the first.
+    row: Range<usize>,
+    key: Range<usize>,
+    value: Option<Range<usize>>,
+}
 
 /// What a piece holds, counted as a [`Layer`](super::Layer) does.
 #[derive(Default)]
@@ -29,7 +39,7 @@ pub(super) struct Contents {
     pub bytes: u64,
     pub records: u64,
     pub removals: u64,
-    pub last_key: Bytes,
+    pub last_key: Vec<u8>,
 }
 
 impl PieceId {
@@ -55,9 +65,9 @@ impl PieceId {
 }
 
 impl Draft {
-    pub fn push(&mut self, record: &Record) {
-        let rows = std::mem::take(&mut self.0);
-        self.0 = postcard::to_extend(&(&record.key, &record.value), rows).expect("bytes encode");
+    pub fn push(&mut self, (key, value): Row<'_>) {
+        let row = (serde_bytes::Bytes::new(key), value.map(serde_bytes::Bytes::new));
+        self.0 = postcard::to_extend(&row, std::mem::take(&mut self.0)).expect("bytes encode");
     }
 
     pub fn bytes(&self) -> usize {
@@ -66,45 +76,69 @@ impl Draft {
 
     /// Returns the file, and starts again.
     pub fn finish(&mut self) -> Bytes {
-        let file = envelope::wrap(KIND, &envelope::pack(&self.0, envelope::Effort::Least));
+        let mut packer = Packer::new(self.0.len(), Effort::Least);
+        packer.push(&self.0);
         self.0.clear();
-        file
+        envelope::wrap(KIND, &packer.finish())
     }
 }
 
 impl Rows {
-    pub fn open(id: PieceId, pieces: Pieces<'_>) -> Result<Self, CheckpointError> {
+    /// Goes to before the first row of another piece.
+    pub fn open(&mut self, id: PieceId, pieces: Pieces<'_>) -> Result<(), CheckpointError> {
         let file = pieces(id)?.filter(|file| id.names(file)).ok_or(CheckpointError::Piece(id))?;
-        let packed: Bytes = envelope::unwrap(KIND, &file)?;
-        Ok(Self(envelope::unpack(&packed, envelope::UNPACKED_BYTES_MAX)?))
+        self.row = 0..0;
+        let packed = envelope::unwrap(KIND, &file)?;
+        Ok(packing::unpack(packed, packing::UNPACKED_BYTES_MAX, &mut self.bytes)?)
+    }
+
+    /// Goes to the next row, and says whether there is one.
+    pub fn advance(&mut self) -> Result<bool, Damage> {
+        let (start, all) = (self.row.end, &self.bytes[..]);
+        if start == all.len() {
+            return Ok(false);
+        }
+        let ((key, value), rest) = take(&all[start..])?;
+        let place = |part: &[u8]| {
+            let start = part.as_ptr().addr() - all.as_ptr().addr();
+            start..start + part.len()
+        };
+        self.row = start..all.len() - rest.len();
+        (self.key, self.value) = (place(key), value.map(place));
+        Ok(true)
+    }
+
+    pub fn key(&self) -> &[u8] {
+        &self.bytes[self.key.clone()]
+    }
+
+    pub fn row(&self) -> Row<'_> {
+        (self.key(), self.value.clone().map(|value| &self.bytes[value]))
+    }
+
+    pub fn is_at_first(&self) -> bool {
+        self.row.start == 0
+    }
+
+    pub fn skip_rest(&mut self) {
+        self.row.end = self.bytes.len();
     }
 
     /// Goes through all the rows, and checks their order.
     pub fn contents(&self) -> Result<Contents, Damage> {
-        let mut contents = Contents { bytes: self.0.len() as u64, ..Contents::default() };
-        let (mut rest, mut last) = (&self.0[..], None);
+        let mut contents = Contents { bytes: self.bytes.len() as u64, ..Contents::default() };
+        let (mut rest, mut last) = (&self.bytes[..], None);
         while !rest.is_empty() {
-            let (key, value): Row<'_>;
-            ((key, value), rest) = postcard::take_from_bytes(rest).map_err(Damage::new)?;
+            let (key, value);
+            ((key, value), rest) = take(rest)?;
             Damage::unless(last.replace(key) < Some(key), "its records are out of order")?;
             contents.records += 1;
             contents.removals += u64::from(value.is_none());
         }
-        Ok(Contents { last_key: self.0.slice_ref(last.unwrap_or_default()), ..contents })
+        Ok(Contents { last_key: last.unwrap_or_default().to_vec(), ..contents })
     }
+}
 
-    pub fn take(&mut self) -> Result<Option<Record>, Damage> {
-        if self.0.is_empty() {
-            return Ok(None);
-        }
-        let ((key, value), rest): (Row<'_>, _) =
-            postcard::take_from_bytes(&self.0).map_err(Damage::new)?;
-        let record = Record {
-            key: self.0.slice_ref(key),
-            value: value.map(|value| self.0.slice_ref(value)),
-        };
-        let read = self.0.len() - rest.len();
-        bytes::Buf::advance(&mut self.0, read);
-        Ok(Some(record))
-    }
+fn take(bytes: &[u8]) -> Result<(Row<'_>, &[u8]), Damage> {
+    postcard::take_from_bytes(bytes).map_err(Damage::new)
 }
