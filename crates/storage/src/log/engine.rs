@@ -22,15 +22,15 @@ const HEAD: &[u8] = b"head";
 pub struct LogSizes {
     /// The size of one file.
     pub file_bytes: u64,
-    /// Old files are recycled once all together are this large.
+    /// No file is recycled until all together are this large.
     pub total_bytes: u64,
 }
 
 impl LogSizes {
-    /// Enough that a busy replica has cut its entries before their file is wanted back. Otherwise they
-    /// would be written twice.
+    /// The engine keeps half as much again for recycling, which is about what busy replicas use before the
+    /// [purger](super::purger) wants any back.
     pub fn for_replicas(replicas: usize) -> Self {
-        Self { file_bytes: 16 << 20, total_bytes: (48 + 12 * replicas as u64) << 20 }
+        Self { file_bytes: 16 << 20, total_bytes: (48 + 24 * replicas as u64) << 20 }
     }
 
     pub(super) fn config(self, files: &Path) -> Config {

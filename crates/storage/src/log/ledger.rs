@@ -20,9 +20,11 @@ pub(super) struct Ledger(BTreeMap<KernelId, Account>);
 struct Account {
     /// The index of the first entry or, if there is none, of the one that would come next.
     first: u64,
-    entry_checksums: VecDeque<u64>,
-    /// The sum of `entry_checksums`, so that a write costs nothing for the entries it leaves alone.
+    /// Each entry's checksum and size.
+    entries: VecDeque<(u64, u64)>,
+    /// The sums of those, so that a write costs nothing for the entries it leaves alone.
     entries_sum: u64,
+    bytes: u64,
     head_checksum: u64,
     /// Whether the engine's entries are known to end where ours do. If the log was found empty they may
     /// not: the engine forgets a cut along with its file, and brings back entries that it had moved.
@@ -62,7 +64,7 @@ impl Ledger {
             overwrites = start < account.end();
             account.drop_from(start);
             // The engine takes no entry below a cut, nor after a gap, unless it starts afresh.
-            if account.entry_checksums.is_empty() && !(account.in_step && start == account.first) {
+            if account.entries.is_empty() && !(account.in_step && start == account.first) {
                 account.first = start;
                 clean = true;
             }
@@ -88,7 +90,7 @@ impl Ledger {
         let account = self.0.get(&kernel)?;
         let bytes = entries.iter().map(|it| it.batch.len() + ENTRY_FRAME_BYTES);
         let head = postcard::to_allocvec(head).expect("a head encodes");
-        let is_same = entries.iter().map(checksum).eq(account.entry_checksums.iter().copied())
+        let is_same = entries.iter().map(checksum).eq(account.entries.iter().map(|it| it.0))
             && xxh3_64_with_seed(&head, 0) == account.head_checksum;
         (is_same && bytes.sum::<usize>() <= ENGINE_WRITE_BYTES_MAX).then_some(Change {
             kernel,
@@ -108,6 +110,11 @@ impl Ledger {
         self.0.insert(kernel, account);
     }
 
+    /// About how much room the live entries take in the files.
+    pub fn live_bytes(&self) -> u64 {
+        self.0.values().map(|account| account.bytes).sum()
+    }
+
     /// Changes if any live entry or label of any kernel does.
     pub fn digest(&self) -> u64 {
         self.0.iter().fold(0, |digest, (kernel, account)| {
@@ -119,7 +126,7 @@ impl Ledger {
 
 impl Account {
     fn end(&self) -> u64 {
-        self.first + self.entry_checksums.len() as u64
+        self.first + self.entries.len() as u64
     }
 
     fn push(&mut self, entry: &Entry) {
@@ -127,16 +134,19 @@ impl Account {
         assert_eq!(index, self.end(), "a log has no gaps");
         let checksum = checksum(entry);
         self.in_step = true;
-        self.entry_checksums.push_back(checksum);
+        let bytes = (entry.batch.len() + ENTRY_FRAME_BYTES) as u64;
+        self.entries.push_back((checksum, bytes));
+        self.bytes += bytes;
         self.entries_sum = self.entries_sum.wrapping_add(checksum);
     }
 
     /// Returns the first index that is left.
     fn drop_until(&mut self, last: u64) -> u64 {
         while self.first <= last
-            && let Some(checksum) = self.entry_checksums.pop_front()
+            && let Some((checksum, bytes)) = self.entries.pop_front()
         {
             self.entries_sum = self.entries_sum.wrapping_sub(checksum);
+            self.bytes -= bytes;
             self.first += 1;
         }
         self.first
@@ -144,9 +154,10 @@ impl Account {
 
     fn drop_from(&mut self, index: u64) {
         while self.end() > index
-            && let Some(checksum) = self.entry_checksums.pop_back()
+            && let Some((checksum, bytes)) = self.entries.pop_back()
         {
             self.entries_sum = self.entries_sum.wrapping_sub(checksum);
+            self.bytes -= bytes;
         }
     }
 

@@ -202,7 +202,7 @@ impl Log {
         let pause = self.unwritten.iter().any(|change| change.rewinds).then(|| self.purger.pause());
         let bytes = engine::guard(|| self.engine.write(&mut batch, true))??;
         drop(pause);
-        self.purger.count(bytes as u64);
+        self.purger.count(bytes as u64, || self.ledger.live_bytes());
         Ok(())
     }
 }

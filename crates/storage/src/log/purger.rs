@@ -14,7 +14,13 @@ use super::{LogError, engine};
 /// The engine moves a long log out of an old file only in the tenth purge that finds it there.
 const PURGES_TO_MOVE_ALL: usize = 10;
 
+/// A purge moves whatever keeps the oldest files from being freed, and a busy replica is about to cut those entries
+/// anyway. So none is begun until the files are so many times as large as the entries that are still wanted. That holds
+/// whatever the number of replicas, the size of their checkpoints, or the lag of their archives.
+const FILES_TO_LIVE_RATIO: u64 = 3;
+
 pub(super) struct Purger {
+    engine: Arc<Engine>,
     thread: Option<(SyncSender<()>, JoinHandle<()>)>,
     failure: Arc<OnceLock<String>>,
     /// The next purge is not to wait for long logs to be cut. So it is after a start, since the engine's
@@ -37,6 +43,7 @@ impl Purger {
         let (is_pressed, is_stuck) =
             (Arc::new(AtomicBool::new(true)), Arc::<AtomicBool>::default());
         let (pressed, stuck) = (is_pressed.clone(), is_stuck.clone());
+        let own = Arc::clone(&engine);
         let thread = thread::Builder::new().name("log-purger".into()).spawn(move || {
             for () in wakes {
                 let purges = if pressed.swap(false, Relaxed) { PURGES_TO_MOVE_ALL } else { 1 };
@@ -59,7 +66,16 @@ impl Purger {
             }
         })?;
         let thread = Some((waker, thread));
-        Ok(Self { thread, failure, is_pressed, is_stuck, turn, every_bytes, written_bytes: 0 })
+        Ok(Self {
+            engine: own,
+            thread,
+            failure,
+            is_pressed,
+            is_stuck,
+            turn,
+            every_bytes,
+            written_bytes: 0,
+        })
     }
 
     /// Frees all that can be freed, even if that means moving entries which are about to be cut.
@@ -74,10 +90,13 @@ impl Purger {
     }
 
     /// Takes note of a write.
-    pub fn count(&mut self, bytes: u64) {
+    pub fn count(&mut self, bytes: u64, live_bytes: impl FnOnce() -> u64) {
         self.written_bytes += bytes;
         if self.written_bytes >= self.every_bytes {
-            self.wake();
+            self.written_bytes = 0;
+            if self.engine.get_used_size() as u64 >= FILES_TO_LIVE_RATIO * live_bytes() {
+                self.wake();
+            }
         }
     }
 

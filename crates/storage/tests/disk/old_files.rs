@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::{Entry, Position, Write, WriteId};
-use crank_storage::{Log, LogError, OnDamage};
+use crank_storage::{Log, LogError, LogSizes, OnDamage};
 
 use crate::log::open_log;
 
@@ -103,4 +103,39 @@ fn a_copy_of_the_map_on_a_bad_sector_is_passed_over_but_not_taken_for_none() {
     assert_eq!(memo.read().unwrap(), Some(7));
     std::fs::remove_file(root.path().join("map.copy")).unwrap();
     assert!(memo.read::<i32>().is_err());
+}
+
+/// Sixteen kernels trade at uneven rates, and cut their logs as replicas do. All sizes are a 256th of the real ones.
+#[test]
+fn a_steady_load_is_seldom_written_twice() {
+    const SCALE: u64 = 256;
+    const CHECKPOINT_BYTES: u64 = (8 << 20) / SCALE;
+    let (root, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+    let kernels: Vec<_> = (0..16).map(KernelId).collect();
+    let real = LogSizes::for_replicas(kernels.len());
+    let sizes =
+        LogSizes { file_bytes: real.file_bytes / SCALE, total_bytes: real.total_bytes / SCALE };
+    let folder = crate::open(root.path());
+    let (mut log, _) = folder.open_log_with(&kernels, OnDamage::Refuse, sizes).unwrap();
+    // For each kernel: its last checkpoint, and the bytes until its next.
+    let (mut checkpoints, mut written) = ([(0, CHECKPOINT_BYTES); 16], 0);
+    for index in 1..=5000 {
+        let write = |(&kernel, (last, left)): (&KernelId, &mut (u64, u64))| {
+            let bytes = [480, 240, 120, 120, 120, 120, 90, 60][kernel.0 as usize % 8];
+            (*left, written) = (left.saturating_sub(bytes), written + bytes);
+            let cut = (*left == 0).then(|| {
+                *left = random.u64(CHECKPOINT_BYTES / 2..CHECKPOINT_BYTES * 3 / 2);
+                BatchIndex(std::mem::replace(last, index - 1))
+            });
+            let (id, label) = (WriteId(0), Default::default());
+            let entries = vec![entry(index, vec![7; bytes as usize])];
+            Write { id, kernel, clear: false, cut, entries, label }
+        };
+        log.write(&Vec::from_iter(kernels.iter().zip(&mut checkpoints).map(write))).unwrap();
+    }
+    log.close().unwrap();
+    let names = fs::read_dir(root.path().join("log")).unwrap().map(|it| it.unwrap().file_name());
+    let numbers = names.filter_map(|it| it.to_str()?.strip_suffix(".rewrite")?.parse().ok());
+    let moved = numbers.max().unwrap_or(0_u64) * sizes.file_bytes;
+    assert!(moved < written / 10, "{moved} bytes of {written} were moved");
 }
