@@ -25,8 +25,8 @@ pub(super) struct TailWriter {
     store: Arc<dyn Store>,
     turns: u64,
     layout: Option<Layout>,
-    /// For each slot, the digest of the last part of our own history that was seen there.
-    seen: BTreeMap<usize, Hash>,
+    /// For each slot, the last part of our own history that was seen there: its digest, and its last chain hash.
+    seen: BTreeMap<usize, (Hash, Hash)>,
 }
 
 /// How much of our tail the store is known to hold.
@@ -93,11 +93,12 @@ impl TailWriter {
                 break;
             }
             let ours = &batches[reached - 1];
-            if part.hash(ours.index) != Ok(Some(ours.hash)) {
+            let is_seen = self.seen.get(&slot) == Some(&(part.digest(), ours.hash));
+            if !is_seen && part.hash(ours.index) != Ok(Some(ours.hash)) {
                 break;
             }
             if part.span().last == ours.index {
-                self.seen.insert(slot, part.digest());
+                self.seen.insert(slot, (part.digest(), ours.hash));
             }
             starts
                 .push(if part.before().batch > kept.batch { part.before() } else { kept }.clone());
@@ -137,8 +138,9 @@ impl TailWriter {
             tail::create(&*self.store, layout.slots)?;
             layout.slots += 1;
         }
-        tail::advance(&*self.store, (self.kernel, slot), &part, self.seen.get(&slot).copied())?;
-        self.seen.insert(slot, part.digest());
+        let earlier = self.seen.get(&slot).map(|&(digest, _)| digest);
+        tail::advance(&*self.store, (self.kernel, slot), &part, earlier)?;
+        self.seen.insert(slot, (part.digest(), last.hash));
         layout.starts.splice(slot.., [start]);
         (layout.last, layout.end) = (Some((last.index, last.hash)), Some(end));
         Ok(())
