@@ -20,6 +20,7 @@ use tracing::Level;
 
 use crate::http::ApiState;
 use crate::runtime::driver::Hands;
+use crate::runtime::pacer;
 use crate::{Settings, StartError, privacy};
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -226,7 +227,9 @@ fn go_round(
     // A leader whose tail is damaged resigns, and its successor sends one.
     let tail = api.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
     let tail = || Handle::current().block_on(tail);
-    let result = prepared.map_err(Into::into).and_then(|()| uploader.round(leads, tail));
+    let is_awaited = || TRIPS.available_permits() == 0;
+    let round = |()| pacer::spread(ROUND, is_awaited, || uploader.round(leads, tail));
+    let result = prepared.map_err(Into::into).and_then(round);
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
     }

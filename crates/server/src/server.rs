@@ -313,6 +313,8 @@ fn start(
     };
     let api = Arc::new(api);
     node_routes.get_or_init(|| Arc::<ApiState>::downgrade(&api));
+    let (mut phase, stopping) = (api.phase.subscribe(), Arc::clone(&hands));
+    tokio::spawn(async move { phase.changed().await.map(|()| stopping.archives.hurry()) });
     tokio::spawn(carry_history(Arc::clone(&api), hands));
     Ok((api, log, rounds))
 }

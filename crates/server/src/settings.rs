@@ -79,7 +79,7 @@ pub struct Threads {
     pub io: usize,
     /// For kernels. No more are started than the node has replicas.
     pub runs: usize,
-    /// For checkpoints and history.
+    /// For the work of checkpoints. Loading them may take as many as `runs`.
     pub archives: usize,
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crank_kernel::{KernelId, Sandbox};
 use crank_node::archive::{Order, Report};
@@ -22,6 +22,7 @@ use crate::crash::{catch_panic, fail};
 use crate::custody::Custody;
 use crate::metrics::Metrics;
 use crate::runtime::inbox::Inbox;
+use crate::runtime::pacer;
 use crate::runtime::pool::Pool;
 use crate::{Settings, StartError};
 
@@ -53,9 +54,12 @@ impl Histories {
 }
 
 /// Invariant: while the archive is here, no order is.
+#[derive(Default)]
 struct Seat {
     idle: Option<Box<Archive>>,
     orders: VecDeque<Order>,
+    /// The node is stopping, and waits for its last checkpoint.
+    is_stopping: bool,
 }
 
 /// An archive away from its seat. Owning it is what keeps its orders in order.
@@ -89,13 +93,15 @@ impl Archives {
             let (archive, reader) = custody.archive(config, store);
             readers.insert(kernel, (reader, AtomicBool::new(false)));
             let idle = Some(Box::new(archive));
-            seats.insert(kernel, Arc::new(Mutex::new(Seat { idle, orders: VecDeque::new() })));
+            seats.insert(kernel, Arc::new(Mutex::new(Seat { idle, ..Seat::default() })));
         }
         let (inbox, metrics) = (inbox.clone(), Arc::clone(metrics));
-        let queue = Arc::new(Mutex::new(CheckpointQueue::new()));
+        let queue = Arc::new(Mutex::new(CheckpointQueue::new(settings.threads.archives)));
         let shared = Arc::clone(&queue);
         let work = move |turn: Turn, pool: &_| turn.take(pool, &shared, &inbox, &metrics);
-        let pool = Pool::start("archive", settings.threads.archives.min(seats.len()), work)?;
+        // At a start the kernels have nothing to run until they are loaded, so loads may take their cores.
+        let threads = settings.threads.archives.max(settings.threads.runs).min(seats.len());
+        let pool = Pool::start("archive", threads, work)?;
         let histories = Histories(Arc::new(readers));
         Ok((Self { histories: histories.clone(), seats, pool, queue }, histories))
     }
@@ -110,6 +116,11 @@ impl Archives {
         }
         // Ticks come here too, so the queue moves on even if all that is running has stalled.
         submit(self.take_or_queue(kernel, order), &self.pool, &self.queue);
+    }
+
+    /// Has all work done at full speed from now on.
+    pub fn hurry(&self) {
+        self.seats.values().for_each(|seat| seat.lock().is_stopping = true);
     }
 
     /// Takes the archive for an order if it is idle, and otherwise leaves the order for it.
@@ -145,15 +156,25 @@ fn submit(turn: Option<Turn>, pool: &Pool<Turn>, queue: &Queue) {
     }
 }
 
+impl Seat {
+    fn is_awaited(&self) -> bool {
+        self.is_stopping || !self.orders.iter().all(Archive::can_put_off)
+    }
+}
+
 impl Turn {
     fn is_for_checkpoint(&self) -> bool {
         matches!(self.order, Order::Seal { .. } | Order::Keep(_))
     }
 
-    fn take(self, pool: &Pool<Self>, queue: &Queue, inbox: &Inbox, metrics: &Metrics) {
+    fn take(self, pool: &Pool<Self>, queue: &Arc<Queue>, inbox: &Inbox, metrics: &Metrics) {
         let was_queued = self.is_for_checkpoint();
         let Self { kernel, mut archive, order, seat } = self;
-        let handled = match catch_panic(|| archive.handle(order)) {
+        let time = if was_queued { queue.lock().time_for(kernel) } else { Duration::ZERO };
+        let (own, all) = (Arc::clone(&seat), Arc::clone(queue));
+        let is_awaited = move || own.lock().is_awaited() || all.lock().is_crowded();
+        let handle = || pacer::spread(time, is_awaited, || archive.handle(order));
+        let handled = match catch_panic(handle) {
             Ok(Ok(handled)) => handled,
             Ok(Err(error)) => fail(format_args!("kernel {kernel}'s archive: {error}")),
             Err(message) => {
@@ -237,9 +258,9 @@ mod tests {
         let sandbox = Sandbox::new(Optimize::None).unwrap();
         let config = ArchiveConfig { kernel, settings, sandbox, tuning: Tuning::default() };
         let idle = Some(Box::new(Archive::new(config, Arc::new(PanicsOnce::default()))));
-        let seat = Arc::new(Mutex::new(Seat { idle, orders: VecDeque::new() }));
+        let seat = Arc::new(Mutex::new(Seat { idle, ..Seat::default() }));
         let pool = Pool::start("archive", 0, |_: Turn, _: &_| {}).unwrap();
-        let queue = Mutex::new(CheckpointQueue::new());
+        let queue = Arc::new(Mutex::new(CheckpointQueue::new(1)));
         let load = || {
             let archive = seat.lock().idle.take().expect("the archive came back");
             let (order, seat) = (Order::Load { at_least: BatchIndex(0) }, Arc::clone(&seat));

@@ -5,6 +5,7 @@ pub mod driver;
 pub mod inbox;
 pub mod log_writer;
 pub mod mailbox;
+pub mod pacer;
 pub mod pool;
 pub mod runs;
 mod usage;

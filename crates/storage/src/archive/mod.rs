@@ -234,6 +234,15 @@ impl Archive {
         Ok(std::mem::take(&mut self.handled))
     }
 
+    /// Whether an order loses nothing by waiting for a few seconds behind the work of a checkpoint.
+    pub fn can_put_off(order: &Order) -> bool {
+        match order {
+            Order::Tick | Order::Stored { .. } | Order::Keep(_) => true,
+            Order::Peer(_, bytes) => matches!(Message::decode(bytes), Ok(Message::Signed { .. })),
+            _ => false,
+        }
+    }
+
     fn obey(&mut self, order: Order) -> Result {
         match order {
             Order::Load { at_least } => {
