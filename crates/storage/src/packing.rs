@@ -9,9 +9,6 @@ use crate::{Damage, pace};
 /// Nothing unpacks to more than this, whatever its bytes claim.
 pub(crate) const UNPACKED_BYTES_MAX: usize = 1 << 30;
 
-/// How far back a match may lie, as a power of two. That is all of a usual segment.
-const WINDOW_LOG: u32 = 24;
-
 const INFALLIBLE: &str = "compressing to memory cannot fail";
 
 /// How hard to compress: zstd's level. This runs on the same cores as the kernels.
@@ -32,7 +29,6 @@ impl Packer {
         let packed = Vec::with_capacity(bytes / 2);
         let mut encoder = zstd::Encoder::new(packed, effort as i32).expect(INFALLIBLE);
         encoder.set_pledged_src_size(Some(bytes as u64)).expect(INFALLIBLE);
-        encoder.window_log(WINDOW_LOG).expect(INFALLIBLE);
         Self(encoder)
     }
 
