@@ -115,6 +115,8 @@ pub(crate) struct Apps {
     kept: Vec<Kept>,
     types: BTreeMap<String, TypeEntry>,
     has_migrations: bool,
+    /// Whether some module lacks a map that another has.
+    has_new_maps: bool,
 }
 
 impl Apps {
@@ -129,11 +131,20 @@ impl Apps {
             let damaged = |why| Fault::Damaged(format!("module {hash} no longer loads: {why}"));
             kept.push(Kept::new(Program::load(&sandbox, wasm.read()?)?.map_err(damaged)?));
         }
-        let (types, has_migrations) = Default::default();
+        let (types, has_migrations, has_new_maps) = Default::default();
         let pending = Table::restore(Section::PendingReleases, saved)?;
         let heirs = Table::restore(Section::Heirs, saved)?;
-        let mut apps =
-            Self { sandbox, modules, careers, pending, heirs, kept, types, has_migrations };
+        let mut apps = Self {
+            sandbox,
+            modules,
+            careers,
+            pending,
+            heirs,
+            kept,
+            types,
+            has_migrations,
+            has_new_maps,
+        };
         apps.derive();
         Ok(apps)
     }
@@ -243,6 +254,11 @@ impl Apps {
         self.has_migrations
     }
 
+    /// Whether any run can be [held back](upgrade) for what a newer version has stored.
+    pub fn may_hold_back(&self) -> bool {
+        self.has_migrations || self.has_new_maps
+    }
+
     /// In the order of their names.
     pub fn active(&self) -> Vec<App> {
         let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
@@ -329,6 +345,8 @@ impl Apps {
                 _ => Role::Draining,
             };
         }
+        let mut all_types = self.kept.iter().flat_map(|kept| &kept.program.manifest.types);
+        self.has_new_maps = all_types.any(|it| self.types[&it.name].has_map_beyond(it));
         self.derive_routes();
         for kept in self.kept.iter_mut().filter(|it| it.career.release > 0 && it.heir.is_none()) {
             if let Role::Installed | Role::Draining = kept.role {
@@ -369,8 +387,17 @@ impl Part for Apps {
 
     fn list(&self, listing: &mut Listing) {
         // The sandbox keeps only compiled code, and a program follows from its module.
-        let Self { sandbox: _, modules, careers, pending, heirs, kept, types, has_migrations } =
-            self;
+        let Self {
+            sandbox: _,
+            modules,
+            careers,
+            pending,
+            heirs,
+            kept,
+            types,
+            has_migrations,
+            has_new_maps,
+        } = self;
         modules.list(listing);
         careers.list(listing);
         pending.list(listing);
@@ -379,6 +406,6 @@ impl Part for Apps {
             listing.unsaved("one of Apps::kept", || (program.hash, career, role, heir));
         }
         types.iter().for_each(|(name, entry)| listing.unsaved(name, || entry.describe()));
-        listing.unsaved("Apps::has_migrations", || has_migrations);
+        listing.unsaved("Apps::has_migrations", || (has_migrations, has_new_maps));
     }
 }

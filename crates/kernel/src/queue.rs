@@ -5,6 +5,7 @@
 //! which messages for another kernel wait for room in the stream.
 
 pub mod fifo;
+mod letter;
 pub mod mail;
 pub mod message;
 mod rests;

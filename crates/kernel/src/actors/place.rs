@@ -2,6 +2,7 @@
 
 use crank_abi::{Address, TimerId, VatId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::collections::encoding::append;
 use crate::collections::name::Name;
@@ -9,6 +10,18 @@ use crate::collections::name::Name;
 /// An actor's slot, which tells whose records must move with it; its type after its length; its id.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ActorName(Name);
+
+/// Six bits of the hash of an actor's id. A vat that has grown too large can be divided by them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Slice(pub u8);
+
+impl Slice {
+    pub const BITS: u32 = 6;
+
+    pub fn of(id: &[u8]) -> Self {
+        Self((xxh3_64(id) >> (u64::BITS - Self::BITS)) as u8)
+    }
+}
 
 /// Names a row among those of its actor: the map's name after its length, and then the key.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

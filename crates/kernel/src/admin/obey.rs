@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use crate::admission::keys::Claim;
+use crate::admission::keys::{Claim, KeyHome};
 use crate::admission::usage::Account;
 use crate::api::rules::{OVERTAKING_MS, Rules};
 use crate::crank::work::Work;
@@ -64,7 +64,7 @@ impl State {
                          effect; look at how things stand before giving it again";
         require(!self.is_overtaken(command, *given), Code::Overtaken, overtaken)?;
         self.carry_out(attempt, command, (principal, note), work)?;
-        self.keys.admit(claim, Account::default(), attempt.batch);
+        self.keys.admit(claim, (Account::default(), KeyHome::default()), attempt.batch);
         self.keys.end(claim.digest, attempt.batch, Outcome::Returned(Bytes::new()));
         Ok(())
     }

@@ -13,6 +13,7 @@
 
 mod claim;
 mod holdings;
+mod home;
 mod items;
 mod volume;
 
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::claim::{Claim, Owner};
 use self::holdings::{Holdings, large_bytes};
+pub(crate) use self::home::KeyHome;
 use self::items::{Item, Items};
 use self::volume::Volume;
 use crate::admission::usage::Account;
@@ -67,12 +69,15 @@ struct Running {
     admitted: BatchIndex,
     made: Option<Time>,
     account: Account,
+    home: KeyHome,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Page {
     /// The latest time, by the keys' clock, from which any of its keys counts its window.
     latest: Time,
+    /// The time of its newest UUIDv7. One that was made later is not here, and a page on disk need not be read for it.
+    newest_made: Option<Time>,
     items: Stored,
 }
 
@@ -81,6 +86,7 @@ struct Page {
 struct OpenPage {
     number: u64,
     latest: Time,
+    newest_made: Option<Time>,
     /// A piece for each batch, so that none copies what the others wrote.
     pieces: Vec<Stored>,
     bytes: usize,
@@ -255,9 +261,14 @@ impl Keys {
         self.running.sorted().map(|(digest, _)| *digest)
     }
 
-    pub fn admit(&mut self, claim: Claim, account: Account, admitted: BatchIndex) {
+    pub fn admit(
+        &mut self,
+        claim: Claim,
+        (account, home): (Account, KeyHome),
+        admitted: BatchIndex,
+    ) {
         let Claim { digest, fingerprint, made, owner } = claim;
-        let running = Running { fingerprint, owner, admitted, made, account };
+        let running = Running { fingerprint, owner, admitted, made, account, home };
         let earlier = self.running.insert(&digest, running);
         assert!(earlier.is_none(), "a key is admitted only if it is not known");
     }
@@ -298,9 +309,10 @@ impl Keys {
                 }
                 let ahead_ms = running.made.map_or(0, |made| made.0.saturating_sub(now.0));
                 let (batches_run, from) = (batch.0 - running.admitted.0, Time(clock.0 + ahead_ms));
-                let fingerprint = running.fingerprint;
-                append(&mut piece, &Item::Key { digest, fingerprint, batches_run, ahead_ms });
+                let Running { fingerprint, home, .. } = running;
+                append(&mut piece, &Item::Key { digest, fingerprint, home, batches_run, ahead_ms });
                 open.latest = open.latest.max(from);
+                open.newest_made = open.newest_made.max(running.made);
                 self.index.add(tag(&self.index, digest), open.number as u32);
                 if open.bytes + piece.len() >= PAGE_BYTES {
                     break;
@@ -335,7 +347,8 @@ impl Keys {
     fn close_page(&mut self) -> Result<(), Fault> {
         let (number, clock) = (self.open.number + 1, self.open.clock);
         let next = OpenPage { number, clock, ..OpenPage::default() };
-        let OpenPage { number, latest, pieces, bytes, .. } = mem::replace(&mut *self.open, next);
+        let OpenPage { number, latest, newest_made, pieces, bytes, .. } =
+            mem::replace(&mut *self.open, next);
         let mut items = Vec::with_capacity(bytes);
         pieces.iter().for_each(Stored::prefetch);
         for piece in pieces {
@@ -343,7 +356,7 @@ impl Keys {
         }
         self.expiry.insert((latest, number));
         self.soonest = self.soonest.min(latest);
-        let page = Page { latest, items: Stored::new(items) };
+        let page = Page { latest, newest_made, items: Stored::new(items) };
         page.items().weigh(&mut self.volume, 1)?;
         self.pages.insert(number.to_be_bytes(), page);
         Ok(())

@@ -7,7 +7,7 @@
 //! Requests that are put off can hold all the room between them. So one at a time is [favoured](Favour) with some more.
 
 use crank_abi::{Address, CallId, Failure, FailureKind, TimerId};
-use crank_sandbox::Image;
+use crank_sandbox::Paused;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place};
@@ -79,16 +79,19 @@ impl Task {
 }
 
 impl Crank<'_> {
-    /// Why a run that has ended well, and leaves this image, cannot be kept.
-    pub fn shortage(&mut self, task: &Task, image: Option<&Image>) -> Option<Shortage> {
+    /// Why a run that has ended well, and leaves its task so, cannot be kept.
+    pub fn shortage(&mut self, task: &Task, paused: Option<&Paused>) -> Option<Shortage> {
         let effects = &self.work.effects;
         let timers = effects.alarms.iter().filter_map(|(_, alarm)| timer_usage(alarm.as_ref()?));
         let timers = timers.map(|(_, bytes)| bytes).sum::<u64>();
         let fetches = effects.fetches.iter().map(|(fetch, _)| fetch.request.len() as u64);
         let new = timers + fetches.sum::<u64>();
-        let grows = new > 0 || image.is_some_and(|image| task.grows_to(image, effects));
+        let may_lack_room = (new > 0 || paused.is_some()) && !self.state.holds_little(new);
+        let image = paused.filter(|_| may_lack_room).map(Paused::image_bytes_max);
+        let grows =
+            may_lack_room && (new > 0 || image.is_some_and(|it| task.grows_to(it, effects)));
         let may_leave_letters = timers > 0 || effects.has_fallible_send;
-        let grows = grows && !self.state.holds_little(new);
+
         let own = image.filter(|_| grows).map_or(0, |image| task.weight_with(image, effects));
 
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();

@@ -55,6 +55,11 @@ impl TypeEntry {
         (app, vats, hashes(active.as_slice()), hashes(others), detours.collect::<Vec<_>>(), shapes)
     }
 
+    /// Whether a release has a map that this version of the type lacks.
+    pub fn has_map_beyond(&self, version: &ActorType) -> bool {
+        self.shapes.keys().flatten().any(|map| version.maps.iter().all(|it| it.name != *map))
+    }
+
     pub fn is_released(&self) -> bool {
         self.active.is_some() || !self.others.is_empty()
     }

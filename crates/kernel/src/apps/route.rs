@@ -26,7 +26,7 @@ use crate::{Code, Hash, Problem};
 
 /// Names a module among the few that a cluster has ever had. The default stands for whichever is active.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ModuleTag(#[serde(with = "crank_abi::words")] [u8; 8]);
+pub(crate) struct ModuleTag(#[serde(with = "crank_abi::words")] pub [u8; 8]);
 
 impl ModuleTag {
     pub fn of(module: Hash) -> Self {

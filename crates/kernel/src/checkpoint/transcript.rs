@@ -34,7 +34,7 @@ pub enum Step {
     Alarm { due: Time, checksum: Option<u64> },
     /// It sent a message.
     Sent { to: VatId, checksum: u64 },
-    /// Its handler waits, in this memory.
+    /// Its handler, or an earlier one of its turn, waits in this memory.
     Waits { checksum: u64 },
     /// It was rolled back.
     Failed(Failure),

@@ -10,7 +10,7 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
-use self::read::Reader;
+pub(crate) use self::read::Reader;
 use self::write::Writer;
 use crate::Fault;
 
@@ -21,10 +21,10 @@ pub(crate) struct Word(#[serde(with = "crank_abi::words")] pub u64);
 /// Nobody asks why, and an error with no size keeps results out of memory.
 #[derive(Debug, thiserror::Error)]
 #[error("not postcard")]
-struct Malformed;
+pub(crate) struct Malformed;
 
 /// Writes a value at the end of a buffer.
-#[inline]
+#[inline(always)]
 pub(crate) fn append(buffer: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
     value.serialize(Writer(buffer)).expect("the kernel's types all encode");
 }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use crank_abi::{Address, Ask, Caller, Cause, Failure, FailureKind};
-use crank_sandbox::Image;
+use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
 use crate::admission::room::Prospect;
@@ -11,11 +11,12 @@ use crate::api::rules::BYTE_FUEL;
 use crate::apps::Program;
 use crate::apps::shape::Lens;
 use crate::checkpoint::chain::Link;
-use crate::collections::encoding::{Word, decode_own};
+use crate::collections::encoding::decode_own;
 use crate::crank::Crank;
 use crate::crank::effects::Effects;
 use crate::crank::reader::{Halt, run_guest};
 use crate::crank::task::{Due, Phase, Task, Wait};
+use crate::crank::work::Work;
 use crate::crank::writer::Writer;
 use crate::queue::message::{Manner, Start, Verdict, Waiter};
 use crate::{Alarm, Code, Fault, Problem, Write};
@@ -25,8 +26,8 @@ pub(crate) struct Run<'a> {
     actor: Address<'a>,
     name: &'a ActorName,
     program: &'a Program,
-    /// Its image if it waits, nothing if it is done.
-    pub end: Result<Option<Image>, Failure>,
+    /// What it waits in, or nothing if it is done.
+    pub end: Result<Option<Paused>, Failure>,
     /// Whether it has failed only for want of [room](crate::admission::room) that others have taken.
     pub prospect: Prospect,
 }
@@ -42,8 +43,12 @@ impl Crank<'_> {
         cause: Cause<'_>,
     ) -> Result<Run<'a>, Fault> {
         self.work.account = task.origin.account;
-        let image = match &task.phase {
-            Phase::Waiting { image, .. } => Some(image),
+        let memory = match &task.phase {
+            Phase::Waiting { image: Some(image), .. } => Some(Paused::from(image.clone())),
+            Phase::Waiting { image: None, .. } => {
+                let lost = || Fault::Damaged("a live task has no instance".into());
+                Some(self.work.live.take(task.id).ok_or_else(lost)?)
+            }
             _ => None,
         };
         let rehearsal = match self.trace {
@@ -53,7 +58,11 @@ impl Crank<'_> {
             }
             None => None,
         };
-        let end = Writer { crank: self, task, program, actor, name }.run(cause, image)?;
+        let mut end = Writer { crank: self, task, program, actor, name }.run(cause, memory)?;
+        if matches!(end, Ok(Some(_))) && !self.state.holds_little(0) {
+            // Quotas go by the exact size of its image.
+            end = end.map(|paused| paused.map(|it| it.into_image().into()));
+        }
         if let Some(rehearsal) = rehearsal {
             self.compare(task, *rehearsal, &end)?;
         }
@@ -139,8 +148,9 @@ impl Crank<'_> {
         self.work.events.append(&mut effects.events);
         self.send_all(task, (run.program, run.actor), image.is_some())?;
 
-        if let Some(image) = image {
-            self.work.chain.add(Link::Task, &Word(image.checksum()));
+        if let Some(paused) = image {
+            let Work { live, chain, .. } = self.work;
+            let image = live.keep(task, paused, self.state.mail.has_direct(), chain);
             if let Phase::New = task.phase {
                 task.actor = self.state.actors.tag(run.name);
             }
@@ -292,8 +302,8 @@ impl Writer<'_, '_> {
     pub fn run(
         mut self,
         cause: Cause<'_>,
-        image: Option<&Image>,
-    ) -> Result<Result<Option<Image>, Failure>, Fault> {
+        memory: Option<Paused>,
+    ) -> Result<Result<Option<Paused>, Failure>, Fault> {
         let Self { program, actor, name, .. } = self;
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(&mut self.crank.work.entry, cause, &mut self.crank.fuel)?;
@@ -301,7 +311,7 @@ impl Writer<'_, '_> {
             return Ok(Err(failure));
         }
         let entry = mem::take(&mut self.crank.work.entry);
-        let (fuel, end) = run_guest(&program.module, &entry, image, &mut self)?;
+        let (fuel, end) = run_guest(&program.module, &entry, memory, &mut self)?;
         self.crank.work.entry = entry;
         self.crank.fuel += fuel;
         if end.is_ok()
@@ -318,8 +328,8 @@ impl Writer<'_, '_> {
 fn check_end(
     task: &Task,
     effects: &Effects,
-    image: Option<Image>,
-) -> Result<Option<Image>, Failure> {
+    image: Option<Paused>,
+) -> Result<Option<Paused>, Failure> {
     let awaited = task.calls.iter().chain(&effects.calls).any(|call| call.wait.is_awaited());
     let answered = task.answered || !effects.answer.is_empty();
     let goes_on = || image.is_some() || effects.calls.iter().any(|call| call.wait != Wait::Sleep);

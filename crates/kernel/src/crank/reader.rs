@@ -1,7 +1,7 @@
 //! The asks that change nothing, and the runs that may make no others: views and manifests.
 
 use crank_abi::{Ask, Cause, Entry, Failure, FailureKind, LogLevel, Rows, Scene};
-use crank_sandbox::{End, Host, Module, Stop};
+use crank_sandbox::{End, Host, Module, Paused, Stop};
 
 use crate::actors::Span;
 use crate::api::rules::{
@@ -74,19 +74,19 @@ pub(crate) trait Answers {
     }
 }
 
-/// How a guest's run went: its fuel, and its image if it waits.
-pub(crate) type Ran = (u64, Result<Option<crank_sandbox::Image>, Failure>);
+/// How a guest's run went: its fuel, and what it waits in, if it does.
+pub(crate) type Ran = (u64, Result<Option<Paused>, Failure>);
 
 /// Runs a guest against the given answers.
 pub(crate) fn run_guest(
     module: &Module,
     entry: &[u8],
-    image: Option<&crank_sandbox::Image>,
+    memory: Option<Paused>,
     answers: &mut impl Answers,
 ) -> Result<Ran, Fault> {
     let fuel = answers.fuel();
     let mut host = Decoder { answers, halt: None, converted: 0 };
-    let run = module.run(entry, image, fuel, &mut host)?;
+    let run = module.run_live(entry, memory, fuel, &mut host)?;
     let end = match (host.halt, run.end) {
         (Some(halt), _) => Err(halt.into_failure()?),
         (None, End::Done) => Ok(None),

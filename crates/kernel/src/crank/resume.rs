@@ -10,6 +10,7 @@ use crate::api::id::TaskId;
 use crate::apps::upgrade::unconverted;
 use crate::collections::encoding::decode_own;
 use crate::crank::Crank;
+use crate::crank::live::image_of;
 use crate::crank::task::{OpenCall, Phase, Purpose, Task, Wait};
 use crate::queue::message::{Body, CallName};
 
@@ -45,6 +46,12 @@ impl Crank<'_> {
         (ended @ CallName { id: call, .. }, woken): (CallName, Option<OpenCall>),
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
+        // A run that may be taken back and tried again needs an image to begin from.
+        if (woken.is_some() || self.state.apps.may_hold_back())
+            && let Some(instance) = self.work.live.take(task.id)
+        {
+            task.set_image(image_of(instance, &mut self.work.chain));
+        }
         let Phase::Waiting { module, actor: name, .. } = &task.phase else {
             return Err(Fault::Damaged("a task that does not wait was resumed".into()));
         };

@@ -56,8 +56,9 @@ pub(crate) enum Phase {
     /// It waits in this memory, which means something to this module alone.
     Waiting {
         module: Hash,
+        /// Nothing while the task is [live](crate::crank::live).
         #[serde(serialize_with = "write_image", deserialize_with = "read_image")]
-        image: Image,
+        image: Option<Image>,
         /// The start names it too, but would have to be checked and decoded for every reply.
         actor: ActorName,
     },
@@ -182,23 +183,38 @@ impl Task {
         TASK_ENTRY_BYTES + bytes as u64 + calls + kept.sum::<u64>()
     }
 
-    /// The same, after a crank that leaves this image.
-    pub fn weight_with(&self, image: &Image, crank: &Effects) -> u64 {
+    /// The same, after a crank that leaves an image of this size.
+    pub fn weight_with(&self, image_bytes: usize, crank: &Effects) -> u64 {
         let undos =
             crank.undos.list().iter().map(|undo| ALARM_ENTRY_BYTES + undo.message.len() as u64);
-        let added = image.0.len() as u64 + ALARM_ENTRY_BYTES * crank.calls.len() as u64;
+        let added = image_bytes as u64 + ALARM_ENTRY_BYTES * crank.calls.len() as u64;
         self.weight() - self.image_bytes() as u64 + added + undos.sum::<u64>()
     }
 
-    /// Whether a crank that leaves this image makes it larger. The call that resumed it leaves room for one more.
-    pub fn grows_to(&self, image: &Image, crank: &Effects) -> bool {
-        image.0.len() > self.image_bytes()
-            || crank.calls.len() > 1
-            || !crank.undos.list().is_empty()
+    /// Whether a crank that leaves such an image makes it larger. The call that resumed it leaves room for one more.
+    pub fn grows_to(&self, image_bytes: usize, crank: &Effects) -> bool {
+        image_bytes > self.image_bytes() || crank.calls.len() > 1 || !crank.undos.list().is_empty()
+    }
+
+    /// Whether it waits in an instance, and has no image.
+    pub fn is_live(&self) -> bool {
+        matches!(self.phase, Phase::Waiting { image: None, .. })
+    }
+
+    pub fn image(&self) -> Option<&Image> {
+        if let Phase::Waiting { image, .. } = &self.phase { image.as_ref() } else { None }
+    }
+
+    /// Ends a task's time as a live one.
+    pub fn set_image(&mut self, written: Image) {
+        let Phase::Waiting { image, .. } = &mut self.phase else {
+            unreachable!("a live task waits")
+        };
+        *image = Some(written);
     }
 
     fn image_bytes(&self) -> usize {
-        if let Phase::Waiting { image, .. } = &self.phase { image.0.len() } else { 0 }
+        self.image().map_or(0, |image| image.0.len())
     }
 
     /// Whether so many more ids leave enough for the undo calls.
@@ -226,7 +242,7 @@ impl Task {
 
     /// Fetches all that it holds, and returns what stands for its actor.
     pub fn prefetch(&self) -> Tag {
-        if let Phase::Waiting { image, .. } = &self.phase {
+        if let Some(image) = self.image() {
             prefetch_shared(&image.0);
         }
         self.start.letter.prefetch();
@@ -237,7 +253,7 @@ impl Task {
     }
 
     pub fn check(&self) -> Result<(), Fault> {
-        if let Phase::Waiting { module, image, .. } = &self.phase
+        if let Phase::Waiting { module, image: Some(image), .. } = &self.phase
             && !image.is_intact(&module.0)
         {
             return Err(Fault::Damaged("a task's image does not match its checksum".into()));
@@ -247,12 +263,12 @@ impl Task {
     }
 }
 
-fn write_image<S: Serializer>(image: &Image, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(&image.0)
+fn write_image<S: Serializer>(image: &Option<Image>, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(&image.as_ref().expect("no task is live between batches").0)
 }
 
-fn read_image<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Image, D::Error> {
-    <&[u8]>::deserialize(deserializer).map(|bytes| Image(bytes.into()))
+fn read_image<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Image>, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(|bytes| Some(Image(bytes.into())))
 }
 
 /// What the message that started a task says.

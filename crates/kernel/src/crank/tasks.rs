@@ -6,6 +6,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use crank_abi::VatId;
+use crank_sandbox::Image;
 
 use crate::actors::ActorName;
 use crate::admission::usage::{Account, Origin, Usage};
@@ -76,6 +77,14 @@ impl Tasks {
 
     pub fn write_counters_mut(&mut self) -> &mut WriteCounters {
         &mut self.write_counters
+    }
+
+    /// Saves what a [live](crate::crank::live) task waits in.
+    pub fn give_image(&mut self, id: TaskId, image: Image) {
+        let mut task = self.table.remove(&id).expect("a live task is in the table");
+        self.weigh(task.origin, image.0.len() as i64);
+        Arc::make_mut(&mut task).set_image(image);
+        self.table.insert(&id, task);
     }
 
     pub fn bytes(&self) -> u64 {

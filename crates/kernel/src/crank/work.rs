@@ -5,6 +5,7 @@ use crate::admission::keys::Claim;
 use crate::admission::usage::Account;
 use crate::checkpoint::chain::Chain;
 use crate::crank::effects::Effects;
+use crate::crank::live::LiveTasks;
 use crate::crank::lookahead::Needs;
 use crate::queue::message::Message;
 use crate::{Event, Fetch, Memory, Notice, Packet};
@@ -25,6 +26,7 @@ pub(crate) struct Work {
     /// What operators' remedies have sent, each with its incident's number.
     pub remedies: Vec<(u64, Message)>,
     pub effects: Effects,
+    pub live: LiveTasks,
     pub entry: Vec<u8>,
     pub scratch: Vec<u8>,
     pub deliveries: u64,

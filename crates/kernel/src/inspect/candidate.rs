@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_abi::{Address, Ask, Cause, Failure, FailureKind, Manifest};
-use crank_sandbox::{Image, Sandbox};
+use crank_sandbox::{Image, Paused, Sandbox};
 
 use crate::actors::ActorName;
 use crate::api::id::TaskId;
@@ -153,12 +153,12 @@ impl Crank<'_> {
         let writer = Writer { crank: self, task, program, actor, name };
         let end = match refusal {
             Some(failure) => Err(failure),
-            None => writer.run(cause, image.as_ref())?,
+            None => writer.run(cause, image.map(Paused::from))?,
         };
         let conduct = self.conduct(&end)?;
         self.roll_back();
         (self.trace, self.fuel, self.state.head.number) = before;
-        Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten() })))
+        Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten().map(Paused::into_image) })))
     }
 
     /// Sets the real run, whose effects are still provisional, beside the rehearsal.
@@ -167,7 +167,7 @@ impl Crank<'_> {
         &mut self,
         task: &Task,
         Rehearsal { conduct, image }: Rehearsal,
-        end: &Result<Option<Image>, Failure>,
+        end: &Result<Option<Paused>, Failure>,
     ) -> Result<(), Fault> {
         let trial = Trial::of(self.conduct(end)?, conduct);
         if let (Trial::Same, Some(image), Some(it)) = (&trial, image, &mut self.state.candidate) {
@@ -211,7 +211,7 @@ impl Crank<'_> {
         self.state.apps.check_access(caller, app, to, method).err()
     }
 
-    fn conduct(&self, end: &Result<Option<Image>, Failure>) -> Result<Conduct, Fault> {
+    fn conduct(&self, end: &Result<Option<Paused>, Failure>) -> Result<Conduct, Fault> {
         let (mut conduct, effects) = (Conduct::default(), &self.work.effects);
         match end {
             Ok(image) => conduct.waits = image.is_some(),

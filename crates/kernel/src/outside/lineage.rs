@@ -43,6 +43,14 @@ impl Lineage {
         if claim.made.is_some() { Self(digest) } else { Self::fresh(seed, at, digest) }
     }
 
+    pub fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self(u64::from_le_bytes(bytes))
+    }
+
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.to_le_bytes()
+    }
+
     /// Itself, unless it is none.
     pub fn or(self, other: impl FnOnce() -> Self) -> Self {
         if self == Self::default() { other() } else { self }

@@ -11,7 +11,7 @@ use crate::admission::usage::{Account, Origin};
 use crate::api::id::TaskId;
 use crate::api::slots::Slots;
 use crate::apps::ModuleTag;
-use crate::collections::encoding::{decode_own, encode};
+
 use crate::collections::stored::Stored;
 use crate::outside::lineage::Lineage;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time};
@@ -50,11 +50,13 @@ pub(crate) struct Message {
 
 impl Message {
     pub fn new(lane: Lane, letter: &Letter<'_>, scratch: &mut Vec<u8>) -> Self {
-        Self { lane, letter: Stored::new(encode(scratch, letter)) }
+        scratch.clear();
+        letter.write(scratch);
+        Self { lane, letter: Stored::new(&scratch[..]) }
     }
 
     pub fn open(&self) -> Result<Letter<'_>, Fault> {
-        decode_own(self.letter.read()?)
+        Letter::read(self.letter.read()?).ok_or_else(|| Fault::Damaged("not a valid letter".into()))
     }
 
     /// The batch of the crank that sent it, if that ran on the given kernel.
@@ -70,10 +72,9 @@ impl Message {
 }
 
 /// What a message says.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Letter<'a> {
     pub source: Source,
-    #[serde(borrow)]
     pub body: Body<'a>,
 }
 
@@ -158,7 +159,7 @@ pub(crate) struct CallName {
 ///
 /// It is part of the random seed of the batch that made the call. What no other kernel can answer has the default.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Stamp([u8; 4]);
+pub(crate) struct Stamp(pub(super) [u8; 4]);
 
 impl Stamp {
     pub fn of_batch(seed: u64) -> Self {

@@ -18,7 +18,7 @@ use crate::api::rules::FORMAT;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::{decode, encode, take};
+use crate::collections::encoding::{encode, take};
 use crate::collections::prefetch::prefetch;
 use crate::collections::stored::Stored;
 use crate::crank::lookahead::Needs;
@@ -324,7 +324,7 @@ impl Streams {
         matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)
             && self.slots.owner(message.lane.to) == self.id
             && matches!(
-                decode::<Letter<'_>>(message.letter.unchecked())
+                Letter::read(message.letter.unchecked())
                     .map(|letter| letter.body)
                     .inspect(|it| needs.note(message.lane.to, it)),
                 Some(

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::holdings::Holdings;
 use super::volume::Volume;
-use super::{Known, Owner, tag};
+use super::{KeyHome, Known, Owner, tag};
 use crate::admission::usage::Account;
 use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::collections::encoding::take;
@@ -26,6 +26,7 @@ pub(super) enum Item {
         digest: KeyDigest,
         #[serde(with = "crank_abi::words")]
         fingerprint: u64,
+        home: KeyHome,
         batches_run: u64,
         /// By how much the key's own time is later than its batch's.
         ahead_ms: u64,
@@ -116,7 +117,7 @@ impl Items<'_> {
             Item::Outcome(next) => outcome = Some(next),
             Item::Owner(next) => owner = next,
             Item::Sent(..) | Item::Large(..) => {}
-            Item::Key { digest, fingerprint, batches_run, ahead_ms } => {
+            Item::Key { digest, fingerprint, batches_run, ahead_ms, .. } => {
                 if digest == wanted && is_kept(Time(time + ahead_ms)) {
                     let ended = outcome.clone().map(|outcome| (batch, hash, outcome));
                     let admitted = BatchIndex(batch.0 - batches_run);

@@ -32,7 +32,7 @@ fn run(keys: &mut Keys, batch: u64, numbers: impl Iterator<Item = u64>, made: Op
     for number in numbers {
         let Known { fingerprint, owner, admitted, ended } = known(number, batch);
         let claim = Claim { digest: digest(number), fingerprint, made, owner };
-        keys.admit(claim, Account::default(), admitted);
+        keys.admit(claim, Default::default(), admitted);
         assert_eq!(keys.end(digest(number), BatchIndex(batch), ended.unwrap().2), Some(admitted));
     }
     keys.finish_batch(Time(batch), Hash::of(&batch.to_le_bytes()), u64::MAX).unwrap();
@@ -82,7 +82,7 @@ fn a_running_key_never_expires() {
     let mut keys = keys();
     keys.admit(
         Claim { digest: digest(0), fingerprint: 0, made: None, owner: Owner(0) },
-        Account::default(),
+        Default::default(),
         BatchIndex(1),
     );
     (2..3 * KEPT_MS).chain([1_000_000]).for_each(|batch| run(&mut keys, batch, 0..0, None));

@@ -7,9 +7,23 @@ use super::Malformed;
 type Result<T> = std::result::Result<T, Malformed>;
 
 /// What is left to read.
-pub(super) struct Reader<'de>(pub &'de [u8]);
+pub(crate) struct Reader<'de>(pub &'de [u8]);
 
 impl<'de> Reader<'de> {
+    /// The next so many bytes.
+    #[inline(always)]
+    pub fn fixed<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.array().ok()
+    }
+
+    /// The next value. It is read by a copy, so that the caller's reader can stay in registers.
+    #[inline(always)]
+    pub fn value<T: de::Deserialize<'de>>(&mut self) -> Option<T> {
+        let value;
+        (value, self.0) = super::take(self.0)?;
+        Some(value)
+    }
+
     #[inline(always)]
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (bytes, rest) = self.0.split_first_chunk().ok_or(Malformed)?;
@@ -43,13 +57,13 @@ impl<'de> Reader<'de> {
     }
 
     #[inline(always)]
-    fn bytes(&mut self) -> Result<&'de [u8]> {
+    pub fn bytes(&mut self) -> Result<&'de [u8]> {
         let length: usize = self.number()?;
         self.0.split_off(..length).ok_or(Malformed)
     }
 
     #[inline(always)]
-    fn text(&mut self) -> Result<&'de str> {
+    pub fn text(&mut self) -> Result<&'de str> {
         let bytes = self.bytes()?;
         if is_short_ascii(bytes) {
             #[allow(unsafe_code, reason = "the full check is slow for short names")]

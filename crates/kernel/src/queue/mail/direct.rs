@@ -53,6 +53,11 @@ impl Mail {
         self.enqueue(self.id, message);
     }
 
+    /// Whether the turn under way has a message that it may yet deliver.
+    pub fn has_direct(&self) -> bool {
+        !self.direct.messages.is_empty()
+    }
+
     /// The next message to deliver in a turn that has spent so much, if there is one.
     #[inline]
     pub fn next_direct(&mut self, spent: u64) -> Option<Message> {
