@@ -132,7 +132,8 @@ impl StepView {
             Step::Sent { to, checksum } => {
                 format!("sent message {checksum:016x} to vat {:x}", to.0)
             }
-            Step::Waits { checksum } => format!("waited, in memory {checksum:016x}"),
+            Step::Waits => "waited".into(),
+            Step::Saved { checksum } => format!("saved a task, in memory {checksum:016x}"),
             Step::Failed(failure) => format!("failed: {failure}"),
             Step::Ended { checksum, fuel, .. } => {
                 format!("spent {fuel} fuel on message {checksum:016x}")

@@ -33,8 +33,8 @@ impl Restorer {
         settings: &Settings,
         sandbox: Sandbox,
     ) -> Result<Kernel, Fault> {
-        let Self { mut actors, mut others } = self;
-        actors.finish_restoring(&mut others)?;
+        let Self { mut actors, others } = self;
+        actors.finish_restoring();
         State::restore(id, settings, sandbox, actors, others).map(|state| Kernel { state })
     }
 }

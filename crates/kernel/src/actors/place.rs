@@ -1,13 +1,13 @@
 //! The names of actors, and of the places where each keeps its values.
 
-use crank_abi::{Address, TimerId, VatId};
+use crank_abi::{Address, SLOTS, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::collections::encoding::append;
+use crate::collections::encoding::{append, text};
 use crate::collections::name::Name;
 
-/// An actor's slot, which tells whose records must move with it; its type after its length; its id.
+/// An actor's vat, with the slot first; its type after its length; its id.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ActorName(Name);
 
@@ -53,10 +53,33 @@ pub(super) struct Sought<'a> {
 
 impl ActorName {
     pub fn new(vat: VatId, Address { actor_type, id }: Address<'_>) -> Self {
-        let [high, low] = vat.slot().0.to_be_bytes();
+        let vat = vat.0.rotate_right(SLOTS.ilog2()).to_be_bytes();
+        Self::from_parts(vat, actor_type.as_bytes(), id.as_bytes())
+    }
+
+    #[inline(always)]
+    pub(super) fn from_parts(
+        [a, b, c, d, e, f, g, h]: [u8; 8],
+        actor_type: &[u8],
+        id: &[u8],
+    ) -> Self {
         let length =
             u8::try_from(actor_type.len()).expect("names are checked before they are used");
-        Self(Name::of([&[high, low, length], actor_type.as_bytes(), id.as_bytes()]))
+        Self(Name::of([&[a, b, c, d, e, f, g, h, length], actor_type, id]))
+    }
+
+    /// Its vat, its type and its id.
+    #[inline]
+    pub(super) fn parts(&self) -> Option<([u8; 8], &[u8], &[u8])> {
+        let ([vat @ .., length], names) = self.bytes().split_first_chunk::<9>()?;
+        let (actor_type, id) = names.split_at_checked(usize::from(*length))?;
+        Some((*vat, actor_type, id))
+    }
+
+    /// All but its vat, which follows from the rest.
+    #[inline]
+    pub(super) fn type_and_id(&self) -> &[u8] {
+        self.bytes().get(8..).unwrap_or_default()
     }
 
     pub(super) fn of(bytes: &[u8]) -> Self {
@@ -64,9 +87,8 @@ impl ActorName {
     }
 
     pub fn address(&self) -> Option<Address<'_>> {
-        let (length, names) = self.bytes().get(2..)?.split_first()?;
-        let (actor_type, id) = names.split_at_checked(usize::from(*length))?;
-        Some(Address { actor_type: str::from_utf8(actor_type).ok()?, id: str::from_utf8(id).ok()? })
+        let (_, actor_type, id) = self.parts()?;
+        Some(Address { actor_type: text(actor_type)?, id: text(id)? })
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -11,6 +11,7 @@ use std::mem;
 
 use super::page::{Entry, Page};
 use super::place::{ActorName, Place};
+use super::record::RecordKey;
 use crate::checkpoint::{Delta, Listing, Sealer, Section};
 use crate::collections::prefetch::prefetch;
 
@@ -156,11 +157,7 @@ impl Shelf {
             let actor = ActorName::of(page.actor);
             for Entry { path, value, .. } in page.entries() {
                 let Some(value) = value else { continue };
-                match path.place() {
-                    Place::Root => listing.push(Section::Roots, &actor, &value),
-                    Place::Row(row) => listing.push(Section::Rows, &(&actor, row), &value),
-                    Place::Timer(timer) => listing.push(Section::Timers, &(&actor, timer), &value),
-                }
+                listing.push(Section::Actors, &RecordKey(actor.clone(), path.place()), &value);
             }
         }
     }
@@ -221,11 +218,6 @@ fn seal(before: &Copies, after: &Copies, sealer: &mut Sealer<'_>) {
         if old == new {
             continue;
         }
-        let actor = ActorName::of(actor);
-        match path.place() {
-            Place::Root => sealer.change(Section::Roots, &actor, old, new),
-            Place::Row(row) => sealer.change(Section::Rows, &(actor, row), old, new),
-            Place::Timer(timer) => sealer.change(Section::Timers, &(actor, timer), old, new),
-        }
+        sealer.change(Section::Actors, &RecordKey(ActorName::of(actor), path.place()), old, new);
     }
 }

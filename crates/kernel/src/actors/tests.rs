@@ -19,7 +19,7 @@ fn row(map: &str, key: &[u8]) -> Place {
 fn restored(shadow: &Shadow) -> Actors {
     let mut actors = Actors::default();
     shadow.records().iter().for_each(|(key, value)| _ = actors.restore_record(key, value).unwrap());
-    actors.finish_restoring(&mut shadow.saved()).unwrap();
+    actors.finish_restoring();
     actors
 }
 
@@ -61,13 +61,13 @@ fn a_scan_stays_inside_its_actor_map_and_bounds() {
 fn a_crank_that_is_rolled_back_leaves_the_records_as_they_were() {
     let (mut actors, mut shadow) = (filled(), Shadow::default());
     shadow.follow(&mut actors);
-    let before = shadow.saved().take::<(ActorName, RowName), Stored>(Section::Rows).unwrap();
+    let before = shadow.saved().take::<record::RecordKey, Stored>(Section::Actors).unwrap();
     for (key, value) in [(b"a", Some(&b"1"[..])), (b"a", None), (b"m", None), (b"z", Some(b"2"))] {
         actors.write(&actor("a"), row("m", key), value);
     }
     actors.roll_back();
     shadow.follow(&mut actors);
-    assert_eq!(shadow.saved().take(Section::Rows).unwrap(), before);
+    assert_eq!(shadow.saved().take(Section::Actors).unwrap(), before);
 }
 
 #[test]

@@ -82,7 +82,7 @@ pub const MODULE_BYTES_MAX: usize = crank_sandbox::rules::MAX_MODULE_BYTES;
 pub const NAME_BYTES_MAX: usize = 255;
 /// The longest key of a row.
 pub(crate) const ROW_KEY_BYTES_MAX: usize = 1024;
-/// An actor's value that is larger is a record of another kind, so this decides roots.
+/// An actor's value that is larger is kept apart from its page.
 pub(crate) const PAGED_VALUE_BYTES_MAX: usize = 1024;
 /// What a stored value weighs besides its bytes, when [memory](crate::admission::memory) is short.
 pub(crate) const VALUE_ENTRY_BYTES: i64 = 64;

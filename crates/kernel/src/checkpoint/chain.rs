@@ -24,6 +24,7 @@ pub(crate) enum Link {
     Failure,
     Crank,
     Outputs,
+    Image,
 }
 
 impl Chain {

@@ -34,8 +34,10 @@ pub enum Step {
     Alarm { due: Time, checksum: Option<u64> },
     /// It sent a message.
     Sent { to: VatId, checksum: u64 },
-    /// Its handler, or an earlier one of its turn, waits in this memory.
-    Waits { checksum: u64 },
+    /// Its handler waits.
+    Waits,
+    /// A handler that waits, its own or an earlier one of its turn, was saved as this image.
+    Saved { checksum: u64 },
     /// It was rolled back.
     Failed(Failure),
     /// It ended, having delivered this message at this cost.
@@ -77,7 +79,9 @@ impl Step {
         } else if is(Link::Message) {
             Self::Sent { to: take(rest)?, checksum: u64::from_le_bytes(take(rest)?) }
         } else if is(Link::Task) {
-            Self::Waits { checksum: u64::from_le_bytes(take(rest)?) }
+            Self::Waits
+        } else if is(Link::Image) {
+            Self::Saved { checksum: u64::from_le_bytes(take(rest)?) }
         } else if is(Link::Failure) {
             Self::Failed(take(rest)?)
         } else if is(Link::Crank) {

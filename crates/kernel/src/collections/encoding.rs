@@ -10,7 +10,7 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::read::Reader;
+pub(crate) use self::read::{Reader, text};
 use self::write::Writer;
 use crate::Fault;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// With its length and its variant, a short name fills five words.
-const SHORT_BYTES: usize = 38;
+/// With its length and its variant, a short name fills six words.
+const SHORT_BYTES: usize = 46;
 
 /// Bytes, in their usual order.
 ///

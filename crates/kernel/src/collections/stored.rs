@@ -19,9 +19,10 @@ pub(crate) struct Stored {
 }
 
 impl Stored {
-    pub fn new(bytes: impl Into<Arc<[u8]>>) -> Self {
-        let bytes = bytes.into();
-        Self { checksum: xxh3_64(&bytes), bytes }
+    #[inline]
+    pub fn new(bytes: impl AsRef<[u8]> + Into<Arc<[u8]>>) -> Self {
+        // The copy may still be on its way to the cache, and the original is there.
+        Self { checksum: xxh3_64(bytes.as_ref()), bytes: bytes.into() }
     }
 
     /// The bytes, if they are still what was written.

@@ -30,6 +30,11 @@ impl<K: Field + Ord, V: Field> Table<K, V> {
         Self { entries, changes: Changes::new(section), scrubbed: Bound::Unbounded }
     }
 
+    /// Adds an entry that the last checkpoint holds already.
+    pub fn add_saved(&mut self, key: K, value: V) {
+        self.entries.insert(key, Tracked::saved(value));
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len()
     }

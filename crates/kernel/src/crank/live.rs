@@ -40,6 +40,7 @@ impl LiveTasks {
         turn_goes_on: bool,
         chain: &mut Chain,
     ) -> Option<Image> {
+        chain.add(Link::Task, &());
         let outlasts_turn = task.calls.len() >= FAN_OUT_CALLS
             && self.0.iter().filter(|it| it.outlasts_turn).count() < FANNED_OUT_MAX;
         if paused.is_live() && (turn_goes_on || outlasts_turn) && self.0.len() < LIVE_MAX {
@@ -80,6 +81,6 @@ impl Live {
 /// Writes a task's image, whose checksum enters the chain.
 pub(super) fn image_of(paused: Paused, chain: &mut Chain) -> Image {
     let image = paused.into_image();
-    chain.add(Link::Task, &Word(image.checksum()));
+    chain.add(Link::Image, &Word(image.checksum()));
     image
 }

@@ -104,7 +104,7 @@ impl State {
         let Address { actor_type, id } = actor.address()?;
         let (id, _) = id.split_once(':')?;
         let beside = &self.apps.active_for(actor_type)?.manifest.actor_type(actor_type)?.beside;
-        // A name holds only the vat's slot, which the two share.
+        // It is only fetched, for which any vat will do.
         Some(ActorName::new(vat, Address { actor_type: beside.as_ref()?, id }))
     }
 }

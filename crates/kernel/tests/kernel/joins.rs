@@ -17,7 +17,7 @@ fn replies_and_waits(cluster: &Cluster) -> (usize, usize) {
         for delivery in deliveries.iter().filter(|it| matches!(it.content, Content::Reply(_))) {
             let steps = outputs.transcript.steps(delivery.transcript.start);
             replies += 1;
-            waits += steps.iter().filter(|step| matches!(step, Said::Waits { .. })).count();
+            waits += steps.iter().filter(|step| matches!(step, Said::Waits)).count();
         }
     }
     (replies, waits)

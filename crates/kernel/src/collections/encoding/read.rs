@@ -64,14 +64,19 @@ impl<'de> Reader<'de> {
 
     #[inline(always)]
     pub fn text(&mut self) -> Result<&'de str> {
-        let bytes = self.bytes()?;
-        if is_short_ascii(bytes) {
-            #[allow(unsafe_code, reason = "the full check is slow for short names")]
-            // SAFETY: ASCII is UTF-8.
-            return Ok(unsafe { str::from_utf8_unchecked(bytes) });
-        }
-        str::from_utf8(bytes).map_err(|_| Malformed)
+        text(self.bytes()?).ok_or(Malformed)
     }
+}
+
+/// The same as `str::from_utf8`, but quick for short names.
+#[inline(always)]
+pub(crate) fn text(bytes: &[u8]) -> Option<&str> {
+    if is_short_ascii(bytes) {
+        #[allow(unsafe_code, reason = "the full check is slow for short names")]
+        // SAFETY: ASCII is UTF-8.
+        return Some(unsafe { str::from_utf8_unchecked(bytes) });
+    }
+    str::from_utf8(bytes).ok()
 }
 
 /// The number and its length, which is too great for any type if there is no such number.

@@ -8,7 +8,7 @@ use crate::collections::stored::Stored;
 #[test]
 fn checkpoints_add_up_to_the_table_whenever_they_are_taken() {
     let mut random = SmallRng::seed_from_u64(1);
-    let (mut table, mut shadow) = (Table::<u8, u8>::of(Section::Rows, []), Shadow::default());
+    let (mut table, mut shadow) = (Table::<u8, u8>::of(Section::Actors, []), Shadow::default());
     let mut model = BTreeMap::new();
     for _ in 0..20_000 {
         let (key, value) = (random.random_range(0..8), random.random_range(0..3));
@@ -18,7 +18,7 @@ fn checkpoints_add_up_to_the_table_whenever_they_are_taken() {
             18 => drop(shadow.follow(&mut table)),
             _ => {
                 shadow.follow(&mut table);
-                table = Table::restore(Section::Rows, &mut shadow.saved()).unwrap();
+                table = Table::restore(Section::Actors, &mut shadow.saved()).unwrap();
             }
         }
     }
@@ -26,7 +26,7 @@ fn checkpoints_add_up_to_the_table_whenever_they_are_taken() {
 
 #[test]
 fn what_comes_and_goes_or_stays_the_same_is_not_written() {
-    let (mut table, mut shadow) = (Table::<u32, u32>::of(Section::Rows, []), Shadow::default());
+    let (mut table, mut shadow) = (Table::<u32, u32>::of(Section::Actors, []), Shadow::default());
     (0..100).for_each(|key| _ = table.insert(key, 0));
     assert_eq!(shadow.follow(&mut table).len(), 100);
     table.insert(1000, 0);
@@ -41,7 +41,7 @@ fn what_comes_and_goes_or_stays_the_same_is_not_written() {
 fn the_scrub_goes_on_where_it_stopped_and_finds_damage() {
     let value = Stored::new(&b"value"[..]);
     let entries = (0..10).map(|key| (key, if key == 7 { value.damaged() } else { value.clone() }));
-    let mut table = Table::<u8, Stored>::of(Section::Rows, entries);
+    let mut table = Table::<u8, Stored>::of(Section::Actors, entries);
     assert!(!table.scrub(&mut 4, Stored::check).unwrap());
     assert!(!table.scrub(&mut 3, Stored::check).unwrap());
     assert!(matches!(table.scrub(&mut 1, Stored::check), Err(Fault::Damaged(_))));
