@@ -14,6 +14,7 @@ use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type}
 
 use crate::method::{self, Access, Method, State};
 use crate::overlap;
+use crate::plain::codec;
 
 /// How many changes a second split an actor, unless its type says otherwise.
 const SPLIT_ABOVE: u64 = 1_000;
@@ -137,7 +138,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
         const _: () = {
             use ::crankworks::__private as __sdk;
             #[allow(unused_imports)]
-            use __sdk::Plain as _;
+            use __sdk::{NotPlain as _, Ordinary as _};
 
             #(#checks)*
 
@@ -198,10 +199,12 @@ fn handler(method: &Method) -> TokenStream {
     // Named here, since the argument's span may be another macro's, whose hygiene would hide them.
     let (name, bytes) = (quote!(__argument), quote!(__bytes));
     let (decode, argument) = match &method.argument {
-        Some((_, argument)) => (
-            quote_spanned!(argument.span()=> let #name = __sdk::argument::<#argument>(#bytes);),
-            Some(name),
-        ),
+        Some((_, argument)) => {
+            let codec = codec(argument);
+            let decode =
+                quote_spanned!(argument.span()=> __sdk::argument::<#argument>(#bytes, #codec));
+            (quote!(let #name = #decode;), Some(name))
+        }
         None => (quote!(__sdk::no_argument(__bytes);), None),
     };
     let receiver = matches!(method.state, State::Read | State::Written).then(|| quote!(__state));
@@ -218,8 +221,11 @@ fn handler(method: &Method) -> TokenStream {
         State::Read => quote!(__sdk::read(|__state: &Self| #result).flatten()),
         State::Written => quote!(__sdk::write(|__state: &mut Self| #result).flatten()),
     };
-    let answer = if method.returned.is_borrowed() { quote!(answer) } else { quote!(answer_data) };
-    let answer = quote!(__sdk::#answer(#result));
+    let codec = codec(&method.returned.told());
+    let answer = match method.returned.is_borrowed() {
+        true => quote!(__sdk::answer(#result)),
+        false => quote!(__sdk::answer_data(#result, #codec)),
+    };
     if method.is_async {
         quote!(#decode __sdk::spawn(async move { #answer });)
     } else if method.is_view {
@@ -261,14 +267,19 @@ fn stub(method: &Method) -> TokenStream {
     let Method { ident, docs, .. } = method;
     let (name, result) = (method.name(), method.returned.told());
     let docs = if docs.is_empty() { &format!("Calls `{name}`.") } else { docs };
-    let (parameter, argument) = match &method.argument {
-        Some((name, argument)) => (quote!(#name: #argument), quote!(#name)),
-        None => (quote!(), quote!(())),
+    let (parameter, argument, argument_codec) = match &method.argument {
+        Some((name, argument)) => (quote!(#name: #argument), quote!(#name), codec(argument)),
+        None => (quote!(), quote!(()), codec(&quote!(()))),
+    };
+    let result_codec = codec(&result);
+    let receive = match method.returned.is_borrowed() {
+        true => quote!(|_| ::core::unreachable!("a result that borrows cannot be awaited")),
+        false => quote!(|__reply| #result_codec.receive(__reply)),
     };
     quote! {
         #[doc = #docs]
         pub fn #ident(&self, #parameter) -> ::crankworks::Call<#result> {
-            self.0.call_with(#name, &#argument)
+            self.0.call_with(#name, &#argument, #argument_codec, #receive)
         }
     }
 }

@@ -6,6 +6,7 @@ use quote::{format_ident, quote};
 use syn::ext::IdentExt;
 use syn::{Attribute, DeriveInput, ItemStruct, Meta, PathArguments, Type, parse_quote};
 
+use crate::plain::codec;
 use crate::shape;
 
 pub fn expand_data(mut item: DeriveInput) -> TokenStream {
@@ -36,6 +37,11 @@ fn is_checked(attribute: &Attribute) -> bool {
 
 /// Takes each map out of the root value, and gives it its field's name as a type.
 pub fn expand_state(mut item: ItemStruct) -> TokenStream {
+    let imports = quote! {
+        use ::crankworks::__private as __sdk;
+        #[allow(unused_imports)]
+        use __sdk::NotPlain as _;
+    };
     let (mut names, mut maps) = (TokenStream::new(), Vec::new());
     let (mut marks, mut checks) = (TokenStream::new(), TokenStream::new());
     for field in &mut item.fields {
@@ -48,6 +54,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         let name = ident.unraw().to_string();
         let marker = format_ident!("{}{}Map", item.ident, name.to_upper_camel_case());
         let visibility = &item.vis;
+        let codec = codec(&generics.args[1]);
         generics.args.push(parse_quote!(#marker));
         maps.push(field.ty.clone());
         let conditions = Vec::from_iter(field.attrs.iter().filter(|it| it.path().is_ident("cfg")));
@@ -60,14 +67,23 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
 
             impl ::crankworks::MapName for #marker {
                 const NAME: &'static str = #name;
+
+                #[inline(always)]
+                fn codec<__V>() -> ::crankworks::__private::Codec<__V> {
+                    #imports
+                    #codec.cast()
+                }
             }
         });
     }
     let (derives, ident) = (derives(), &item.ident);
+    let codec = codec(ident);
     quote! {
         #derives #item #names
 
         impl ::crankworks::__private::State for #ident {
+            const CODEC: ::crankworks::__private::Codec<Self> = { #imports #codec };
+
             fn maps() -> ::std::vec::Vec<::crankworks::__private::abi::Map> {
                 ::std::vec![#(<#maps>::describe()),*]
             }
@@ -86,6 +102,7 @@ fn derives() -> TokenStream {
             ::crankworks::__private::serde::Serialize,
             ::crankworks::__private::serde::Deserialize,
             ::crankworks::__private::schemars::JsonSchema,
+            ::crankworks::__private::Plain,
         )]
         #[serde(crate = "::crankworks::__private::serde")]
         #[schemars(crate = "::crankworks::__private::schemars")]

@@ -2,8 +2,10 @@
 
 mod actor;
 mod data;
+mod layout;
 mod method;
 mod overlap;
+mod plain;
 mod returned;
 mod shape;
 
@@ -71,4 +73,11 @@ pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
 pub fn state(options: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(options as Nothing);
     data::expand_state(parse_macro_input!(item)).into()
+}
+
+/// Part of [`data`](macro@data) and [`state`](macro@state). As a derive, it sees exactly what serde's derives see.
+#[doc(hidden)]
+#[proc_macro_derive(Plain, attributes(serde))]
+pub fn plain(item: TokenStream) -> TokenStream {
+    plain::expand(&parse_macro_input!(item)).unwrap_or_default().into()
 }

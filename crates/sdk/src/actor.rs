@@ -4,10 +4,11 @@ use crank_abi::{ActorType, Ask, FailureKind};
 use serde::Serialize;
 
 use crate::call::Call;
-use crate::encoding::{Data, check_parts, check_sendable, decode_sent, with_untagged};
+use crate::codec::Codec;
+use crate::encoding::{Data, check_parts, check_sendable};
 use crate::migration::Step;
 use crate::question::{Question, Tag};
-use crate::{Caller, Error, Result, crank, host};
+use crate::{Caller, Error, Result, cbor, crank, host};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
 #[diagnostic::on_unimplemented(
@@ -47,7 +48,10 @@ pub trait Actor: Data + State + 'static {
     message = "`{Self}` is not an actor's state",
     note = "put `#[crankworks::state]` on its definition"
 )]
-pub trait State {
+pub trait State: Sized {
+    /// How its root value is encoded.
+    const CODEC: Codec<Self>;
+
     /// Its maps' part of the manifest.
     fn maps() -> Vec<crank_abi::Map>;
 
@@ -81,10 +85,15 @@ pub struct Handle<'a> {
 }
 
 /// Decodes a method's argument, or fails the crank.
-pub fn argument<T: Data>(bytes: &[u8]) -> T {
-    decode_sent(bytes).unwrap_or_else(|error| {
-        host::fail(FailureKind::BadArgument, format!("the argument does not fit: {error}"))
-    })
+#[inline(always)]
+pub fn argument<T: Data>(bytes: &[u8], codec: Codec<T>) -> T {
+    codec.receive(bytes).unwrap_or_else(|error| bad_argument(&error))
+}
+
+#[cold]
+#[inline(never)]
+fn bad_argument(error: &cbor::Error) -> ! {
+    host::fail(FailureKind::BadArgument, format!("the argument does not fit: {error}"))
 }
 
 /// Checks that a method with no argument was given none: `null`, or `{}`.
@@ -99,33 +108,52 @@ pub fn unknown_method(actor_type: &str, method: &str) -> ! {
     host::fail(FailureKind::UnknownMethod, format!("{actor_type} has no method `{method}`"))
 }
 
-/// Spends the reply handle on a handler's result.
+/// Spends the reply handle on a handler's result, which has no decoder.
+#[inline(always)]
 pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
-    answer_if(result, check_parts);
+    answer_if(result, Codec::SERDE, check_parts);
 }
 
 /// The same, for a result that an actor can decode.
-pub fn answer_data<T: Data>(result: Result<Answer<T>>) {
-    answer_if(result, |value| check_sendable(value, "result"));
+#[inline(always)]
+pub fn answer_data<T: Data>(result: Result<Answer<T>>, codec: Codec<T>) {
+    answer_if(result, codec, |value| check_sendable(value, "result"));
 }
 
 #[inline(always)]
-fn answer_if<T: Serialize>(result: Result<Answer<T>>, check_untagged: impl FnOnce(&T)) {
+fn answer_if<T: Serialize>(
+    result: Result<Answer<T>>,
+    codec: Codec<T>,
+    check_untagged: impl FnOnce(&T),
+) {
     match result {
         Ok(Answer::Value(value)) => {
             let mut question = Question::new(Tag::Return);
-            // A client is given only the JSON, in which a variant has no name to lose.
-            if with_untagged(|| question.value(&value)).1
-                && matches!(crank::with(|crank| crank.caller()), Caller::Actor { .. })
-            {
-                check_untagged(&value);
-            }
+            question.measured(|bytes| {
+                codec.send_onto(bytes, &value, |value| {
+                    // A client is given only the JSON, in which a variant has no name to lose.
+                    if matches!(crank::with(|crank| crank.caller()), Caller::Actor { .. }) {
+                        check_untagged(value);
+                    }
+                });
+            });
             question.tell();
         }
         Ok(Answer::Forward(call)) => call.into_message().tell(Tag::Forward),
-        Ok(Answer::Undone(error)) => host::tell(&Ask::Undone(error.message())),
-        // An error passed on from a callee loses its kind: that the callee could not decode its
-        // argument says nothing about ours.
-        Err(error) => host::fail(FailureKind::Error, error.message()),
+        Ok(Answer::Undone(error)) => undone(&error),
+        Err(error) => fail(&error),
     }
+}
+
+#[cold]
+#[inline(never)]
+fn undone(error: &Error) {
+    host::tell(&Ask::Undone(error.message()));
+}
+
+/// An error passed on from a callee loses its kind: that the callee could not decode its argument says nothing about ours.
+#[cold]
+#[inline(never)]
+fn fail(error: &Error) -> ! {
+    host::fail(FailureKind::Error, error.message())
 }

@@ -21,6 +21,69 @@ pub fn append(target: &mut Vec<u8>, first: &[u8], second: &[u8]) {
     }
 }
 
+/// Copies short bytes as a few words that may overlap, since `memory.copy` is a call out of the guest's code.
+///
+/// # Safety
+///
+/// `to` has room for the bytes, and does not overlap them.
+#[inline(always)]
+#[allow(unsafe_code, reason = "the room is not yet initialised")]
+pub unsafe fn copy(bytes: &[u8], to: *mut u8) {
+    /// Copies the first `N` bytes and the last. There are at least as many.
+    #[inline(always)]
+    unsafe fn ends<W, const N: usize>(bytes: &[u8], to: *mut u8) {
+        let last = bytes.len().wrapping_sub(N);
+        // SAFETY: both lie within the bytes, and within the room.
+        unsafe {
+            to.cast::<W>().write_unaligned(bytes.as_ptr().cast::<W>().read_unaligned());
+            to.add(last)
+                .cast::<W>()
+                .write_unaligned(bytes.as_ptr().add(last).cast::<W>().read_unaligned());
+        }
+    }
+    // SAFETY: each arm copies exactly the bytes.
+    unsafe {
+        match bytes.len() {
+            8..=16 => ends::<u64, 8>(bytes, to),
+            4..8 => ends::<u32, 4>(bytes, to),
+            2..4 => ends::<u16, 2>(bytes, to),
+            1 => to.write(bytes[0]),
+            0 => {}
+            17..=32 => ends::<u128, 16>(bytes, to),
+            _ => to.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()),
+        }
+    }
+}
+
+#[inline(always)]
+#[allow(unsafe_code, reason = "the room is not yet initialised")]
+pub fn to_vec(bytes: &[u8]) -> Vec<u8> {
+    let mut owned = Vec::with_capacity(bytes.len());
+    // SAFETY: there is room, and all of it is written.
+    unsafe {
+        copy(bytes, owned.as_mut_ptr());
+        owned.set_len(bytes.len());
+    }
+    owned
+}
+
+/// Compares bytes whose number the compiler knows, so that this becomes a load or two.
+#[inline(always)]
+pub fn equal_constant<const N: usize>(left: &[u8; N], right: &[u8; N]) -> bool {
+    #[inline(always)]
+    fn ends<const W: usize, T>(bytes: &[u8], join: fn([u8; W]) -> T) -> Option<(T, T)> {
+        Some((join(*bytes.first_chunk()?), join(*bytes.last_chunk()?)))
+    }
+    match N {
+        0..2 => left.first() == right.first(),
+        2..4 => ends(left, u16::from_le_bytes) == ends(right, u16::from_le_bytes),
+        4..8 => ends(left, u32::from_le_bytes) == ends(right, u32::from_le_bytes),
+        8..16 => ends(left, u64::from_le_bytes) == ends(right, u64::from_le_bytes),
+        16..=32 => ends(left, u128::from_le_bytes) == ends(right, u128::from_le_bytes),
+        _ => equal(left, right),
+    }
+}
+
 #[inline(always)]
 pub fn is_ascii(bytes: &[u8]) -> bool {
     fold(bytes, |word| word) & HIGH_BITS == 0

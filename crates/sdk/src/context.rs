@@ -6,12 +6,11 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use crank_abi::{Address, Ask, Location, LogLevel, TimerId, home_id};
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::actor::Handle;
 use crate::call::milliseconds;
-use crate::encoding::{check_parts, encode, with_untagged};
+use crate::encoding::encode;
 use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::undo::{self, RemovedUndo};
@@ -43,7 +42,8 @@ pub enum Caller {
 }
 
 /// A timer that was set. Keep it in the actor's state to [`cancel`](Context::cancel) it later.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[crate::data]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timer(u64);
 
 /// The nearest part of an actor. It has the actor's methods.
@@ -137,12 +137,7 @@ impl<A: Actor> Context<A> {
         method: &'static str,
         argument: &impl Serialize,
     ) -> Call<T> {
-        let (call, has_untagged) =
-            with_untagged(|| Handle::new(actor_type, id).call(method, argument));
-        if has_untagged {
-            check_parts(argument);
-        }
-        call
+        Handle::new(actor_type, id).call(method, argument)
     }
 }
 

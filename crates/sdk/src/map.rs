@@ -6,9 +6,10 @@ use std::ops::{Bound, RangeBounds};
 
 use schemars::JsonSchema;
 
-use crate::encoding::{Encoded, decode_stored};
+use crate::codec::Codec;
+use crate::question::{Question, Tag};
 use crate::schema::{plain_schema, schema};
-use crate::{Data, Key, Scan, WriteKey, key, question, root};
+use crate::{Data, Key, Scan, WriteKey, key, root};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
 ///
@@ -26,6 +27,12 @@ pub struct Map<K, V, N> {
 pub trait MapName {
     /// The name.
     const NAME: &'static str;
+
+    /// How the map's values are encoded, if they are of this type.
+    #[doc(hidden)]
+    fn codec<V>() -> Codec<V> {
+        Codec::SERDE
+    }
 }
 
 impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
@@ -39,7 +46,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
-        question::get(N::NAME, key, |value| decode_stored(value, N::NAME))
+        Question::of_row(Tag::Get, N::NAME, key).ask(|answer| answer.optional().map(Self::decode))
     }
 
     /// Writes a row, over any that has the same key.
@@ -51,9 +58,11 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
             !root::is_void(),
             "this actor was destroyed: to begin it anew, use `ctx.with` after `ctx.destroy`"
         );
-        Encoded::of(value).checked("row");
+        let mut question = Question::of_row(Tag::Put, N::NAME, key);
+        question.flag(true);
+        question.measured(|bytes| N::codec().store_onto(bytes, value, "row"));
         crate::undo::note_write();
-        question::put(N::NAME, key, Some(value));
+        question.tell();
     }
 
     /// Removes a row, if it is there.
@@ -61,8 +70,10 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
+        let mut question = Question::of_row(Tag::Put, N::NAME, key);
+        question.flag(false);
         crate::undo::note_write();
-        question::put::<V>(N::NAME, key, None);
+        question.tell();
     }
 
     /// Removes a row and returns its value.
@@ -90,7 +101,12 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
             Bound::Excluded(beyond) => Some(key::encode(beyond)),
             Bound::Unbounded => None,
         };
-        Scan::new(N::NAME, from, until)
+        Scan::of(N::NAME, from, until, Self::decode)
+    }
+
+    #[inline]
+    fn decode(value: &[u8]) -> V {
+        N::codec().load(value, N::NAME).0
     }
 }
 
@@ -110,7 +126,7 @@ impl<A: Key, B: Key, V: Data, N: MapName> Map<(A, B), V, N> {
         A: Borrow<Q>,
     {
         let prefix = key::encode(first);
-        Scan::new(N::NAME, Some(prefix.clone()), key::after(prefix))
+        Scan::of(N::NAME, Some(prefix.clone()), key::after(prefix), Self::decode)
     }
 }
 

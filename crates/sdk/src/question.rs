@@ -112,7 +112,7 @@ impl Question {
 
     /// Adds bytes whose length is known only once they are written.
     #[inline(always)]
-    fn measured(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn measured(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let length_at = self.0.len();
         self.0.push(0);
         write(&mut self.0);
@@ -165,7 +165,7 @@ impl Question {
 
     /// The start of a `Get` or a `Put`.
     #[inline(always)]
-    fn of_row(tag: Tag, map: &str, key: &(impl WriteKey + ?Sized)) -> Self {
+    pub fn of_row(tag: Tag, map: &str, key: &(impl WriteKey + ?Sized)) -> Self {
         let mut question = Self::new(tag);
         question.bytes(map);
         question.measured(|bytes| key.write_key(bytes));

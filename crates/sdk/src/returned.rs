@@ -7,11 +7,11 @@ use std::marker::PhantomData;
 
 use crate::{Actor, Answer, Error, Result, root};
 
-/// Says what `R` is, in a method of the actor `A`. A constant of its own takes precedence over that of [`Plain`].
+/// Says what `R` is, in a method of the actor `A`. A constant of its own takes precedence over that of [`Ordinary`].
 pub struct Probe<A, R>(PhantomData<(A, R)>);
 
 /// What [`Probe`] says of any other type.
-pub trait Plain {
+pub trait Ordinary {
     /// Whether it is a `Result`.
     const IS_RESULT: bool = false;
     /// Whether it is an `Answer`, or a `Result` of one.
@@ -24,12 +24,12 @@ pub trait Plain {
     const HIDES_ACTOR: bool = false;
 }
 
-impl<A, R> Plain for Probe<A, R> {}
+impl<A, R> Ordinary for Probe<A, R> {}
 
 macro_rules! probes {
     ($(<$($parameter:ident),*> $returned:ty: $constant:ident;)*) => {$(
         impl<$($parameter),*> Probe<A, $returned> {
-            /// See [`Plain`].
+            /// See [`Ordinary`].
             pub const $constant: bool = true;
         }
     )*};

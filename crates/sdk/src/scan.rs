@@ -5,7 +5,6 @@ use std::marker::PhantomData;
 
 use crank_abi::{Ask, Rows};
 
-use crate::encoding::decode_stored;
 use crate::{Data, Key, host, key};
 
 /// Pages start small, for those who want one row, and double, for those who want them all.
@@ -18,6 +17,7 @@ const LARGEST_PAGE_ROWS: u32 = 256;
 #[must_use = "a scan reads nothing until it is iterated"]
 pub struct Scan<'a, K, V> {
     map: &'static str,
+    decode: fn(&[u8]) -> V,
     /// What lies between `front` and `back`, unless that is known to be nothing.
     unread: Option<Unread>,
     /// Rows fetched from each end. In both, the row nearest to that end comes first.
@@ -33,23 +33,39 @@ struct Unread {
 }
 
 impl<K: Key, V: Data> Scan<'_, K, V> {
-    /// With no `from`, the range starts beyond every key; with no `until`, it ends there.
     pub(crate) fn new(map: &'static str, from: Option<Vec<u8>>, until: Option<Vec<u8>>) -> Self {
+        Self::of(map, from, until, |row| crate::encoding::decode_stored(row, "escrow"))
+    }
+
+    /// With no `from`, the range starts beyond every key; with no `until`, it ends there.
+    pub(crate) fn of(
+        map: &'static str,
+        from: Option<Vec<u8>>,
+        until: Option<Vec<u8>>,
+        decode: fn(&[u8]) -> V,
+    ) -> Self {
         let unread = from
             .filter(|from| until.as_ref().is_none_or(|until| from < until))
             .map(|from| Unread { from, until, page_rows: FIRST_PAGE_ROWS });
-        Self { map, unread, front: VecDeque::new(), back: VecDeque::new(), borrow: PhantomData }
+        Self {
+            map,
+            decode,
+            unread,
+            front: VecDeque::new(),
+            back: VecDeque::new(),
+            borrow: PhantomData,
+        }
     }
 
     fn step(&mut self, reverse: bool) -> Option<(K, V)> {
-        let Self { map, unread, front, back, .. } = self;
+        let Self { map, decode, unread, front, back, .. } = self;
         let (near, far) = if reverse { (back, front) } else { (front, back) };
         if near.is_empty()
             && let Some(range) = unread.take()
         {
             *unread = range.fetch(map, reverse, &mut |key, value| {
                 let key = key::decode(key).expect("a stored key fits its map's key type");
-                near.push_back((key, decode_stored(value, map)));
+                near.push_back((key, decode(value)));
             });
         }
         near.pop_front().or_else(|| far.pop_back())

@@ -27,7 +27,7 @@ pub use integers::Integers;
 const MAX_DEPTH: u32 = 64;
 
 /// The top three bits of an item's first byte.
-mod major {
+pub mod major {
     pub const UNSIGNED: u8 = 0x00;
     pub const NEGATIVE: u8 = 0x20;
     pub const BYTES: u8 = 0x40;
@@ -38,7 +38,7 @@ mod major {
 }
 
 /// First bytes that stand for themselves.
-mod marker {
+pub mod marker {
     pub const BIG_UNSIGNED: u8 = 0xc2;
     pub const BIG_NEGATIVE: u8 = 0xc3;
     /// A `Some` around what would otherwise be read as `None`. JSON has only null for both.
