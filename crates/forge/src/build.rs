@@ -9,6 +9,7 @@ use serde_json::Value;
 use crate::cargo::cargo;
 use crate::error::{At, Error};
 use crate::process::{lock_folder, run};
+use crate::slim::slim;
 use crate::{TARGET, Toolchain, lay, sources};
 
 /// The profile is ours, not the crate's, so that every app is built alike.
@@ -59,7 +60,7 @@ impl Build<'_> {
         let _turn = lock_folder(&scratch)?;
 
         let mut cargo = cargo(toolchain.rustc(), &LAYOUT, &[(self.workspace, "/app")]);
-        cargo.args(["rustc", "--lib", "--crate-type", "cdylib", "--package", self.package]);
+        cargo.args(["rustc", "--lib", "--crate-type", "cdylib,staticlib", "--package", self.package]);
         cargo.args(["--target", TARGET, "--profile", "actor", "--target-dir"]).arg(&scratch);
         cargo.args(PROFILE.map(|setting| format!("--config=profile.actor.{setting}")));
         cargo.arg("--message-format=json-render-diagnostics");
@@ -71,23 +72,35 @@ impl Build<'_> {
         // A build that fails has still built some of the crates.
         sources::note_built(&scratch, self.workspace)?;
 
-        let built = module_in(&messages?).ok_or_else(|| Error::Command {
-            command: "cargo rustc".into(),
-            reason: "it named no module".into(),
-        })?;
+        let messages = messages?;
+        let [built, archive] = ["wasm", "a"].map(|extension| {
+            file_in(&messages, extension).ok_or_else(|| Error::Command {
+                command: "cargo rustc".into(),
+                reason: "it named no module".into(),
+            })
+        });
+        let (built, archive) = (built?, archive?);
+        let (slimmed, whole) = (built.with_extension("slim.wasm"), built.with_extension("whole.wasm"));
+        let bytes = fs::read(&built).at(&built)?;
+        // `whole` is written last, and says what `slimmed` was made of.
+        if fs::read(&whole).ok().as_ref() != Some(&bytes) {
+            lay::file(&whole, &[])?;
+            lay::file(&slimmed, &slim(bytes.clone(), &archive, toolchain, &LAYOUT)?)?;
+            lay::file(&whole, &bytes)?;
+        }
         let module = self.target.join("apps").join(format!("{}.wasm", self.app));
-        lay::file(&module, &fs::read(&built).at(&built)?)?;
+        lay::file(&module, &fs::read(&slimmed).at(&slimmed)?)?;
         Ok(module)
     }
 }
 
-/// The module that Cargo says it built last. Its name is the library's, which need not be the package's.
-fn module_in(messages: &str) -> Option<PathBuf> {
+/// A file of what Cargo says it built last. Its name is the library's, which need not be the package's.
+fn file_in(messages: &str, extension: &str) -> Option<PathBuf> {
     let mut messages =
         messages.lines().rev().filter_map(|it| serde_json::from_str::<Value>(it).ok());
     let artifact = messages.find(|message| message["reason"] == "compiler-artifact")?;
-    let mut files = artifact["filenames"].as_array()?.iter().filter_map(Value::as_str);
-    files.find(|file| file.ends_with(".wasm")).map(PathBuf::from)
+    let files = artifact["filenames"].as_array()?.iter().filter_map(Value::as_str);
+    files.map(PathBuf::from).find(|file| file.extension().is_some_and(|it| it == extension))
 }
 
 /// The root of the workspace that the crate in this folder belongs to.

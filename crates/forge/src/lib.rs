@@ -19,6 +19,7 @@ pub mod lay;
 mod process;
 mod pypi;
 mod repository;
+mod slim;
 mod sources;
 mod toolchain;
 

@@ -169,7 +169,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
                         state_schema: __sdk::schema::<Self>(),
                         methods: ::std::vec![#(#descriptions),*],
                         maps: <Self as __sdk::State>::maps(),
-                        migrations: Self::MIGRATIONS.iter().map(__sdk::Step::describe).collect(),
+                        migrations: ::std::vec![#(__sdk::describe_migration::<#migrations>()),*],
                         retired: ::std::vec![#(#retired.into()),*],
                     };
                     #describe_escrow

@@ -55,27 +55,22 @@ pub trait OldWrites: Migration {
 /// A migration, with its Rust types erased.
 pub struct Step {
     pub(crate) convert: fn(&[u8], Direction<'_>),
-    describe: fn() -> crank_abi::Migration,
     is_of_root: bool,
 }
 
 impl Step {
     /// The entry for one migration.
     pub const fn of<M: OldWrites>() -> Self {
-        Self { convert: convert::<M>, describe: describe::<M>, is_of_root: M::MAP.is_none() }
+        Self { convert: convert::<M>, is_of_root: M::MAP.is_none() }
     }
 
     pub(crate) fn is_of_root(&self) -> bool {
         self.is_of_root
     }
-
-    /// Its part of the manifest.
-    pub fn describe(&self) -> crank_abi::Migration {
-        (self.describe)()
-    }
 }
 
-fn describe<M: Migration>() -> crank_abi::Migration {
+/// A migration's part of the manifest.
+pub fn describe_migration<M: Migration>() -> crank_abi::Migration {
     crank_abi::Migration {
         map: M::MAP.map(Into::into),
         before_schema: schema::<M::Before>(),

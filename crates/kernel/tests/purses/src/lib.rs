@@ -15,7 +15,8 @@ mod savings;
 mod second;
 mod third;
 
-use crankworks::__private::{Registered, run};
+use crankworks::__private::abi::ActorType;
+use crankworks::__private::{Registered, describe, run};
 
 /// Found by its text, so nothing else may spell it.
 static MARK: [u8; 16] = *b"purses version ?";
@@ -37,53 +38,58 @@ impl Misfit {
     }
 }
 
+fn version_of<A: crankworks::Actor>() -> (Registered, fn() -> ActorType) {
+    (Registered::of::<A>(), A::describe)
+}
+
 #[allow(unsafe_code, dead_code, reason = "what `app!` would write")]
 #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
 extern "C" fn crank_run(entry_length: usize) -> i32 {
-    let (version, purse) = match std::hint::black_box(&MARK)[15] {
-        b'1' => ("1", Registered::of::<first::Purse>()),
-        b'2' => ("2", Registered::of::<second::Purse>()),
-        b'3' => ("3", Registered::of::<third::Purse>()),
-        b'4' => ("4", Registered::of::<others::skewed::Purse>()),
-        b'5' => ("5", Registered::of::<others::opened::Purse>()),
-        b'C' => ("cards", Registered::of::<cards::old::Purse>()),
-        b'D' => ("strict", Registered::of::<cards::strict::Purse>()),
-        b'E' => ("lenient", Registered::of::<cards::lenient::Purse>()),
-        b'F' => ("merging", Registered::of::<cards::merging::Purse>()),
-        b'G' => ("no_savings", Registered::of::<savings::plain::Purse>()),
-        b'H' => ("saving", Registered::of::<savings::saving::Purse>()),
-        b'I' => ("allowing", Registered::of::<savings::allowing::Purse>()),
-        b'J' => ("retired_savings", Registered::of::<savings::retiring::Purse>()),
-        b'K' => ("cents", Registered::of::<savings::cents::Purse>()),
-        b'L' => ("migrated", Registered::of::<savings::migrated::Purse>()),
-        b'M' => ("first_allows", Registered::of::<savings::first_allows::Purse>()),
-        b'N' => ("second_allows", Registered::of::<savings::second_allows::Purse>()),
-        b'O' => ("unlimited", Registered::of::<limits::old::Purse>()),
-        b'P' => ("limited", Registered::of::<limits::new::Purse>()),
-        b'S' => ("whole", Registered::of::<escrowed::whole::Purse>()),
-        b'T' => ("splitting", Registered::of::<escrowed::splitting::Purse>()),
-        b'a' => ("plain", Registered::of::<fees::plain::Purse>()),
-        b'b' => ("with_fee", Registered::of::<fees::with_fee::Purse>()),
-        b'c' => ("polite", Registered::of::<fees::polite::Purse>()),
-        b'd' => ("renamed", Registered::of::<fees::renamed::Purse>()),
-        b'e' => ("retiring", Registered::of::<fees::retiring::Purse>()),
-        b'f' => ("closed", Registered::of::<fees::closed::Purse>()),
-        b'g' => ("wide_keys", Registered::of::<fees::wide_keys::Purse>()),
-        b'h' => ("narrow_keys", Registered::of::<fees::narrow_keys::Purse>()),
-        b'i' => ("text", Registered::of::<fees::text::Purse>()),
-        b'j' => ("host", Registered::of::<fees::host::Purse>()),
-        b'k' => ("socket", Registered::of::<fees::socket::Purse>()),
-        b'l' => ("wide", Registered::of::<hidden::Wide>()),
-        b'm' => ("shadowed", Registered::of::<hidden::Shadowed>()),
-        b'p' => ("booking", Registered::of::<booking::open::Purse>()),
-        b'q' => ("closed_booking", Registered::of::<booking::closed::Purse>()),
-        b'v' => ("word", Registered::of::<fees::word::Purse>()),
-        b'w' => ("pooled", Registered::of::<fees::pooled::Purse>()),
-        b'x' => ("short", Registered::of::<pages::short::Purse>()),
-        b'y' => ("long", Registered::of::<pages::long::Purse>()),
-        _ => ("misfit", Registered::of::<Misfit>()),
+    let (version, (purse, describe_purse)) = match std::hint::black_box(&MARK)[15] {
+        b'1' => ("1", version_of::<first::Purse>()),
+        b'2' => ("2", version_of::<second::Purse>()),
+        b'3' => ("3", version_of::<third::Purse>()),
+        b'4' => ("4", version_of::<others::skewed::Purse>()),
+        b'5' => ("5", version_of::<others::opened::Purse>()),
+        b'C' => ("cards", version_of::<cards::old::Purse>()),
+        b'D' => ("strict", version_of::<cards::strict::Purse>()),
+        b'E' => ("lenient", version_of::<cards::lenient::Purse>()),
+        b'F' => ("merging", version_of::<cards::merging::Purse>()),
+        b'G' => ("no_savings", version_of::<savings::plain::Purse>()),
+        b'H' => ("saving", version_of::<savings::saving::Purse>()),
+        b'I' => ("allowing", version_of::<savings::allowing::Purse>()),
+        b'J' => ("retired_savings", version_of::<savings::retiring::Purse>()),
+        b'K' => ("cents", version_of::<savings::cents::Purse>()),
+        b'L' => ("migrated", version_of::<savings::migrated::Purse>()),
+        b'M' => ("first_allows", version_of::<savings::first_allows::Purse>()),
+        b'N' => ("second_allows", version_of::<savings::second_allows::Purse>()),
+        b'O' => ("unlimited", version_of::<limits::old::Purse>()),
+        b'P' => ("limited", version_of::<limits::new::Purse>()),
+        b'S' => ("whole", version_of::<escrowed::whole::Purse>()),
+        b'T' => ("splitting", version_of::<escrowed::splitting::Purse>()),
+        b'a' => ("plain", version_of::<fees::plain::Purse>()),
+        b'b' => ("with_fee", version_of::<fees::with_fee::Purse>()),
+        b'c' => ("polite", version_of::<fees::polite::Purse>()),
+        b'd' => ("renamed", version_of::<fees::renamed::Purse>()),
+        b'e' => ("retiring", version_of::<fees::retiring::Purse>()),
+        b'f' => ("closed", version_of::<fees::closed::Purse>()),
+        b'g' => ("wide_keys", version_of::<fees::wide_keys::Purse>()),
+        b'h' => ("narrow_keys", version_of::<fees::narrow_keys::Purse>()),
+        b'i' => ("text", version_of::<fees::text::Purse>()),
+        b'j' => ("host", version_of::<fees::host::Purse>()),
+        b'k' => ("socket", version_of::<fees::socket::Purse>()),
+        b'l' => ("wide", version_of::<hidden::Wide>()),
+        b'm' => ("shadowed", version_of::<hidden::Shadowed>()),
+        b'p' => ("booking", version_of::<booking::open::Purse>()),
+        b'q' => ("closed_booking", version_of::<booking::closed::Purse>()),
+        b'v' => ("word", version_of::<fees::word::Purse>()),
+        b'w' => ("pooled", version_of::<fees::pooled::Purse>()),
+        b'x' => ("short", version_of::<pages::short::Purse>()),
+        b'y' => ("long", version_of::<pages::long::Purse>()),
+        _ => ("misfit", version_of::<Misfit>()),
     };
-    run("purses", version, &[purse], entry_length)
+    let describe = || describe("purses", version, vec![describe_purse()]);
+    run("purses", &[purse], describe, entry_length)
 }
 
 /// The methods that all versions share. They reach the state through `deposit` and `count`.
