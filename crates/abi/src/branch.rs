@@ -25,7 +25,13 @@ pub const BRANCH_SUFFIX_BYTES_MAX: usize = MARK.len() + 5;
 /// If this is a branch's id, the id of its actor and the number of its kernel.
 #[inline]
 pub fn parse_branch_id(id: &str) -> Option<(&str, u32)> {
-    let digits = id.bytes().rev().take_while(u8::is_ascii_digit).count();
+    // Every call and every caller is asked this, and nearly all end here. A kernel's number has five digits at most.
+    let digits = id.bytes().rev().take(6).position(|byte| !byte.is_ascii_digit())?;
+    (id.as_bytes()[id.len() - digits - 1] == b'-').then(|| split_branch_id(id, digits))?
+}
+
+#[inline(never)]
+fn split_branch_id(id: &str, digits: usize) -> Option<(&str, u32)> {
     let (rest, number) = id.split_at(id.len() - digits);
     let home = rest.strip_suffix(MARK)?;
     let kernel: u16 = number.parse().ok()?;

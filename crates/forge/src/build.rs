@@ -60,7 +60,14 @@ impl Build<'_> {
         let _turn = lock_folder(&scratch)?;
 
         let mut cargo = cargo(toolchain.rustc(), &LAYOUT, &[(self.workspace, "/app")]);
-        cargo.args(["rustc", "--lib", "--crate-type", "cdylib,staticlib", "--package", self.package]);
+        cargo.args([
+            "rustc",
+            "--lib",
+            "--crate-type",
+            "cdylib,staticlib",
+            "--package",
+            self.package,
+        ]);
         cargo.args(["--target", TARGET, "--profile", "actor", "--target-dir"]).arg(&scratch);
         cargo.args(PROFILE.map(|setting| format!("--config=profile.actor.{setting}")));
         cargo.arg("--message-format=json-render-diagnostics");
@@ -80,7 +87,8 @@ impl Build<'_> {
             })
         });
         let (built, archive) = (built?, archive?);
-        let (slimmed, whole) = (built.with_extension("slim.wasm"), built.with_extension("whole.wasm"));
+        let (slimmed, whole) =
+            (built.with_extension("slim.wasm"), built.with_extension("whole.wasm"));
         let bytes = fs::read(&built).at(&built)?;
         // `whole` is written last, and says what `slimmed` was made of.
         if fs::read(&whole).ok().as_ref() != Some(&bytes) {

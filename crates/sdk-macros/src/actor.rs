@@ -154,7 +154,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
 
                 fn start(__method: &str, __bytes: &[u8]) {
                     match __method {
-                        #(#names => { #handlers })*
+                        #(#names => __sdk::handle(__bytes, |__bytes| { #handlers }),)*
                         _ => #other_methods,
                     }
                 }

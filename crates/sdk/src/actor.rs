@@ -84,6 +84,12 @@ pub struct Handle<'a> {
     pub(crate) branch: Option<u32>,
 }
 
+/// Runs one method's handler as a function of its own. A call is priced by the callee's size, and its frame is memory to reset.
+#[inline(never)]
+pub fn handle(bytes: &[u8], handler: impl FnOnce(&[u8])) {
+    handler(bytes);
+}
+
 /// Decodes a method's argument, or fails the crank.
 #[inline(always)]
 pub fn argument<T: Data>(bytes: &[u8], codec: Codec<T>) -> T {

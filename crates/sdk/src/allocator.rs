@@ -73,13 +73,32 @@ impl Heap {
         block
     }
 
+    /// Says whether a block could be made larger where it is.
+    #[inline(always)]
+    fn grow(&mut self, block: *mut u8, size: usize, new_size: usize) -> bool {
+        let (bytes, new_bytes) = (class_of(size).1, class_of(new_size).1);
+        let is_last = block.wrapping_add(bytes) == self.top;
+        if is_last && new_bytes.wrapping_sub(bytes) <= self.room() {
+            self.top = block.wrapping_add(new_bytes);
+            return true;
+        }
+        bytes == new_bytes
+    }
+
     /// # Safety
     ///
     /// `block` came from [`allocate`](Self::allocate) for this size, and is not used again.
     unsafe fn release(&mut self, block: *mut u8, size: usize) {
-        // SAFETY: the block is ours again.
-        unsafe { ptr::write_bytes(block, 0, size) };
         let (class, bytes) = class_of(size);
+        // SAFETY: the block is ours again, and is aligned to whole grains.
+        unsafe {
+            match bytes / GRAIN {
+                1 => block.cast::<u128>().write(0),
+                2 => block.cast::<[u128; 2]>().write([0; 2]),
+                // This one is a call out of the guest's code.
+                _ => ptr::write_bytes(block, 0, size),
+            }
+        }
         if block.wrapping_add(bytes) == self.top {
             self.top = block;
         } else {
@@ -153,7 +172,9 @@ mod guest {
 
         unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
             // A block that shrank in place would keep a tail that is never zeroed.
-            if size >= layout.size() && class_of(size) == class_of(layout.size()) {
+            // SAFETY: as in `alloc`.
+            if size >= layout.size() && unsafe { (*self.0.get()).grow(block, layout.size(), size) }
+            {
                 return block;
             }
             // SAFETY: by this trait's contract; and a new block never overlaps a live one.
@@ -201,6 +222,8 @@ mod tests {
                     let layout = Layout::from_size_align(size, 1 << rng.u8(..8)).unwrap();
                     let block = heap.allocate(layout);
                     if !block.is_null() {
+                        let larger = size + rng.usize(..size);
+                        let size = if heap.grow(block, size, larger) { larger } else { size };
                         assert!(block.addr().is_multiple_of(layout.align()));
                         assert!(block.addr() + size <= base.addr() + capacity);
                         // SAFETY: the block is within `memory`, and is the test's alone.

@@ -15,8 +15,8 @@ pub fn append(target: &mut Vec<u8>, first: &[u8], second: &[u8]) {
     // SAFETY: there is room for both, which cannot lie in `target`, and both are written.
     unsafe {
         let end = target.as_mut_ptr().add(target.len());
-        end.copy_from_nonoverlapping(first.as_ptr(), first.len());
-        end.add(first.len()).copy_from_nonoverlapping(second.as_ptr(), second.len());
+        copy(first, end);
+        copy(second, end.add(first.len()));
         target.set_len(target.len().wrapping_add(added));
     }
 }
@@ -67,21 +67,11 @@ pub fn to_vec(bytes: &[u8]) -> Vec<u8> {
     owned
 }
 
-/// Compares bytes whose number the compiler knows, so that this becomes a load or two.
-#[inline(always)]
-pub fn equal_constant<const N: usize>(left: &[u8; N], right: &[u8; N]) -> bool {
-    #[inline(always)]
-    fn ends<const W: usize, T>(bytes: &[u8], join: fn([u8; W]) -> T) -> Option<(T, T)> {
-        Some((join(*bytes.first_chunk()?), join(*bytes.last_chunk()?)))
-    }
-    match N {
-        0..2 => left.first() == right.first(),
-        2..4 => ends(left, u16::from_le_bytes) == ends(right, u16::from_le_bytes),
-        4..8 => ends(left, u32::from_le_bytes) == ends(right, u32::from_le_bytes),
-        8..16 => ends(left, u64::from_le_bytes) == ends(right, u64::from_le_bytes),
-        16..=32 => ends(left, u128::from_le_bytes) == ends(right, u128::from_le_bytes),
-        _ => equal(left, right),
-    }
+#[inline(never)]
+#[allow(unsafe_code, reason = "the standard library would check the text again")]
+pub fn to_string(text: &str) -> String {
+    // SAFETY: the bytes are those of a `str`.
+    unsafe { String::from_utf8_unchecked(to_vec(text.as_bytes())) }
 }
 
 #[inline(always)]
@@ -94,10 +84,29 @@ pub fn has_zero(bytes: &[u8]) -> bool {
     fold(bytes, |word| word.wrapping_sub(LOW_BITS) & !word) & HIGH_BITS != 0
 }
 
+/// Inlined, so that a comparison with a constant becomes a load or two.
+#[inline(always)]
 pub fn equal(left: &[u8], right: &[u8]) -> bool {
-    let ((words, rest), (other_words, other_rest)) = (left.as_chunks(), right.as_chunks());
+    #[inline(always)]
+    fn ends<const N: usize, T>(bytes: &[u8], join: fn([u8; N]) -> T) -> Option<(T, T)> {
+        Some((join(*bytes.first_chunk()?), join(*bytes.last_chunk()?)))
+    }
+    left.len() == right.len()
+        && match right.len() {
+            8..=16 => ends(left, u64::from_le_bytes) == ends(right, u64::from_le_bytes),
+            4..8 => ends(left, u32::from_le_bytes) == ends(right, u32::from_le_bytes),
+            2..4 => ends(left, u16::from_le_bytes) == ends(right, u16::from_le_bytes),
+            0..2 => left.first() == right.first(),
+            _ => equal_long(left, right),
+        }
+}
+
+/// Both have the same length, of a word or more.
+#[inline(never)]
+fn equal_long(left: &[u8], right: &[u8]) -> bool {
     let same = |(left, right): (&[u8; 8], &[u8; 8])| word(left) == word(right);
-    left.len() == right.len() && words.iter().zip(other_words).all(same) && rest == other_rest
+    left.last_chunk().zip(right.last_chunk()).is_some_and(same)
+        && left.as_chunks().0.iter().zip(right.as_chunks().0).all(same)
 }
 
 /// Compares two names that have the same length, of 4 to 16 bytes.

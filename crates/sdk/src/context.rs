@@ -9,6 +9,7 @@ use crank_abi::{Address, Ask, Location, LogLevel, TimerId, home_id};
 use serde::Serialize;
 
 use crate::actor::Handle;
+use crate::bytes::{equal, to_string};
 use crate::call::milliseconds;
 use crate::encoding::encode;
 use crate::question::{Question, Tag};
@@ -216,7 +217,7 @@ impl<A: Actor> Context<A> {
 impl<A: Actor> Context<A> {
     /// This actor's id. A branch has its actor's.
     pub fn id(self) -> String {
-        crank::with(|crank| home_id(crank.id).to_owned())
+        crank::with(|crank| to_string(home_id(crank.id)))
     }
 
     /// Who sent the message that started this handler.
@@ -266,7 +267,9 @@ impl Caller {
     /// The caller's id, if it is an actor of type `A`.
     pub fn id_of<A: Actor>(self) -> Result<String> {
         match self {
-            Self::Actor { actor_type, id } if actor_type == A::NAME => Ok(id),
+            Self::Actor { actor_type, id } if equal(actor_type.as_bytes(), A::NAME.as_bytes()) => {
+                Ok(id)
+            }
             _ => crate::bail!("the caller is not a {}", A::NAME),
         }
     }
@@ -275,10 +278,13 @@ impl Caller {
 impl From<crank_abi::Caller<'_>> for Caller {
     fn from(caller: crank_abi::Caller<'_>) -> Self {
         match caller {
-            crank_abi::Caller::Client(principal) => Self::Client { principal: principal.into() },
-            crank_abi::Caller::Actor(actor) => {
-                Self::Actor { actor_type: actor.actor_type.into(), id: home_id(actor.id).into() }
+            crank_abi::Caller::Client(principal) => {
+                Self::Client { principal: to_string(principal) }
             }
+            crank_abi::Caller::Actor(actor) => Self::Actor {
+                actor_type: to_string(actor.actor_type),
+                id: to_string(home_id(actor.id)),
+            },
         }
     }
 }

@@ -5,11 +5,12 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::mem::ManuallyDrop;
+use std::mem::{self, ManuallyDrop};
 
-use crank_abi::Scene;
+use crank_abi::{Address, Scene};
 
-use crate::Caller;
+use crate::told::Told;
+use crate::{Caller, bytes};
 
 pub struct Crank {
     pub actor_type: &'static str,
@@ -17,14 +18,12 @@ pub struct Crank {
     pub now_ms: u64,
     /// The root value as it now stands, with this crank's writes.
     pub root: Option<Cow<'static, [u8]>>,
-    /// The caller, in a handler's first crank.
-    stamped: Option<crank_abi::Caller<'static>>,
-    /// The caller, in its later ones.
-    kept: Option<Caller>,
+    /// The caller as the host encoded it: in the entry during a handler's first crank, and then a copy.
+    caller: Cow<'static, [u8]>,
 }
 
 const BETWEEN_CRANKS: Crank =
-    Crank { actor_type: "", id: "", now_ms: 0, root: None, stamped: None, kept: None };
+    Crank { actor_type: "", id: "", now_ms: 0, root: None, caller: Cow::Borrowed(&[]) };
 
 thread_local! {
     // The guest has one thread, so with nothing to drop this is a plain static, and free to set up.
@@ -33,35 +32,41 @@ thread_local! {
 }
 
 impl Crank {
-    /// The caller exactly as the kernel named it, in a handler's first crank.
-    pub fn stamped_caller(&self) -> Option<crank_abi::Caller<'static>> {
-        self.stamped
-    }
-
     /// Whether the caller is the running actor.
     #[inline(always)]
     pub fn is_called_by_itself(&self) -> bool {
-        let own = (self.actor_type, self.id);
-        match (self.stamped, &self.kept) {
-            (Some(crank_abi::Caller::Actor(from)), _) => (from.actor_type, from.id) == own,
-            (None, Some(Caller::Actor { actor_type, id })) => (&**actor_type, &**id) == own,
-            _ => false,
-        }
+        matches!(self.stamped_caller(), crank_abi::Caller::Actor(from) if self.is_running(from))
+    }
+
+    #[inline(always)]
+    pub fn is_running(&self, actor: Address<'_>) -> bool {
+        (actor.actor_type.len(), actor.id.len()) == (self.actor_type.len(), self.id.len())
+            && (actor.actor_type, actor.id) == (self.actor_type, self.id)
     }
 
     pub fn caller(&self) -> Caller {
-        let caller = self.stamped.map(Caller::from).or_else(|| self.kept.clone());
-        caller.expect("every handler was started by someone")
+        self.stamped_caller().into()
+    }
+
+    /// The caller exactly as the kernel named it.
+    #[inline(always)]
+    pub fn stamped_caller(&self) -> crank_abi::Caller<'_> {
+        assert!(!self.caller.is_empty(), "every handler was started by someone");
+        Told(&self.caller).caller()
     }
 }
 
-pub fn begin(scene: &Scene<'static>, caller: Option<crank_abi::Caller<'static>>) {
+/// Between cranks nothing is owned but the caller of a waiting task, which a later crank does not replace.
+#[inline(always)]
+pub fn begin(scene: &Scene<'static>, caller: Option<&'static [u8]>) {
     with(|crank| {
         crank.actor_type = scene.actor.actor_type;
         crank.id = scene.actor.id;
         crank.now_ms = scene.now_ms;
-        crank.root = scene.root.map(Cow::Borrowed);
-        crank.stamped = caller;
+        mem::forget(mem::replace(&mut crank.root, scene.root.map(Cow::Borrowed)));
+        if let Some(caller) = caller {
+            mem::forget(mem::replace(&mut crank.caller, caller.into()));
+        }
     });
 }
 
@@ -69,8 +74,11 @@ pub fn begin(scene: &Scene<'static>, caller: Option<crank_abi::Caller<'static>>)
 pub fn end() {
     crate::undo::end_crank();
     with(|crank| {
-        let kept = crank.kept.take().or_else(|| crank.stamped.map(Caller::from));
-        *crank = Crank { kept, ..BETWEEN_CRANKS };
+        let caller = match mem::take(&mut crank.caller) {
+            Cow::Borrowed(stamped) => bytes::to_vec(stamped),
+            Cow::Owned(kept) => kept,
+        };
+        *crank = Crank { caller: caller.into(), ..BETWEEN_CRANKS };
     });
 }
 

@@ -1,9 +1,9 @@
-//! The two imports: the only way out of the sandbox.
+//! The imports: the only way out of the sandbox.
 
 use crank_abi::{Ask, Failure, FailureKind};
 use serde::Deserialize;
 
-pub use self::imports::{put, take_into};
+pub use self::imports::{ask_in_place, put, take_to};
 
 /// Has the host do something that needs no answer. The usual asks are a [`Question`](crate::question::Question).
 pub fn tell(ask: &Ask<'_>) {
@@ -34,6 +34,17 @@ pub fn take(length: usize) -> Vec<u8> {
     bytes
 }
 
+/// Replaces the bytes with those that the host holds ready.
+#[inline(never)]
+#[allow(unsafe_code, reason = "the host fills the room")]
+fn take_into(bytes: &mut Vec<u8>, length: usize) {
+    bytes.clear();
+    bytes.reserve(length);
+    take_to(&mut bytes.spare_capacity_mut()[..length]);
+    // SAFETY: those bytes were just written.
+    unsafe { bytes.set_len(length) };
+}
+
 /// Returns the length of the answer.
 fn put_rare(ask: &Ask<'_>) -> usize {
     let question = postcard::to_extend(ask, Vec::with_capacity(256));
@@ -43,10 +54,13 @@ fn put_rare(ask: &Ask<'_>) -> usize {
 #[cfg(target_arch = "wasm32")]
 #[allow(unsafe_code, reason = "calls to the host")]
 mod imports {
+    use std::mem::MaybeUninit;
+
     #[link(wasm_import_module = "crank")]
     unsafe extern "C" {
         fn ask(question: *const u8, length: usize) -> usize;
         fn take(into: *mut u8);
+        fn ask_into(question: *const u8, length: usize, answer: *mut u8, capacity: usize) -> usize;
     }
 
     /// Returns the length of the answer.
@@ -56,15 +70,25 @@ mod imports {
         unsafe { ask(question.as_ptr(), question.len()) }
     }
 
-    /// Replaces the bytes with those that the host holds ready.
+    /// Replaces a question with its answer.
     #[inline(always)]
-    pub fn take_into(bytes: &mut Vec<u8>, length: usize) {
-        bytes.clear();
-        bytes.reserve(length);
-        // SAFETY: the host writes exactly as many bytes as it last announced, which is `length`.
+    pub fn ask_in_place(bytes: &mut Vec<u8>) {
+        let (start, capacity) = (bytes.as_mut_ptr(), bytes.capacity());
+        // SAFETY: the host writes the whole answer if it fits the capacity, and otherwise nothing.
+        match unsafe { ask_into(start, bytes.len(), start, capacity) } {
+            // SAFETY: it was written.
+            length if length <= capacity => unsafe { bytes.set_len(length) },
+            length => super::take_into(bytes, length),
+        }
+    }
+
+    /// Fetches the bytes that the host holds ready, into room of the length that it last announced.
+    #[inline(always)]
+    pub fn take_to(room: &mut [MaybeUninit<u8>]) -> &[u8] {
+        // SAFETY: the host writes exactly that many bytes.
         unsafe {
-            take(bytes.as_mut_ptr());
-            bytes.set_len(length);
+            take(room.as_mut_ptr().cast());
+            room.assume_init_ref()
         }
     }
 }
@@ -72,13 +96,20 @@ mod imports {
 /// Actor crates compile for the host as well, for the sake of their types, docs and lints.
 #[cfg(not(target_arch = "wasm32"))]
 mod imports {
+    use std::mem::MaybeUninit;
+
     const OUTSIDE: &str = "actor code reaches its kernel only from WebAssembly: use `crank build`";
 
     pub fn put(_question: &[u8]) -> usize {
         panic!("{OUTSIDE}")
     }
 
-    pub fn take_into(_bytes: &mut Vec<u8>, _length: usize) {
+    #[allow(clippy::ptr_arg, reason = "the real one may grow it")]
+    pub fn ask_in_place(_bytes: &mut Vec<u8>) {
+        panic!("{OUTSIDE}")
+    }
+
+    pub fn take_to(_room: &mut [MaybeUninit<u8>]) -> &[u8] {
         panic!("{OUTSIDE}")
     }
 }

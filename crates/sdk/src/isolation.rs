@@ -63,7 +63,7 @@ fn may_have_callers_watch() -> bool {
 #[inline(never)]
 fn is_for_own_actor(message: &Message) -> bool {
     let to = message.envelope().to;
-    crank::with(|crank| (crank.actor_type, crank.id) == (to.actor_type, to.id))
+    crank::with(|crank| crank.is_running(to))
 }
 
 #[cold]

@@ -7,7 +7,7 @@
 //! uses the same buffer. So reading or writing a row allocates nothing.
 
 use std::cell::Cell;
-use std::mem::ManuallyDrop;
+use std::mem::{self, ManuallyDrop};
 
 use crank_abi::{Address, Envelope};
 use serde::Serialize;
@@ -56,7 +56,7 @@ impl Question {
     pub fn new(tag: Tag) -> Self {
         let mut bytes = ManuallyDrop::into_inner(SPARE.take());
         if bytes.capacity() == 0 {
-            bytes = Vec::with_capacity(USUAL_BYTES);
+            mem::forget(mem::replace(&mut bytes, Vec::with_capacity(USUAL_BYTES)));
         }
         bytes.clear();
         bytes.push(tag as u8);
@@ -83,9 +83,19 @@ impl Question {
         self.0.push(number as u8);
     }
 
-    /// Inlined, so that a constant name becomes a few stores.
     #[inline(always)]
     pub fn bytes(&mut self, bytes: impl AsRef<[u8]>) {
+        self.any_bytes(bytes.as_ref());
+    }
+
+    #[inline(never)]
+    fn any_bytes(&mut self, bytes: &[u8]) {
+        self.name(bytes);
+    }
+
+    /// The same as [`bytes`](Self::bytes), but inlined, so that a constant becomes a few stores.
+    #[inline(always)]
+    pub fn name(&mut self, bytes: impl AsRef<[u8]>) {
         match bytes.as_ref() {
             bytes if bytes.len() < SHORT => append(&mut self.0, &[bytes.len() as u8], bytes),
             bytes => self.long_bytes(bytes),
@@ -100,7 +110,7 @@ impl Question {
 
     #[inline(always)]
     pub fn address(&mut self, address: Address<'_>) {
-        self.bytes(address.actor_type);
+        self.name(address.actor_type);
         self.bytes(address.id);
     }
 
@@ -140,7 +150,7 @@ impl Question {
     }
 
     /// Has the host do something that needs no answer.
-    #[inline(always)]
+    #[inline(never)]
     pub fn tell(self) {
         host::put(&self.0);
         self.finish();
@@ -149,8 +159,7 @@ impl Question {
     /// Puts the question to the host, and has its answer read.
     #[inline(always)]
     pub fn ask<T>(mut self, read: impl FnOnce(&mut Told<'_>) -> T) -> T {
-        let length = host::put(&self.0);
-        host::take_into(&mut self.0, length);
+        host::ask_in_place(&mut self.0);
         let answer = read(&mut Told(&self.0));
         self.finish();
         answer
@@ -167,7 +176,7 @@ impl Question {
     #[inline(always)]
     pub fn of_row(tag: Tag, map: &str, key: &(impl WriteKey + ?Sized)) -> Self {
         let mut question = Self::new(tag);
-        question.bytes(map);
+        question.name(map);
         question.measured(|bytes| key.write_key(bytes));
         question
     }

@@ -4,20 +4,28 @@
 //! this module's statics in it, and puts it back before the next reply is delivered.
 
 use std::cell::{Cell, RefCell};
+use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
 use crank_abi::{Ask, CallId, Failure};
 
 use crate::told::Told;
-use crate::{Error, Result, host};
+use crate::{Error, Result, bytes, host};
 
 type Handler = Pin<Box<dyn Future<Output = ()>>>;
 
 thread_local! {
     static HANDLER: Cell<Option<Handler>> = const { Cell::new(None) };
-    /// One slot for each live [`Reply`], in the order of their ids.
-    static SLOTS: RefCell<Vec<(CallId, Slot)>> = const { RefCell::new(Vec::new()) };
+    static SLOTS: RefCell<Slots> = const { RefCell::new(Slots { all: Vec::new(), gaps: 0 }) };
+}
+
+/// One slot for each live [`Reply`], in the order of their ids.
+///
+/// A slot that is removed leaves a gap, until half are gaps. So 10,000 calls cost no more each than 10.
+struct Slots {
+    all: Vec<(CallId, Slot)>,
+    gaps: usize,
 }
 
 enum Slot {
@@ -25,6 +33,44 @@ enum Slot {
     /// the futures that woke them.
     Waiting(Option<Waker>),
     Arrived(Result<Vec<u8>>),
+    Gap,
+}
+
+impl Slots {
+    #[inline(always)]
+    fn find(&mut self, call: CallId) -> Option<&mut Slot> {
+        // Ids mostly follow one another, and then this is its place.
+        let guess = call.0.wrapping_sub(self.all.first()?.0.0) as usize;
+        let index = match self.all.get(guess) {
+            Some((found, _)) if *found == call => guess,
+            _ => self.search(call)?,
+        };
+        self.all.get_mut(index).map(|(_, slot)| slot).filter(|slot| !matches!(slot, Slot::Gap))
+    }
+
+    #[inline(never)]
+    fn search(&self, call: CallId) -> Option<usize> {
+        self.all.binary_search_by_key(&call, |(call, _)| *call).ok()
+    }
+
+    #[inline(always)]
+    fn remove(&mut self, call: CallId) -> Option<Slot> {
+        let slot = mem::replace(self.find(call)?, Slot::Gap);
+        self.gaps += 1;
+        if self.gaps == self.all.len() {
+            self.all.drain(..).for_each(mem::forget);
+            self.gaps = 0;
+        } else if self.gaps > self.all.len() / 2 {
+            self.close_gaps();
+        }
+        Some(slot)
+    }
+
+    #[inline(never)]
+    fn close_gaps(&mut self) {
+        self.all.retain(|(_, slot)| !matches!(slot, Slot::Gap));
+        self.gaps = 0;
+    }
 }
 
 /// Makes an `async` handler this crank's task.
@@ -37,12 +83,12 @@ pub fn advance() -> bool {
     let Some(mut handler) = HANDLER.take() else { return false };
     if handler.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
         // It has dropped all that it held, and the host is about to reset the heap.
-        std::mem::forget(handler);
+        mem::forget(handler);
         return false;
     }
     let expected = |(_, slot): &(CallId, Slot)| matches!(slot, Slot::Waiting(_));
     assert!(
-        SLOTS.with_borrow(|slots| slots.iter().any(expected)),
+        SLOTS.with_borrow(|slots| slots.all.iter().rev().any(expected)),
         "the handler would wait for ever: only calls and sleeps can be awaited"
     );
     HANDLER.set(Some(handler));
@@ -51,22 +97,15 @@ pub fn advance() -> bool {
 
 /// Hands a reply to the future that awaits it, unless that was dropped.
 pub fn deliver(call: CallId, reply: Result<&[u8], Failure>) {
-    let reply = reply.map(<[u8]>::to_vec).map_err(Error::of_call);
-    let before = SLOTS.with_borrow_mut(|slots| {
-        let index = find(slots, call).ok()?;
-        Some(std::mem::replace(&mut slots[index].1, Slot::Arrived(reply)))
-    });
+    let reply = Slot::Arrived(reply.map(bytes::to_vec).map_err(Error::of_call));
+    let before = SLOTS.with_borrow_mut(|slots| Some(mem::replace(slots.find(call)?, reply)));
     if let Some(Slot::Waiting(Some(waker))) = before {
         waker.wake();
     }
 }
 
-fn find(slots: &[(CallId, Slot)], call: CallId) -> Result<usize, usize> {
-    slots.binary_search_by_key(&call, |(call, _)| *call)
-}
-
-/// The end of one call or sleep.
-pub struct Reply(CallId);
+/// The end of one call or sleep. Once that has been given out, it holds nothing.
+pub struct Reply(Option<CallId>);
 
 impl Reply {
     /// Asks for a sleep or a request to the outside.
@@ -77,32 +116,40 @@ impl Reply {
     /// Awaits what the host has just given this id.
     pub fn expect(call: CallId) -> Self {
         SLOTS.with_borrow_mut(|slots| {
-            let index = find(slots, call).expect_err("the host never repeats a live call's id");
-            slots.insert(index, (call, Slot::Waiting(None)));
+            let is_next = slots.all.last().is_none_or(|(last, _)| *last < call);
+            assert!(is_next, "the host numbers a task's calls in order");
+            slots.all.push((call, Slot::Waiting(None)));
         });
-        Self(call)
+        Self(Some(call))
     }
 }
 
 impl Future for Reply {
     type Output = Result<Vec<u8>>;
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        SLOTS.with_borrow_mut(|slots| {
-            let index = find(slots, self.0).expect("a reply has its slot until it is dropped");
-            let waker =
-                (!context.waker().will_wake(Waker::noop())).then(|| context.waker().clone());
-            match std::mem::replace(&mut slots[index].1, Slot::Waiting(waker)) {
-                Slot::Waiting(_) => Poll::Pending,
-                Slot::Arrived(reply) => Poll::Ready(reply),
-            }
-        })
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let call = self.0.expect("a reply is given out once");
+        let waker = (!context.waker().will_wake(Waker::noop())).then(|| context.waker().clone());
+        // An old waker is dropped outside the borrow, since it may own other replies.
+        let before = SLOTS.with_borrow_mut(|slots| match slots.find(call)? {
+            Slot::Waiting(old) => Some(Slot::Waiting(mem::replace(old, waker))),
+            _ => slots.remove(call),
+        });
+        let Some(Slot::Arrived(reply)) = before else { return Poll::Pending };
+        self.0 = None;
+        Poll::Ready(reply)
     }
 }
 
 impl Drop for Reply {
+    #[inline]
     fn drop(&mut self) {
-        // The slot is dropped outside the borrow, since a waker may own other replies.
-        let _slot = SLOTS.with_borrow_mut(|slots| find(slots, self.0).map(|at| slots.remove(at)));
+        self.0.into_iter().for_each(abandon);
     }
+}
+
+#[inline(never)]
+fn abandon(call: CallId) {
+    // The slot is dropped outside the borrow, since a waker may own other replies.
+    let _slot = SLOTS.with_borrow_mut(|slots| slots.remove(call));
 }

@@ -1,6 +1,9 @@
 //! What the host says in nearly every crank, decoded by hand.
 //!
-//! The bytes are postcard's, as in [`question`](crate::question). The host is trusted: its text is UTF-8.
+//! The bytes are postcard's, as in [`question`](crate::question). The host is trusted, since it could as well write
+//! anything to our memory: its words are whole, and its text is UTF-8.
+
+#![allow(unsafe_code, reason = "checking the host was a tenth of a guest's time")]
 
 use crank_abi::{Address, CallId, Caller, Failure, Location, Scene};
 
@@ -14,8 +17,15 @@ pub struct Told<'a>(pub &'a [u8]);
 
 /// A [`Cause`](crank_abi::Cause), whose replies are still to be read.
 pub enum Cause<'a> {
-    Start { caller: Caller<'a>, method: &'a str, argument: &'a [u8] },
-    Resume { replies: usize },
+    /// The caller is still encoded.
+    Start {
+        caller: &'a [u8],
+        method: &'a str,
+        argument: &'a [u8],
+    },
+    Resume {
+        replies: usize,
+    },
 }
 
 impl<'a> Told<'a> {
@@ -28,16 +38,25 @@ impl<'a> Told<'a> {
         let scene = Scene { actor: self.address(), now_ms: self.number(), root: self.optional() };
         let cause = match self.byte() {
             0 => {
-                let caller = match self.byte() {
-                    0 => Caller::Client(self.text()),
-                    _ => Caller::Actor(self.address()),
-                };
+                let before = self.0;
+                self.caller();
+                // SAFETY: what is left is the end of what was.
+                let caller =
+                    unsafe { before.get_unchecked(..before.len().wrapping_sub(self.0.len())) };
                 Cause::Start { caller, method: self.text(), argument: self.bytes() }
             }
             1 => Cause::Resume { replies: 1 },
             _ => Cause::Resume { replies: self.number() as usize },
         };
         Some((scene, cause))
+    }
+
+    #[inline(always)]
+    pub fn caller(&mut self) -> Caller<'a> {
+        match self.byte() {
+            0 => Caller::Client(self.text()),
+            _ => Caller::Actor(self.address()),
+        }
     }
 
     #[inline(always)]
@@ -77,33 +96,41 @@ impl<'a> Told<'a> {
     }
 
     #[inline(always)]
-    #[allow(unsafe_code, reason = "the check was a twentieth of a guest's time")]
     fn text(&mut self) -> &'a str {
-        // SAFETY: the host encodes a `str` here. It could as well write anything to our memory.
+        // SAFETY: the host encodes a `str` here.
         unsafe { str::from_utf8_unchecked(self.bytes()) }
     }
 
     #[inline(always)]
     fn bytes(&mut self) -> &'a [u8] {
         let length = self.number() as usize;
-        self.0.split_off(..length).expect(MALFORMED)
+        self.take(length)
     }
 
     #[inline(always)]
     fn number(&mut self) -> u64 {
-        match self.byte() {
-            small @ ..0x80 => small.into(),
-            first => {
-                let (number, length) = long_number(first, self.0);
-                self.0 = self.0.get(length..).expect(MALFORMED);
-                number
-            }
+        let mut byte = self.byte();
+        let (mut number, mut shift) = (u64::from(byte), 0_u32);
+        while byte >= 0x80 {
+            (byte, shift) = (self.byte(), shift.wrapping_add(7));
+            // The one takes back the top bit of the byte before.
+            number = number.wrapping_add(u64::from(byte).wrapping_sub(1).wrapping_shl(shift));
         }
+        number
     }
 
     #[inline(always)]
     fn byte(&mut self) -> u8 {
-        *self.0.split_off_first().expect(MALFORMED)
+        self.take(1)[0]
+    }
+
+    #[inline(always)]
+    fn take(&mut self, length: usize) -> &'a [u8] {
+        debug_assert!(length <= self.0.len(), "{MALFORMED}");
+        let taken;
+        // SAFETY: the host's words are whole.
+        (taken, self.0) = unsafe { self.0.split_at_unchecked(length) };
+        taken
     }
 }
 
@@ -111,18 +138,6 @@ impl<'a> Told<'a> {
 #[inline(never)]
 fn take_failure(bytes: &[u8]) -> (Failure, &[u8]) {
     postcard::take_from_bytes(bytes).expect(MALFORMED)
-}
-
-/// The number that begins with this byte, and how many more it takes.
-#[inline(never)]
-fn long_number(first: u8, rest: &[u8]) -> (u64, usize) {
-    let (mut number, mut shift) = (u64::from(first & 0x7f), 0_u32);
-    let last = rest.iter().position(|&byte| {
-        shift = shift.wrapping_add(7);
-        number |= u64::from(byte & 0x7f).wrapping_shl(shift);
-        byte < 0x80
-    });
-    (number, last.expect(MALFORMED).wrapping_add(1))
 }
 
 #[cfg(test)]
@@ -157,7 +172,7 @@ mod tests {
             let (scene, cause) = told.delivery().unwrap();
             let cause = match cause {
                 Cause::Start { caller, method, argument } => {
-                    crank_abi::Cause::Start { caller, method, argument }
+                    crank_abi::Cause::Start { caller: Told(caller).caller(), method, argument }
                 }
                 Cause::Resume { replies: 1 } => {
                     let (call, reply) = told.reply();

@@ -2,7 +2,7 @@
 
 use std::slice::Iter;
 
-use crate::bytes::{equal_constant, is_ascii, to_vec};
+use crate::bytes::{equal, is_ascii, to_vec};
 use crate::cbor::major;
 
 /// What is left of a value. It takes integers and lengths only in their shortest form.
@@ -33,8 +33,8 @@ impl<'a> Reader<'a> {
     /// Passes over these bytes, if they are next.
     #[inline(always)]
     pub fn takes<const N: usize>(&mut self, expected: &[u8; N]) -> bool {
-        match self.rest.as_slice().split_first_chunk() {
-            Some((found, rest)) if equal_constant(found, expected) => {
+        match self.rest.as_slice().split_first_chunk::<N>() {
+            Some((found, rest)) if equal(found, expected) => {
                 self.rest = rest.iter();
                 true
             }
