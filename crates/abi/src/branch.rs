@@ -23,15 +23,18 @@ pub fn branch_id(id: &str, kernel: u32) -> String {
 pub const BRANCH_SUFFIX_BYTES_MAX: usize = MARK.len() + 5;
 
 /// If this is a branch's id, the id of its actor and the number of its kernel.
-#[inline]
+#[inline(always)]
 pub fn parse_branch_id(id: &str) -> Option<(&str, u32)> {
-    // Every call and every caller is asked this, and nearly all end here. A kernel's number has five digits at most.
-    let digits = id.bytes().rev().take(6).position(|byte| !byte.is_ascii_digit())?;
-    (id.as_bytes()[id.len() - digits - 1] == b'-').then(|| split_branch_id(id, digits))?
+    // Every call and every caller is asked this, and nearly all end here: a branch's id has a hyphen in its last eight bytes.
+    const ONES: u64 = u64::from_le_bytes([1; 8]);
+    let end = u64::from_le_bytes(*id.as_bytes().last_chunk()?) ^ (ONES * b'-' as u64);
+    let has_hyphen = end.wrapping_sub(ONES) & !end & ONES << 7 != 0;
+    has_hyphen.then(|| split_branch_id(id))?
 }
 
 #[inline(never)]
-fn split_branch_id(id: &str, digits: usize) -> Option<(&str, u32)> {
+fn split_branch_id(id: &str) -> Option<(&str, u32)> {
+    let digits = id.bytes().rev().take_while(u8::is_ascii_digit).count();
     let (rest, number) = id.split_at(id.len() - digits);
     let home = rest.strip_suffix(MARK)?;
     let kernel: u16 = number.parse().ok()?;

@@ -126,7 +126,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
     let names = methods.iter().map(Method::name);
     let handlers = methods.iter().map(handler);
     let descriptions = methods.iter().map(description);
-    let stubs = methods.iter().map(stub);
+    let stubs = methods.iter().map(|method| stub(&name, method));
     let migrations = &options.migrations;
     let retired = options.retired.iter().map(|name| name.unraw().to_string());
 
@@ -263,7 +263,7 @@ fn description(method: &Method) -> TokenStream {
 }
 
 /// The method as its callers see it.
-fn stub(method: &Method) -> TokenStream {
+fn stub(actor_type: &str, method: &Method) -> TokenStream {
     let Method { ident, docs, .. } = method;
     let (name, result) = (method.name(), method.returned.told());
     let docs = if docs.is_empty() { &format!("Calls `{name}`.") } else { docs };
@@ -279,7 +279,7 @@ fn stub(method: &Method) -> TokenStream {
     quote! {
         #[doc = #docs]
         pub fn #ident(&self, #parameter) -> ::crankworks::Call<#result> {
-            self.0.call_with(#name, &#argument, #argument_codec, #receive)
+            self.0.call_with((#actor_type, #name), &#argument, #argument_codec, #receive)
         }
     }
 }

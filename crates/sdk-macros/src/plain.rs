@@ -61,7 +61,7 @@ pub fn expand(item: &DeriveInput) -> Option<TokenStream> {
 
                 #[inline]
                 fn read(__from: &mut __sdk::Reader<'_>) -> Option<Self> {
-                    #reads
+                    __from.with_copy(#[inline(always)] |__from| { #reads })
                 }
             }
         };
@@ -148,51 +148,37 @@ fn read(form: &Form) -> TokenStream {
             .map(|(Field { member, .. }, _, codec)| quote!(#member: #codec.read(__from)?));
         return quote!(if __from.takes(#prefix) { return Some(#path { #(#values),* }); });
     };
-    let (mut slots, mut members, mut values) = (quote!(), quote!(), quote!());
-    for (field, name, codec) in parts(form) {
+    let mut values = TokenStream::new();
+    for (field, _, codec) in parts(form) {
         let (member, key) = (&field.member, Literal::byte_string(&field.key));
         let missing = missing(field, &codec);
-        let is_left_out = field.skip_if.as_ref().map_or(quote!(false), |it| quote!(#it(&__value)));
-        slots.extend(quote!(let mut #name = None;));
-        members.extend(quote! {
-            if __left > 0 && #name.is_none() && __from.takes(#key) {
-                let __value = #codec.read(__from)?;
-                if #is_left_out { __from.note_unusual(); }
-                #name = Some(__value);
-                __left = __left.wrapping_sub(1);
-            }
-        });
-        values.extend(quote! {
-            #member: match #name {
-                Some(__value) => __value,
-                None => {
-                    let __value = #missing;
-                    if !#is_left_out { __from.note_unusual(); }
+        values.extend(match &field.skip_if {
+            None => quote!(#member: { __from.expect(#key)?; #codec.read(__from)? },),
+            Some(skip_if) => quote! {
+                #member: {
+                    let __is_there = __optional > 0 && __from.takes(#key);
+                    __optional -= usize::from(__is_there);
+                    let __value = if __is_there { #codec.read(__from)? } else { #missing };
+                    if #skip_if(&__value) == __is_there { return None; }
                     __value
-                }
+                },
             },
         });
     }
     for Field { member, default, .. } in form.fields.iter().filter(|it| it.is_skipped) {
         values.extend(quote!(#member: #default,));
     }
-    let (own, tag) = (usize::from(!tag.is_empty()), Literal::byte_string(tag));
-    // One pass takes members that come in the order of the fields. A client's may need more.
+    let certain = parts(form).filter(|(field, ..)| field.skip_if.is_none()).count();
+    let (certain, tag) = (certain + usize::from(!tag.is_empty()), Literal::byte_string(tag));
     quote! {
-        let mut __ahead = __from.clone();
+        let mut __ahead = *__from;
         if __ahead.takes(#prefix) {
-            let mut __left = __ahead.members()?.checked_sub(#own)?;
+            let __members = __ahead.members()?;
             if __ahead.takes(#tag) {
                 *__from = __ahead;
-                #slots
-                loop {
-                    let __before = __left;
-                    #members
-                    if __left == 0 { break; }
-                    if __left == __before { return None; }
-                    __from.note_unusual();
-                }
-                return Some(#path { #values });
+                let mut __optional = __members.checked_sub(#certain)?;
+                let __value = #path { #values };
+                return (__optional == 0).then_some(__value);
             }
         }
     }

@@ -110,7 +110,7 @@ impl<T> Codec<T> {
     }
 
     #[inline(always)]
-    pub(crate) fn read_plain(self, bytes: &[u8]) -> Option<(T, bool)> {
+    pub(crate) fn read_plain(self, bytes: &[u8]) -> Option<T> {
         self.is_all_plain().then(|| Reader::whole(bytes, self.read))?
     }
 
@@ -131,7 +131,10 @@ impl<T> Codec<T> {
     where
         T: DeserializeOwned,
     {
-        self.read_plain(bytes).unwrap_or_else(|| (encoding::decode_stored(bytes, what), false))
+        match self.read_plain(bytes) {
+            Some(value) => (value, true),
+            None => (encoding::decode_stored(bytes, what), false),
+        }
     }
 }
 
@@ -140,7 +143,7 @@ impl<T: Data> Codec<T> {
     #[inline(always)]
     pub fn receive(self, bytes: &[u8]) -> Result<T, cbor::Error> {
         match self.read_plain(bytes) {
-            Some((value, _)) => Ok(value),
+            Some(value) => Ok(value),
             // No plain type needs its schema to be read, so none brings that into the module.
             None if self.is_all_plain() => cbor::decode(bytes),
             None => cbor::decode_sent(bytes),

@@ -3,7 +3,7 @@
 //! A *plain* type writes the very bytes that [serde](crate::cbor) would, and what it writes always reads back as it was.
 //! So nothing is read back at run time, and a member's name is a constant that is stored or compared.
 //!
-//! This code handles only the usual case, and has no errors. It gives up with `None`, and [`Codec`](crate::codec::Codec)
+//! This code reads only what it would write, and has no errors. It gives up with `None`, and [`Codec`](crate::codec::Codec)
 //! then has serde do the work, which knows every form and can say what is wrong.
 
 mod reader;
@@ -37,7 +37,7 @@ pub unsafe trait Plain: Sized {
     /// The writer must have room for [`bytes_max`](Self::bytes_max).
     unsafe fn write(&self, to: Writer) -> Option<Writer>;
 
-    /// Reads it, if it has the usual form.
+    /// Reads it, if the bytes are exactly those that it would be written as.
     fn read(from: &mut Reader<'_>) -> Option<Self>;
 
     /// What a member of this type is if it is left out.

@@ -7,7 +7,7 @@
 //! uses the same buffer. So reading or writing a row allocates nothing.
 
 use std::cell::Cell;
-use std::mem::{self, ManuallyDrop};
+use std::mem::ManuallyDrop;
 
 use crank_abi::{Address, Envelope};
 use serde::Serialize;
@@ -54,13 +54,13 @@ pub struct Question(Vec<u8>);
 impl Question {
     #[inline(always)]
     pub fn new(tag: Tag) -> Self {
-        let mut bytes = ManuallyDrop::into_inner(SPARE.take());
+        let mut bytes = SPARE.take();
         if bytes.capacity() == 0 {
-            mem::forget(mem::replace(&mut bytes, Vec::with_capacity(USUAL_BYTES)));
+            bytes = ManuallyDrop::new(new_buffer());
         }
         bytes.clear();
         bytes.push(tag as u8);
-        Self(bytes)
+        Self(ManuallyDrop::into_inner(bytes))
     }
 
     /// Makes it another ask that begins with the same fields.
@@ -150,7 +150,7 @@ impl Question {
     }
 
     /// Has the host do something that needs no answer.
-    #[inline(never)]
+    #[inline(always)]
     pub fn tell(self) {
         host::put(&self.0);
         self.finish();
@@ -167,8 +167,14 @@ impl Question {
 
     #[inline(always)]
     fn finish(self) {
-        if self.0.capacity() <= KEPT_BYTES_MAX {
-            ManuallyDrop::into_inner(SPARE.replace(ManuallyDrop::new(self.0)));
+        let is_kept = self.0.capacity() <= KEPT_BYTES_MAX;
+        let other = if is_kept {
+            SPARE.replace(ManuallyDrop::new(self.0))
+        } else {
+            ManuallyDrop::new(self.0)
+        };
+        if other.capacity() != 0 {
+            free(other);
         }
     }
 
@@ -190,6 +196,16 @@ impl Question {
         }
         question
     }
+}
+
+#[inline(never)]
+fn new_buffer() -> Vec<u8> {
+    Vec::with_capacity(USUAL_BYTES)
+}
+
+#[inline(never)]
+fn free(buffer: ManuallyDrop<Vec<u8>>) {
+    ManuallyDrop::into_inner(buffer);
 }
 
 /// Reads a row of one of the running actor's maps.

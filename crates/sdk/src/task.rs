@@ -54,8 +54,21 @@ impl Slots {
     }
 
     #[inline(always)]
+    fn take_reply(&mut self, call: CallId) -> Option<Result<Vec<u8>>> {
+        let slot = self.find(call).filter(|slot| matches!(slot, Slot::Arrived(_)))?;
+        let Slot::Arrived(reply) = mem::replace(slot, Slot::Gap) else { return None };
+        self.count_gap();
+        Some(reply)
+    }
+
     fn remove(&mut self, call: CallId) -> Option<Slot> {
         let slot = mem::replace(self.find(call)?, Slot::Gap);
+        self.count_gap();
+        Some(slot)
+    }
+
+    #[inline(always)]
+    fn count_gap(&mut self) {
         self.gaps += 1;
         if self.gaps == self.all.len() {
             self.all.drain(..).for_each(mem::forget);
@@ -63,7 +76,6 @@ impl Slots {
         } else if self.gaps > self.all.len() / 2 {
             self.close_gaps();
         }
-        Some(slot)
     }
 
     #[inline(never)]
@@ -127,18 +139,23 @@ impl Reply {
 impl Future for Reply {
     type Output = Result<Vec<u8>>;
 
+    #[inline(always)]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let call = self.0.expect("a reply is given out once");
-        let waker = (!context.waker().will_wake(Waker::noop())).then(|| context.waker().clone());
-        // An old waker is dropped outside the borrow, since it may own other replies.
-        let before = SLOTS.with_borrow_mut(|slots| match slots.find(call)? {
-            Slot::Waiting(old) => Some(Slot::Waiting(mem::replace(old, waker))),
-            _ => slots.remove(call),
-        });
-        let Some(Slot::Arrived(reply)) = before else { return Poll::Pending };
+        let Some(reply) = SLOTS.with_borrow_mut(|slots| slots.take_reply(call)) else {
+            wake_later(call, context.waker());
+            return Poll::Pending;
+        };
         self.0 = None;
         Poll::Ready(reply)
     }
+}
+
+#[inline(never)]
+fn wake_later(call: CallId, waker: &Waker) {
+    let waiting = Slot::Waiting((!waker.will_wake(Waker::noop())).then(|| waker.clone()));
+    // An old waker is dropped outside the borrow, since it may own other replies.
+    let _before = SLOTS.with_borrow_mut(|slots| Some(mem::replace(slots.find(call)?, waiting)));
 }
 
 impl Drop for Reply {

@@ -1,45 +1,59 @@
-//! Reading the usual form of a value, trusting none of it.
+//! Reading a value in the one form in which it is written, trusting none of it.
 
-use std::slice::Iter;
+#![allow(unsafe_code, reason = "a slice would be two numbers to update at each step")]
 
-use crate::bytes::{equal, is_ascii, to_vec};
+use std::marker::PhantomData;
+use std::slice;
+
+use crate::bytes::{is_ascii, to_vec};
 use crate::cbor::major;
 
 /// What is left of a value. It takes integers and lengths only in their shortest form.
-#[derive(Clone)]
+///
+/// Invariant: the bytes from `at` to `end` are the end of a slice that lives for `'a`.
+#[derive(Clone, Copy)]
 pub struct Reader<'a> {
-    rest: Iter<'a, u8>,
-    is_canonical: bool,
+    at: *const u8,
+    end: *const u8,
+    bytes: PhantomData<&'a [u8]>,
 }
 
 impl<'a> Reader<'a> {
-    /// Reads a whole value, and says whether writing it would give these very bytes.
+    /// Reads a whole value.
     #[inline(always)]
     pub(crate) fn whole<T>(
         bytes: &'a [u8],
         read: impl FnOnce(&mut Self) -> Option<T>,
-    ) -> Option<(T, bool)> {
-        let mut reader = Self { rest: bytes.iter(), is_canonical: true };
-        let value = read(&mut reader)?;
-        (reader.rest.len() == 0).then_some((value, reader.is_canonical))
+    ) -> Option<T> {
+        let range = bytes.as_ptr_range();
+        let mut reader = Self { at: range.start, end: range.end, bytes: PhantomData };
+        read(&mut reader).filter(|_| reader.at == reader.end)
     }
 
-    /// Notes that the value would be written otherwise: in another order, or with other members.
+    /// Reads with a copy of itself. No caller can see that, so it stays in registers.
     #[inline(always)]
-    pub fn note_unusual(&mut self) {
-        self.is_canonical = false;
+    pub fn with_copy<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let mut copy = *self;
+        let value = read(&mut copy);
+        *self = copy;
+        value
     }
 
     /// Passes over these bytes, if they are next.
     #[inline(always)]
     pub fn takes<const N: usize>(&mut self, expected: &[u8; N]) -> bool {
-        match self.rest.as_slice().split_first_chunk::<N>() {
-            Some((found, rest)) if equal(found, expected) => {
-                self.rest = rest.iter();
-                true
-            }
-            _ => false,
+        let mut ahead = *self;
+        let is_next = ahead.array().is_some_and(|found| difference(found, expected) == 0);
+        if is_next {
+            self.at = ahead.at;
         }
+        is_next
+    }
+
+    /// The same, or gives up.
+    #[inline(always)]
+    pub fn expect<const N: usize>(&mut self, expected: &[u8; N]) -> Option<()> {
+        (difference(self.array()?, expected) == 0).then_some(())
     }
 
     /// Reads the head of a map.
@@ -48,67 +62,102 @@ impl<'a> Reader<'a> {
         self.length(major::MAP)
     }
 
-    #[inline(always)]
-    pub(super) fn array<const N: usize>(&mut self) -> Option<&'a [u8; N]> {
-        let (bytes, rest) = self.rest.as_slice().split_first_chunk()?;
-        self.rest = rest.iter();
-        Some(bytes)
-    }
-
-    /// Reads the head of this major type. A length is its number, and is never trusted with memory.
+    /// Reads a head of this major type. The length may be a lie.
     #[inline(always)]
     pub(super) fn length(&mut self, major: u8) -> Option<usize> {
-        match self.rest.next()? ^ major {
+        match self.byte()? ^ major {
             small @ ..24 => Some(small.into()),
             code => {
-                let (length, width) = long_length(code, self.rest.as_slice())?;
-                self.rest.nth(width as usize - 1)?;
-                Some(length as usize)
+                let mut apart = *self;
+                let length = apart.long_length(code);
+                self.at = apart.at;
+                length
             }
         }
     }
 
+    #[inline(never)]
+    fn long_length(&mut self, code: u8) -> Option<usize> {
+        self.number(code)?.try_into().ok()
+    }
+
     #[inline(always)]
     pub(super) fn unsigned(&mut self) -> Option<u64> {
-        let first = *self.rest.next()?;
+        let first = self.byte()?;
         self.number(first)
     }
 
     /// Reads the number that an integer has in its head, and whether that stands for `-1 - number`.
     #[inline(always)]
     pub(super) fn signed(&mut self) -> Option<(u64, bool)> {
-        let first = *self.rest.next()?;
+        let first = self.byte()?;
         Some((self.number(first & !major::NEGATIVE)?, first & major::NEGATIVE != 0))
     }
 
     #[inline(always)]
     fn number(&mut self, code: u8) -> Option<u64> {
-        let (number, least) = match code {
-            ..24 => return Some(code.into()),
-            24 => ((*self.rest.next()?).into(), 24),
-            25 => (u16::from_be_bytes(*self.array()?).into(), 1 << 8),
-            26 => (u32::from_be_bytes(*self.array()?).into(), 1 << 16),
-            27 => (wide(self.array()?), 1 << 32),
-            _ => return None,
-        };
-        (number >= least).then_some(number)
+        let at_least = |number: u64, least: u64| (number >= least).then_some(number);
+        match code {
+            ..24 => Some(code.into()),
+            24 => at_least(self.byte()?.into(), 24),
+            25 => at_least(u16::from_be_bytes(*self.array()?).into(), 1 << 8),
+            26 => at_least(u32::from_be_bytes(*self.array()?).into(), 1 << 16),
+            27 => at_least(wide(self.array()?), 1 << 32),
+            _ => None,
+        }
     }
 
     #[inline(always)]
     pub(super) fn text(&mut self) -> Option<String> {
         let length = self.length(major::TEXT)?;
-        let (text, rest) = self.rest.as_slice().split_at_checked(length)?;
-        self.rest = rest.iter();
-        to_string(text)
+        to_string(self.take(length)?)
+    }
+
+    #[inline(always)]
+    pub(super) fn byte(&mut self) -> Option<u8> {
+        self.array().map(|[byte]| *byte)
+    }
+
+    #[inline(always)]
+    pub(super) fn array<const N: usize>(&mut self) -> Option<&'a [u8; N]> {
+        self.take(N)?.try_into().ok()
+    }
+
+    #[inline(always)]
+    fn take(&mut self, length: usize) -> Option<&'a [u8]> {
+        // SAFETY: by the invariant, and since that many bytes are left.
+        unsafe {
+            (length <= self.end.offset_from_unsigned(self.at)).then(|| {
+                let taken = slice::from_raw_parts(self.at, length);
+                self.at = self.at.add(length);
+                taken
+            })
+        }
     }
 }
 
-/// A length of 24 or more, and how many bytes it takes. Not inlined, since most are shorter.
-#[inline(never)]
-fn long_length(code: u8, bytes: &[u8]) -> Option<(u32, u8)> {
-    let mut reader = Reader { rest: bytes.iter(), is_canonical: true };
-    let length = reader.number(code)?.try_into().ok()?;
-    Some((length, (bytes.len() - reader.rest.len()) as u8))
+/// Zero if they are equal. With a constant this becomes a few loads, and no branch.
+#[inline(always)]
+fn difference<const N: usize>(left: &[u8; N], right: &[u8; N]) -> u64 {
+    #[inline(always)]
+    fn by_words<const W: usize>(left: &[u8], right: &[u8], join: fn([u8; W]) -> u64) -> u64 {
+        let differ = |at: usize| {
+            let word = |bytes: &[u8]| bytes[at..].first_chunk().copied().map_or(0, join);
+            word(left) ^ word(right)
+        };
+        // Not an iterator, which the compiler would leave as a call. The last word may overlap the one before.
+        let (mut all, mut at) = (differ(left.len().saturating_sub(W)), 0);
+        while at + W < left.len() {
+            (all, at) = (all | differ(at), at + W);
+        }
+        all
+    }
+    match N {
+        0..2 => by_words(left, right, |[byte]| byte.into()),
+        2..4 => by_words(left, right, |bytes| u16::from_le_bytes(bytes).into()),
+        4..8 => by_words(left, right, |bytes| u32::from_le_bytes(bytes).into()),
+        _ => by_words(left, right, u64::from_le_bytes),
+    }
 }
 
 /// Not inlined, since WebAssembly takes dozens of instructions to turn the bytes round.
@@ -118,9 +167,14 @@ fn wide(bytes: &[u8; 8]) -> u64 {
 }
 
 #[inline(never)]
-#[allow(unsafe_code, reason = "the full check is slow for short text")]
 fn to_string(bytes: &[u8]) -> Option<String> {
-    let is_text = is_ascii(bytes) || str::from_utf8(bytes).is_ok();
+    let is_text = is_ascii(bytes) || is_utf8(bytes);
     // SAFETY: that was just checked.
     is_text.then(|| unsafe { String::from_utf8_unchecked(to_vec(bytes)) })
+}
+
+/// Slow for short text.
+#[inline(never)]
+fn is_utf8(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).is_ok()
 }

@@ -100,15 +100,15 @@ plain! {
         is_plain(place) place.takes_null();
         bytes_max(_) 1;
         write(_, to) Some(to.constant(&[marker::NULL]));
-        read(from) from.takes(&[marker::NULL]).then_some(());
+        read(from) from.expect(&[marker::NULL]);
     }
     [] bool {
         is_plain(_) true;
         bytes_max(_) 1;
         write(&is_true, to) Some(to.constant(&[if is_true { marker::TRUE } else { marker::FALSE }]));
-        read(from) match from.array()? {
-            [marker::TRUE] => Some(true),
-            [marker::FALSE] => Some(false),
+        read(from) match from.byte()? {
+            marker::TRUE => Some(true),
+            marker::FALSE => Some(false),
             _ => None,
         };
     }
@@ -116,7 +116,7 @@ plain! {
         is_plain(_) true;
         bytes_max(_) Writer::HEAD_BYTES_MAX;
         write(number, to) Some(to.constant(&[marker::F64]).constant(&number.to_be_bytes()));
-        read(from) from.takes(&[marker::F64]).then(|| from.array().copied().map(f64::from_be_bytes))?;
+        read(from) from.expect(&[marker::F64]).and_then(|()| from.array()).copied().map(f64::from_be_bytes);
     }
     [] String {
         is_plain(_) true;
@@ -186,7 +186,7 @@ macro_rules! tuples {
                 Some(to)
             };
             read(from) {
-                from.takes(&[major::ARRAY | $length]).then_some(())?;
+                from.expect(&[major::ARRAY | $length])?;
                 Some(($($part::read(from)?,)*))
             };
         }
@@ -224,22 +224,19 @@ unsafe fn write_elements<'a, T: Plain + 'a>(
 fn read_elements<T: Plain>(from: &mut Reader<'_>) -> Option<Vec<T>> {
     let length = from.length(major::ARRAY)?;
     let mut all = Vec::with_capacity(length.min(RESERVED_BYTES_MAX / size_of::<T>().max(1)));
-    // A copy that no call can see stays in registers.
-    let mut own = from.clone();
-    for _ in 0..length {
-        all.push(T::read(&mut own)?);
-    }
-    *from = own;
-    Some(all)
+    from.with_copy(|from| {
+        for _ in 0..length {
+            all.push(T::read(from)?);
+        }
+        Some(all)
+    })
 }
 
 fn read_set<K: Plain + Ord>(from: &mut Reader<'_>) -> Option<BTreeSet<K>> {
     let mut all = BTreeSet::new();
     for _ in 0..from.length(major::ARRAY)? {
         let key = K::read(from)?;
-        if all.last().is_some_and(|last| *last >= key) {
-            from.note_unusual();
-        }
+        all.last().is_none_or(|last| *last < key).then_some(())?;
         all.insert(key);
     }
     Some(all)
@@ -249,9 +246,7 @@ fn read_map<K: Plain + Ord, V: Plain>(from: &mut Reader<'_>) -> Option<BTreeMap<
     let mut all = BTreeMap::new();
     for _ in 0..from.members()? {
         let key = K::read(from)?;
-        if all.last_key_value().is_some_and(|(last, _)| *last >= key) {
-            from.note_unusual();
-        }
+        all.last_key_value().is_none_or(|(last, _)| *last < key).then_some(())?;
         all.insert(key, V::read(from)?);
     }
     Some(all)

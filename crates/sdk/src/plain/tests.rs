@@ -234,15 +234,15 @@ fn check<T: Sample + Data + Debug>(codec: Codec<T>) {
             assert_eq!(written, bytes, "{value:?}");
             assert!(bytes.len() as u64 <= codec.bytes_max(&value), "{value:?}");
             assert_eq!(Encoded::of(&value).read_back(), Ok(()), "{value:?}");
-            assert!(codec.read_plain(&bytes).is_some_and(|it| it.1), "{value:?}");
+            assert!(codec.read_plain(&bytes).is_some(), "{value:?}");
             plain_reads += 1;
         } else {
             assert!(written.is_empty());
         }
         for bytes in (0..10).map(|_| damage(&bytes, &mut rng)).chain([bytes.clone()]) {
             assert_eq!(show(codec.receive(&bytes)), show(decode_sent(&bytes)), "{name} {bytes:x?}");
-            if let Some((value, is_canonical)) = codec.read_plain(&bytes) {
-                assert_eq!(is_canonical, encode(&value) == bytes, "{name} {bytes:x?}");
+            if let Some(value) = codec.read_plain(&bytes) {
+                assert_eq!(encode(&value), bytes, "{name}");
             }
         }
     }
@@ -275,7 +275,7 @@ fn enums_agree_with_serde() {
 fn members_may_come_in_any_order() {
     let sorted = encode(&serde_json::json!({"cash": -5, "symbol": "S"}));
     let leg = Leg { symbol: "S".into(), cash: -5, r#type: None };
-    assert_eq!(CodecOf::<Leg>::CODEC.read_plain(&sorted), Some((leg, false)));
+    assert_eq!(CodecOf::<Leg>::CODEC.receive(&sorted).unwrap(), leg);
 }
 
 #[test]
