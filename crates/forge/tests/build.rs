@@ -127,3 +127,37 @@ fn a_module_has_what_its_build_script_would_read_now() {
         assert_eq!(built_at(), built_at(), "what is unchanged is not built again");
     }
 }
+
+#[test]
+fn a_module_keeps_its_description_and_not_the_code_that_made_it() {
+    let source = |ending: &str| {
+        format!(
+            r#"
+            #[link(wasm_import_module = "crank")]
+            unsafe extern "C" {{ fn ask(question: *const u8, length: usize) -> usize; }}
+
+            #[unsafe(no_mangle)]
+            #[inline(never)]
+            extern "C" fn crank_describe() {{
+                let description = std::hint::black_box("worked out").to_ascii_uppercase();
+                unsafe {{ ask(description.as_ptr(), description.len()) }};
+                {ending}
+            }}
+
+            #[unsafe(no_mangle)]
+            extern "C" fn crank_run() {{ crank_describe() }}
+            "#
+        )
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let words = |module: &[u8]| {
+        ["worked out", "WORKED OUT"].map(|word| String::from_utf8_lossy(module).contains(word))
+    };
+    let here = build(&folder.path().join("here"), &source("")).unwrap();
+    assert_eq!(words(&here), [false, true]);
+    assert!(here == build(&folder.path().join("some where/else"), &source("")).unwrap());
+
+    // It fails again when it is deployed, where the reason is told.
+    let failing = build(&folder.path().join("here"), &source("panic!()")).unwrap();
+    assert_eq!(words(&failing), [true, false]);
+}
