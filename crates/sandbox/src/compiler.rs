@@ -70,24 +70,6 @@ impl Compiler {
         unsafe {
             config.cranelift_flag_set("enable_licm", "false");
         }
-        config.target("x86_64-unknown-linux-gnu")?;
-        #[allow(unsafe_code)]
-        for f in [
-            "has_sse3",
-            "has_ssse3",
-            "has_sse41",
-            "has_sse42",
-            "has_avx",
-            "has_avx2",
-            "has_bmi1",
-            "has_bmi2",
-            "has_lzcnt",
-            "has_popcnt",
-        ] {
-            unsafe {
-                config.cranelift_flag_enable(f);
-            }
-        }
         // Built with this set, a process tells `perf` where each guest function lies.
         // Turn it on to profile guests. No gain was measured, no reason for the default is
         // recorded, and there is no journal entry.
@@ -128,8 +110,7 @@ impl Compiler {
 
     fn key(&self, module_hash: &[u8; 32]) -> [u8; 32] {
         let mut settings = Xxh3Default::new();
-        (std::env::var("X").ok(), self.optimize, self.engine.precompile_compatibility_hash())
-            .hash(&mut settings);
+        (self.optimize, self.engine.precompile_compatibility_hash()).hash(&mut settings);
         blake3::keyed_hash(module_hash, &settings.digest128().to_le_bytes()).into()
     }
 }
