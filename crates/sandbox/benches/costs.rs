@@ -26,14 +26,21 @@ fn main() {
         format!("(i64.store (i32.const {at}) (i64.add (i64.load (i32.const {at})) (i64.const 1)))")
     };
     let scattered: String = (0..10).map(|card| store(card * 4096)).collect();
+    let wait = format!("{scattered} (return (i32.const 1))");
+    let large = format!(
+        "(if (i32.eqz (i32.load (i32.const 65536)))
+           (then (memory.fill (i32.const 65536) (i32.const 1) (i32.const 0x100000)))) {wait}"
+    );
     for (name, pages, body) in [
         ("nothing", 6, String::new()),
         ("nothing, in 16 MiB", 256, String::new()),
         ("five asks and takes", 6, ask.repeat(5)),
         ("five asks into a buffer", 6, ask_into.repeat(5)),
         ("ten scattered cards", 6, scattered.clone()),
-        ("resume, ten cards, wait", 6, format!("{scattered} (return (i32.const 1))")),
-        ("the same, kept live", 6, format!("{scattered} (return (i32.const 1))")),
+        ("resume, ten cards, wait", 6, wait.clone()),
+        ("the same, kept live", 6, wait),
+        ("resume a task of 1 MiB", 20, large.clone()),
+        ("the same, kept live", 20, large),
         ("stopped by the host", 6, "(drop (call $ask (i32.const 0) (i32.const 0)))".into()),
         ("trap", 6, "(unreachable)".into()),
         ("grow a page", 6, format!("(drop (memory.grow (i32.const 1))) {scattered}")),
