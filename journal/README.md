@@ -15,6 +15,8 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Projects](projects.md): carrying the SDKs, reproducible builds, and reload.
 - [The sandbox's accounts](sandbox-accounts.md): where fuel, depth and the marks of writes are kept.
 - [The depth limit](depth-limit.md): tripping before the native stack does, for any module.
+- [The sandbox's share of a settlement](sandbox-cost.md): what metering costs, tasks that keep their instances, and quicker images.
+- [A cache of machine code](code-cache.md): restarts that compile nothing, and why the cache is not in the data folder.
 - [Compile bombs](compile-bombs.md): modules that are cheap to send and dear to compile.
 
 ## The kernel
