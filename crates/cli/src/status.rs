@@ -87,6 +87,7 @@ impl fmt::Display for Tables<'_> {
         let troubles = troubled.filter_map(|(kernel, replica)| trouble(kernel, replica));
         self.list(out, "", troubles.chain(self.cluster.all_kernels().filter_map(unrest)))?;
         self.list(out, "", self.cluster.all_kernels().flat_map(stuck_streams))?;
+        self.list(out, "", self.cluster.all_kernels().flat_map(overloads))?;
         self.list(out, "", nodes.iter().filter_map(unrenewed))?;
 
         let all = self.cluster.all_kernels().map(|kernel| kernel.replicas.len()).sum::<usize>();
@@ -202,6 +203,11 @@ fn stuck_streams(Kernel { id, replicas, .. }: &Kernel) -> impl Iterator<Item = S
     )
 }
 
+fn overloads(Kernel { id, replicas, .. }: &Kernel) -> impl Iterator<Item = String> {
+    let reasons = replicas.iter().filter_map(|replica| replica.overload.as_ref());
+    reasons.map(move |reason| format!("kernel {id} is overloaded: {reason}"))
+}
+
 /// Why a replica that can be reached does not serve.
 pub fn trouble(kernel: u32, replica: &Replica) -> Option<String> {
     let Replica { node, state, reason, diverged_at, .. } = replica;
@@ -278,6 +284,13 @@ mod tests {
         cluster.kernels[40].replicas[2].stuck_streams.push(stuck);
         let line = "messages from kernel 40 to kernel 9 are stuck: no leader answers";
         assert!(shown(&cluster, ROWS_MAX).contains(line));
+    }
+
+    #[test]
+    fn an_overload_is_shown_though_every_replica_serves() {
+        let mut cluster = cluster(64, 0);
+        cluster.kernels[40].replicas[2].overload = Some("it refuses 9 requests a second".into());
+        assert!(shown(&cluster, ROWS_MAX).contains("kernel 40 is overloaded: it refuses 9"));
     }
 
     #[test]

@@ -139,6 +139,9 @@ pub struct Replica {
     /// If it leads: the streams on which nothing has been acknowledged for long.
     #[serde(default)]
     pub stuck_streams: Vec<StuckStream>,
+    /// If it leads, and refuses requests for load: how many and why, in words.
+    #[serde(default)]
+    pub overload: Option<String>,
     /// While its kernel has no leader: the nodes that `crank vouch` last showed as those that it goes on from.
     #[serde(default)]
     pub listed: Vec<u64>,

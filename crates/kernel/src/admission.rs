@@ -1,6 +1,7 @@
 //! Which requests a kernel takes: idempotency keys, quotas and backpressure.
 
 pub mod congestion;
+pub mod credits;
 pub mod door;
 pub mod floods;
 pub mod jams;

@@ -80,6 +80,7 @@ pub(crate) enum Section {
     JamFeeders = 71,
     JamCounts = 72,
     HeardJams = 73,
+    Credits = 74,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

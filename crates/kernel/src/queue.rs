@@ -359,6 +359,12 @@ impl Queue {
         self.vat_places.get(&vat).map_or(0, |place| self.vats[*place].backlog)
     }
 
+    /// The average weight of a vat's lanes.
+    pub fn lane_length(&self, vat: VatId) -> u64 {
+        let vat = self.vat_places.get(&vat).map(|place| &self.vats[*place]);
+        vat.map_or(0, |vat| vat.backlog / vat.rotation.len().max(1) as u64)
+    }
+
     /// The weight of the messages in one lane.
     pub fn lane_backlog(&self, lane: Lane) -> u64 {
         let place = self.vat_places.get(&lane.to).and_then(|&vat| self.place_of(vat, lane));

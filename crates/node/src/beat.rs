@@ -30,8 +30,6 @@ const BUSY: u64 = 220;
 
 /// What a request is assumed to cost in the end: about ten ordinary deliveries.
 const REQUEST_FUEL: u64 = 250_000;
-/// However small the budget, a batch may take this many requests.
-const REQUESTS_MIN: u64 = 4;
 /// A batch with many inputs gets up to this many times the usual budget, so that it can finish them.
 const LONG_BATCH_FACTOR: u64 = 4;
 /// Beside a flood, a batch gets at least this part of the usual budget. Less would be mostly overhead.
@@ -59,7 +57,6 @@ pub struct Beat {
 /// What a leader's last batches say of the work that its kernel has left.
 #[derive(Default)]
 pub struct Backlog {
-    is_behind: bool,
     /// What a batch spends on everything but floods, on average.
     others_fuel: u64,
     /// Until then, a flood counts as holding up others.
@@ -87,16 +84,6 @@ impl Beat {
     /// The next beat, unless an input that came now would wait for none.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         Some(self.next).filter(|&next| next > now)
-    }
-
-    /// The most requests that the next batch may take.
-    ///
-    /// Every new request wins a turn, so a crowd of them would starve the work that earlier ones began. While work is
-    /// left over, a batch takes only as many as its fuel could see through. The rest wait outside the log.
-    pub fn requests(&self, limits: &Limits, backlog: &Backlog) -> usize {
-        let affordable = (limits.batch_fuel / REQUEST_FUEL).max(REQUESTS_MIN) as usize;
-        // A kernel that keeps up may be getting cheap requests, of one delivery each.
-        if backlog.is_behind { affordable } else { affordable.saturating_mul(10) }
     }
 
     /// The budget of a batch with so many requests and messages.
@@ -139,7 +126,6 @@ impl Backlog {
             self.flood_until = now + FLOOD_LASTS;
         }
         self.others_fuel = self.others_fuel - self.others_fuel.div_ceil(16) + others_fuel / 16;
-        self.is_behind = outputs.pressure.is_behind;
     }
 }
 
@@ -211,7 +197,7 @@ mod tests {
             deliveries: 1,
             fuel_used: flood_fuel + others_fuel,
             flood_fuel,
-            pressure: Pressure { runnable: true, is_behind: true, ..Pressure::default() },
+            pressure: Pressure { runnable: true, vats_in_line: 1, ..Pressure::default() },
         };
         (0..100).for_each(|_| backlog.ran(&outputs, at(at_ms * 1_000)));
         beat.fuel(&Limits::default(), backlog, 1, at(at_ms * 1_000))

@@ -4,10 +4,10 @@
 //! goes on from the time that a leader last told it. That word was some time on its way, so a date can be
 //! too early but not too late, and whatever holds an operation up makes it look older.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{Input, KernelId, Time, delay_max_ms};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Now;
@@ -41,7 +41,7 @@ pub struct Arrival {
 
 /// The time that each kernel's leader last told a door, and when.
 #[derive(Default)]
-pub struct KernelTimes(BTreeMap<KernelId, (Time, Now)>);
+pub struct KernelTimes(FxHashMap<KernelId, (Time, Now)>);
 
 impl Date {
     /// Whether this is nearer the truth than another date of the same operation.

@@ -1,8 +1,11 @@
 //! Where clients' operations come in, and wait for their answer.
 //!
 //! The door sends each operation to its kernel's leader, here or on another node, and sends it again
-//! when the leader changes or stays silent. That is safe because calls and directives have keys. What the door
+//! when it may be lost. That is safe because calls and directives have keys. What the door
 //! must get right is the word `refused`: it says so only if *every* try is known to have come to nothing.
+//!
+//! Silence is no evidence of loss, and a copy of a call would make a slow leader slower. So the door asks a silent
+//! leader, in one message, which of its calls it holds, and sends only the others again. Reads and commands are simply repeated.
 //!
 //! A key protects only while it is kept. So every try of a call or command has the [date](crate::date) of its arrival,
 //! and a leader logs none that is too old, wherever it was held up. A door that does not know the kernel's
@@ -14,11 +17,12 @@
 //! A view that needs the branches of a split actor goes on as one of the [`CombinedReads`] of the door
 //! beside its kernel's leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{Answer, Code, KernelId, Problem, Query};
+use rustc_hash::FxHashMap;
 
 use crate::combined::{CombinedReads, Reader, StepRead, ViewRead, overloaded};
 use crate::context::Context;
@@ -39,8 +43,8 @@ const SLOW_BYTES_PER_ELECTION: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Door {
-    /// By kernel, then in order of arrival.
-    pending: BTreeMap<KernelId, BTreeMap<u64, Pending>>,
+    /// By kernel, then by a number that rises in the order of arrival.
+    pending: FxHashMap<KernelId, FxHashMap<u64, Pending>>,
     count: usize,
     /// The calls that may have to make room, oldest first. Some have ended since the last tick.
     lingering: BTreeSet<(u64, KernelId)>,
@@ -76,6 +80,7 @@ struct Sent {
     first_hop: NodeId,
     edition: u64,
     term: Option<u64>,
+    /// When to ask about a call, or to repeat anything else.
     retry_at: Instant,
 }
 
@@ -203,6 +208,12 @@ impl Door {
     pub fn returned(&mut self, cx: &mut Context, kernel: KernelId, slip: Slip, response: Response) {
         let queue = self.pending.get_mut(&kernel).filter(|_| slip.boot == cx.config.boot);
         let Some(queue) = queue else { return };
+        if let Response::Holds(held) = response {
+            for pending in queue.values_mut() {
+                pending.check_held(cx, slip.number, &held);
+            }
+            return self.review(cx, kernel);
+        }
         let Some(pending) = queue.get_mut(&slip.operation) else { return };
         let latest = pending.sent.as_ref().is_some_and(|sent| sent.number == slip.number);
 
@@ -212,6 +223,7 @@ impl Door {
             {
                 true
             }
+            Response::Holds(_) => true,
             Response::TooOld(time) if pending.date.is_none() => {
                 pending.date = Some(pending.arrival.date(time, cx.now));
                 pending.sent = None;
@@ -278,7 +290,7 @@ impl Door {
 
     /// What was sent to a node, or its answers, may have gone down with the connection.
     pub fn lost(&mut self, cx: &mut Context, kernel: KernelId, node: NodeId) {
-        for pending in self.pending.get_mut(&kernel).into_iter().flat_map(BTreeMap::values_mut) {
+        for pending in self.pending.get_mut(&kernel).into_iter().flat_map(FxHashMap::values_mut) {
             if pending.sent.as_ref().is_some_and(|sent| sent.first_hop == node) {
                 pending.abandon_try();
             }
@@ -289,16 +301,26 @@ impl Door {
     /// Sends again, or gives up on, whatever needs it among one kernel's operations.
     pub fn review(&mut self, cx: &mut Context, kernel: KernelId) {
         let Some(queue) = self.pending.get_mut(&kernel) else { return };
-        self.count -= queue.len();
-        queue.retain(|&id, pending| pending.pursue(cx, kernel, id, &mut self.last_number));
-        self.count += queue.len();
+        let mut ids: Vec<_> = queue.keys().copied().collect();
+        ids.sort_unstable();
+        for id in ids {
+            let pending = queue.get_mut(&id).expect("it was just listed");
+            if !pending.pursue(cx, kernel, id, &mut self.last_number) {
+                queue.remove(&id);
+                self.count -= 1;
+            }
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.combined.tick(cx.now.steady);
-        self.pending.retain(|_, queue| !queue.is_empty());
+        self.pending.retain(|_, queue| {
+            queue.shrink_to(4 * queue.len().max(64));
+            !queue.is_empty()
+        });
         for kernel in self.pending.keys().copied().collect::<Vec<_>>() {
             self.review(cx, kernel);
+            self.inquire(cx, kernel);
         }
         let lingering = self.pending.iter().flat_map(|(&kernel, queue)| {
             queue
@@ -308,6 +330,25 @@ impl Door {
         });
         self.lingering = lingering.collect();
     }
+
+    /// Asks a leader which calls it holds, if some have gone unanswered for long.
+    fn inquire(&mut self, cx: &mut Context, kernel: KernelId) {
+        let (now, mut is_due) = (cx.now.steady, false);
+        let Some(leader) = cx.routes.live_leader(kernel, now) else { return };
+        let calls = self.pending.get_mut(&kernel).into_iter().flat_map(FxHashMap::values_mut);
+        for sent in calls.filter_map(Pending::call_in_flight).filter(|it| it.retry_at <= now) {
+            (is_due, sent.retry_at) = (true, now + cx.config.timing.election / 2);
+        }
+        if is_due {
+            self.last_number += 1;
+            let inquiry = Body::Inquiry { slip: slip(cx, 0, self.last_number), term: leader.term };
+            cx.send_by(cx.routes.way(kernel), leader.node, kernel, inquiry);
+        }
+    }
+}
+
+fn slip(cx: &Context, operation: u64, number: u64) -> Slip {
+    Slip { boot: cx.config.boot, shard: cx.config.shard.index, operation, number }
 }
 
 /// Methods that return a `bool` say whether the operation is still pending.
@@ -330,7 +371,7 @@ impl Pending {
                 let awaited = |sent: &Sent| {
                     let is_current =
                         sent.term.is_none() || sent.edition == cx.routes.edition(kernel);
-                    now < sent.retry_at && is_current
+                    is_current && (now < sent.retry_at || self.is_call())
                 };
                 if !self.sent.as_ref().is_some_and(awaited) {
                     self.abandon_try();
@@ -369,20 +410,34 @@ impl Pending {
             _ => cx.now.steady + cx.config.timing.election * self.elections_to_wait(),
         };
         self.sent = Some(Sent { number: *numbers, first_hop, edition, term, retry_at });
-        let slip = Slip {
-            boot: cx.config.boot,
-            shard: cx.config.shard.index,
-            operation: id,
-            number: *numbers,
-        };
-        if self.date.is_none() && matches!(*self.operation, Operation::Call(..)) {
+        let slip = slip(cx, id, *numbers);
+        if self.date.is_none() && self.is_call() {
             self.date = cx.kernel_times.date(cx, kernel, self.arrival);
         }
         let (date, revocation, operation) =
             (self.date, self.revocation, Arc::clone(&self.operation));
-        let wait = retry_at.min(self.deadline) - cx.now.steady;
+        let until = if self.is_call() { self.deadline } else { retry_at.min(self.deadline) };
+        let wait = until - cx.now.steady;
         let forward = Forward { slip, term, date, revocation, wait, operation };
         cx.send_by(way, to, kernel, Body::Forward(forward));
+    }
+
+    fn is_call(&self) -> bool {
+        matches!(*self.operation, Operation::Call(..))
+    }
+
+    fn call_in_flight(&mut self) -> Option<&mut Sent> {
+        let is_call = self.is_call();
+        self.sent.as_mut().filter(|_| is_call)
+    }
+
+    /// A leader holds these of the tries that were sent before an inquiry.
+    fn check_held(&mut self, cx: &Context, inquiry: u64, held: &[u64]) {
+        let Some(sent) = self.call_in_flight().filter(|it| it.number < inquiry) else { return };
+        match held.binary_search(&sent.number) {
+            Ok(_) => sent.retry_at = cx.now.steady + cx.config.timing.election * 2,
+            Err(_) => self.abandon_try(),
+        }
     }
 
     /// A copy of a module would only wait behind the first on a slow link, and then hold up everything else.
@@ -407,7 +462,7 @@ impl Pending {
     /// A command never does, since its door's deadline is what keeps it from being logged late.
     fn lingers(&self, cx: &Context) -> bool {
         let is_slow = cx.since(self.arrival.at.steady) >= cx.config.timing.election;
-        (self.maybe_saved || is_slow) && matches!(*self.operation, Operation::Call(..))
+        (self.maybe_saved || is_slow) && self.is_call()
     }
 
     fn may_take_effect(&self) -> bool {

@@ -65,6 +65,9 @@ pub(crate) enum Body {
 
     /// To one who has asked who leads, from a replica that has known no leader with a majority for so long.
     Leaderless { for_ms: u64 },
+
+    /// From a door whose calls go unanswered, to the leader in `term`: which of them does it hold?
+    Inquiry { slip: Slip, term: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -274,6 +277,8 @@ pub(crate) enum Response {
     LostTrack,
     /// This try was not taken, since it has no date, or one too far from the kernel's time, which is this.
     TooOld(Time),
+    /// The answer to an inquiry: the numbers of the door's earlier tries that will yet be answered, in order.
+    Holds(Vec<u64>),
 }
 
 impl Message {
@@ -330,6 +335,7 @@ impl Body {
         use Body::*;
         matches!(self, WhoLeads { .. } | Leading { .. } | Referral { .. } | NotLeading { .. })
             || matches!(self, Forward(_) | Return { .. } | Stream { .. } | Leaderless { .. })
+            || matches!(self, Inquiry { .. })
     }
 }
 

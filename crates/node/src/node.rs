@@ -17,7 +17,7 @@ use crate::sizes::BATCH_BYTES_MAX;
 use crate::way::{Detour, Way};
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
-    SavedLog, Stop, Tally,
+    Reply, SavedLog, Stop, Tally,
 };
 
 /// How often archives are ticked and idle kernels scrubbed.
@@ -74,6 +74,11 @@ impl Node {
         self.cx.set_time(now);
         match event {
             Event::Client { ticket, kernel, operation, age, patience } => {
+                if let Some(replica) = self.replicas.get_mut(&kernel)
+                    && let Some(problem) = replica.refuse_early(&mut self.cx, &operation, patience)
+                {
+                    return self.cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));
+                }
                 let here = match (&operation, self.replicas.get(&kernel)) {
                     // An event can tell of a change, so it must heed the leader's fences.
                     (Operation::Read(Query::Events(_), _), _) => false,
@@ -332,6 +337,10 @@ impl Node {
                 if let Some(forward) = self.door.combine(&mut self.cx, (from, kernel), forward) {
                     self.with(kernel, |replica, cx| replica.take_forward(cx, from, forward))
                 }
+            }
+            Body::Inquiry { slip, term } => {
+                self.cx.routes.note_way_back((from, slip.shard), kernel, back);
+                self.with(kernel, |replica, cx| replica.take_inquiry(cx, from, slip, term))
             }
             Body::Return { slip, response, leading, time } => {
                 if let Some(time) = time {

@@ -57,6 +57,8 @@ struct Route {
     least_term: u64,
     /// When this node last had a use for the route.
     wanted: Instant,
+    /// Whether it is among those that are kept fresh.
+    is_listed: bool,
     /// Since when it has had one, and has not heard from a leader.
     unanswered_since: Option<Instant>,
     /// When all the replicas that have answered that search will have been without a leader for too long.
@@ -149,7 +151,9 @@ impl Routes {
         let live = self.live_leader(kernel, now).is_some();
         let route = &mut self.routes[kernel.0 as usize];
         route.wanted = now;
-        self.wanted.insert(kernel);
+        if !std::mem::replace(&mut route.is_listed, true) {
+            self.wanted.insert(kernel);
+        }
         let due = route.next_ask.max(now);
         if !live {
             route.unanswered_since.get_or_insert(now);
@@ -293,7 +297,7 @@ impl Routes {
             if now - route.wanted > self.timing.election * 2 {
                 (route.unanswered_since, route.asked_since, route.open_question) =
                     (None, None, None);
-                route.overdue_at = None;
+                (route.overdue_at, route.is_listed) = (None, false);
                 continue;
             }
             if route.next_ask <= now {

@@ -48,6 +48,8 @@ pub struct ReplicaStatus {
     pub unacknowledged: u64,
     /// If it leads: the streams on which nothing has been acknowledged for long.
     pub stuck_streams: Vec<StuckStream>,
+    /// If it leads, and has refused requests for load in the last second: how many and why, in words.
+    pub overload: Option<String>,
 }
 
 /// Messages that wait for another kernel.

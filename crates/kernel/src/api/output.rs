@@ -47,8 +47,8 @@ pub struct Pressure {
     pub time: Time,
     /// Whether a batch with no inputs would find work, or a vat rests until some batches have passed.
     pub runnable: bool,
-    /// Whether it would find work. Vats that rest do not keep a kernel from taking more.
-    pub is_behind: bool,
+    /// How many vats wait for a turn. Those that rest do not keep a kernel from taking more.
+    pub vats_in_line: u64,
     /// When a timer, sleep or timeout next falls due.
     pub next_due: Option<Time>,
     /// Client requests that wait for their first crank.

@@ -61,6 +61,12 @@ pub(crate) const IDLE_BATCH_WORTH: u64 = 16;
 /// For how many batches after its rest a costly crank is remembered, so that the next of its kind is no surprise.
 pub(crate) const SUSPECT_BATCHES: u64 = 256;
 
+/// New work is refused if it would join a queue that takes longer than this to drain. A client then has its answer well
+/// within a second, and a queue still has enough to keep its receiver busy while the news of its state travels.
+pub const DRAIN_TIME_MS: u64 = 200;
+/// However slow a vat is, so many senders may wait for it. A stall of its kernel must not shut out a trickle.
+pub(crate) const VAT_CREDITS_MIN: u64 = 256;
+
 /// What every crank costs, even one that runs no code, so that every budget runs out.
 pub(crate) const BASE_FUEL: u64 = 4_000;
 /// What an ask costs, and each row that it passes over.

@@ -35,6 +35,7 @@ use self::news::News;
 use self::suspects::Suspects;
 use crate::admin::dead_letters::Culprits;
 use crate::admission::congestion::{Congestion, Load};
+use crate::admission::credits::Credits;
 use crate::admission::jams::Jams;
 use crate::api::slots::Slots;
 use crate::checkpoint::{Delta, Listing, Part, Saved};
@@ -69,6 +70,7 @@ pub(crate) struct Mail {
     suspects: Suspects,
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
+    credits: Credits,
     congestion: Congestion,
     pub jams: Jams,
     /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
@@ -117,6 +119,7 @@ impl Mail {
             suspects: Suspects::restore(saved)?,
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
+            credits: Credits::restore(saved)?,
             congestion: Congestion::restore(saved)?,
             jams: Jams::restore(saved)?,
             unsettled: unsettled.into_iter().collect(),
@@ -281,6 +284,7 @@ impl Mail {
             Sender::Vat(sender) => self.slots.owner(sender),
             Sender::Client(_) | Sender::Clock | Sender::Kernel => self.id,
         };
+        self.credits.delivered(vat, backlog);
         let fill = (if self.is_stuck(vat) { u64::MAX } else { backlog }, self.backlog_limit(vat));
         for (peer, load) in self.congestion.delivered(vat, from, message.weight(), fill) {
             self.streams.send(peer, Frame::Load(vat, load));
@@ -299,6 +303,7 @@ impl Mail {
         for peer in waiting.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.fill_window(peer);
         }
+        self.credits.review(time, |vat| self.run_queue.lane_length(vat));
         self.end_jams();
         self.outboxes.values_mut().for_each(Queue::adopt_young);
         self.run_queue.adopt_if_long();
@@ -410,6 +415,7 @@ impl Part for Mail {
         self.streams.checkpoint(delta);
         self.congestion.checkpoint(delta);
         self.jams.checkpoint(delta);
+        self.credits.checkpoint(delta);
         self.levers.checkpoint(delta);
     }
 
@@ -424,6 +430,7 @@ impl Part for Mail {
             suspects,
             outboxes,
             streams,
+            credits,
             congestion,
             jams,
             unsettled,
@@ -439,6 +446,7 @@ impl Part for Mail {
             outboxes.get(&peer).unwrap_or(&Queue::new(peer, quotas.vat_backlog)).list(listing);
         }
         streams.list(listing);
+        credits.list(listing);
         congestion.list(listing);
         jams.list(listing);
         levers.list(listing);

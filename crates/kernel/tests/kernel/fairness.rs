@@ -254,7 +254,11 @@ fn costly_messages_wait_for_only_a_few_batches_on_a_kernel_that_is_otherwise_idl
     cluster.tell("drill", &vec![Send("hot".into(), vec![Spin]); 3]);
     let before = cluster.outputs().count();
     cluster.step();
-    assert!(!cluster.members[0].kernel.pressure().is_behind, "a leader would ration requests");
+    assert_eq!(
+        cluster.members[0].kernel.pressure().vats_in_line,
+        0,
+        "a leader would ration requests"
+    );
     cluster.drain();
     assert!(cluster.outputs().count() - before <= 3 * 4);
 }

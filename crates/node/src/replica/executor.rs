@@ -6,8 +6,8 @@ use bytes::Bytes;
 use crank_kernel::{Answer, BatchIndex, Kernel, KernelId, Pressure, Query};
 
 use super::fences::Wish;
-use super::leader::hog::{SAMPLE, Sender, majority};
 use super::leader::intake::Origin;
+use super::leader::sender::{SAMPLE, Sender, majority};
 use crate::run::{Produce, RanBatch};
 use crate::views::Answers;
 use crate::{Instant, Ran, Run};
@@ -156,7 +156,7 @@ impl Executor {
     /// Who, if anyone, has asked most of the queries that wait.
     pub fn hog(&self) -> Option<Sender> {
         let sample = self.queries.iter().step_by(self.queries.len().div_ceil(SAMPLE).max(1));
-        majority(sample.map(|(_, query, _)| (Sender::of_view(query).unwrap_or_default(), 1)))
+        majority(sample.map(|(_, query, _)| Sender::of_view(query).unwrap_or_default()))
     }
 
     /// When the next reader has rested.

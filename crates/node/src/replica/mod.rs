@@ -12,7 +12,6 @@
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
-mod census;
 mod clock;
 mod damage;
 mod executor;
@@ -57,8 +56,8 @@ use self::group::Mark;
 use self::keeper::Keeper;
 use self::label::Label;
 use self::latecomers::Latecomers;
-pub use self::leader::hog::Sender;
 use self::leader::lead::Lead;
+pub use self::leader::sender::Sender;
 use self::leader::transfer::Reluctance;
 use self::office::Office;
 pub use self::outbound::Outbound;
@@ -420,6 +419,10 @@ impl Replica {
             stored: self.keeper.stored,
             unacknowledged: self.executor.pressure().unacknowledged,
             stuck_streams: self.lead.iter().flat_map(|lead| lead.streams.stuck(cx)).collect(),
+            overload: self
+                .lead
+                .as_ref()
+                .and_then(|it| it.intake.overload(it.stopwatch.last_waits())),
         }
     }
 

@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RULES};
 
 use super::Replica;
 use super::executor::Asker;
 use super::fences::{Reader, Wish};
-use super::leader::hog::{Sender, majority};
 use super::leader::intake::{Origin, Waiter};
-use super::leader::lead::Lead;
+use super::leader::sender::Sender;
 use crate::context::Context;
 use crate::date::Date;
-use crate::message::{Forward, Response};
+use crate::message::{Forward, Response, Slip};
 use crate::revocations::is_missed_by;
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
 use crate::{Freshness, Instant, NodeId, Operation, Remark, Reply, Until};
@@ -52,17 +52,38 @@ impl Replica {
             && (verdicts_come || self.gate.released() >= self.consensus.committed())
     }
 
+    /// Refuses a client of this node for load, if it leads and would do so anyway. That spares the door its bookkeeping.
+    pub fn refuse_early(
+        &mut self,
+        cx: &mut Context,
+        operation: &Operation,
+        patience: Duration,
+    ) -> Option<Problem> {
+        let intake = &mut self.lead.as_mut()?.intake;
+        let is_refused = intake.is_crowded()
+            && !intake.is_known_repeat(operation)
+            && !intake.admits(operation, patience, &cx.config.limits, cx.now.steady);
+        is_refused.then(|| self.overloaded(cx))
+    }
+
+    fn overloaded(&self, cx: &mut Context) -> Problem {
+        cx.remark(self.id, Remark::Overloaded);
+        Problem::new(
+            Code::Overloaded,
+            "this actor's kernel has too much waiting; retry after a pause",
+        )
+    }
+
     pub fn take_forward(&mut self, cx: &mut Context, from: NodeId, forward: Forward) {
         let until = Instant(cx.now.steady.0.saturating_add(forward.wait));
         let origin = Origin { node: from, slip: forward.slip, until };
-        let sender = Sender::of(&forward.operation);
         let told = self.lead.is_none().then_some(self.demanded_revocation);
         let demanded = told.unwrap_or_else(|| cx.revocations.demanded(cx.now.steady));
         let is_ignorant = is_missed_by(&forward, demanded);
         let operation = Arc::unwrap_or_clone(forward.operation);
         let response = match (forward.term, operation) {
             (None, Operation::Read(query, Freshness::AtLeast(batch)))
-                if !is_ignorant && self.can_read(batch) && !self.has_too_many_reads(cx, sender) =>
+                if !is_ignorant && self.can_read(batch) && !self.has_too_many_reads(cx, &query) =>
             {
                 return self.executor.ask(batch, query, Asker::Client(origin));
             }
@@ -86,7 +107,7 @@ impl Replica {
                 Response::Reply(Reply::Refused(Problem::new(Code::Unavailable, detail)))
             }
             (Some(term), operation) if term == self.register.term => {
-                let Err(problem) = self.admit(cx, (origin, sender), forward.date, operation) else {
+                let Err(problem) = self.admit(cx, origin, forward.date, operation) else {
                     return;
                 };
                 Response::Reply(Reply::Refused(problem))
@@ -94,6 +115,17 @@ impl Replica {
             _ => Response::LostTrack,
         };
         self.respond(cx, origin, response);
+    }
+
+    /// Tells a door which of its calls will yet be answered. No earlier try is taken from now on, so all others are lost.
+    pub fn take_inquiry(&mut self, cx: &mut Context, from: NodeId, slip: Slip, term: u64) {
+        let origin = Origin { node: from, slip, until: cx.now.steady };
+        let held = match self.lead.as_ref().filter(|lead| lead.term == term) {
+            Some(_) if !self.register.is_new(origin) => return,
+            Some(lead) => lead.intake.held_for(origin),
+            None => Vec::new(),
+        };
+        self.respond(cx, origin, Response::Holds(held));
     }
 
     pub(super) fn respond(&self, cx: &mut Context, origin: Origin, response: Response) {
@@ -131,7 +163,7 @@ impl Replica {
     fn admit(
         &mut self,
         cx: &mut Context,
-        (origin, sender): (Origin, Sender),
+        origin: Origin,
         date: Option<Date>,
         operation: Operation,
     ) -> Result<(), Problem> {
@@ -140,37 +172,24 @@ impl Replica {
             cx.remark(self.id, Remark::InputRefused);
             return Err(self.unavailable(why));
         }
-        let callee = Sender::of_callee(&operation);
-        let is_in_reserve = writes && self.has_too_much_input(cx);
+        let has_too_many_reads =
+            matches!(&operation, Operation::Read(query, _) if self.has_too_many_reads(cx, query));
         let intake = &mut self.lead.as_mut().expect("only a leader admits").intake;
-        let mark = match &operation {
-            Operation::Call(request, Until::Finished) => intake.mark(request),
-            _ => None,
+        let (mark, method) = match &operation {
+            Operation::Call(request, until) => {
+                (intake.mark(request, *until), Sender::of_method(request))
+            }
+            _ => Default::default(),
         };
-        let (since, ahead) = (cx.now.steady, intake.queued());
-        let waiter = |until| Waiter {
-            origin,
-            until,
-            since,
-            ahead,
-            date,
-            sender,
-            callee,
-            mark,
-            is_in_reserve,
-        };
+        let since = cx.now.steady;
+        let waiter = |until| Waiter { origin, until, since, date, method, mark };
         if let Some(saved) = intake.join(waiter(Until::Finished)) {
             self.respond(cx, origin, Response::Reply(saved));
             return Ok(());
         }
-        let is_full = match writes {
-            true => is_in_reserve && !self.is_crowded_out(cx, sender, callee),
-            false => self.has_too_many_reads(cx, sender),
-        };
-        if is_full {
-            cx.remark(self.id, Remark::Overloaded);
-            let detail = format!("kernel {} has too much waiting; retry after a pause", self.id);
-            return Err(Problem::new(Code::Overloaded, detail));
+        let (patience, limits) = (origin.until - since, &cx.config.limits);
+        if has_too_many_reads || !intake.admits(&operation, patience, limits, since) {
+            return Err(self.overloaded(cx));
         }
 
         let last = self.consensus.last().index;
@@ -228,54 +247,18 @@ impl Replica {
         )
     }
 
-    fn has_too_much_input(&self, cx: &Context) -> bool {
-        let limits = &cx.config.limits;
-        self.lead.as_ref().is_some_and(|lead| {
-            lead.intake.undecided() >= limits.queued_requests
-                || lead.intake.queued_bytes() >= limits.queued_bytes()
-                || is_too_slow(lead, cx)
-        })
-    }
-
-    /// Whether there is too much input only because of another principal or of calls to others, and some room in reserve.
-    fn is_crowded_out(&self, cx: &Context, sender: Sender, callee: [Sender; 2]) -> bool {
-        let (Some(lead @ Lead { intake, .. }), limits) = (&self.lead, &cx.config.limits) else {
-            return false;
-        };
-        // Some always have less waiting than others, so by turns they would keep the queue too long for any answer to be in time.
-        let patience = cx.config.timing.election / 2;
-        if intake.first_queued().is_some_and(|it| it.is_in_reserve && cx.since(it.since) > patience)
-        {
-            return false;
-        }
-        // At twice the limit of bytes, packets from other kernels are dropped. A queue that is full by its age may be
-        // far below both limits, and must not grow to them, or its calls would wait many times as long.
-        let has_room = |halves: usize| {
-            intake.undecided() < limits.queued_requests * (2 + halves) / 2
-                && intake.queued_bytes() < limits.queued_bytes() * (4 + halves) / 4
-                && !(is_too_slow(lead, cx) && intake.has_grown_by(halves))
-        };
-        // A principal can call other actors too, so half of the reserve is for other principals alone.
-        (has_room(2) && majority(intake.sample()).is_some_and(|hog| hog != sender))
-            || (has_room(1) && intake.is_crowded_out(callee, limits.queued_requests * 3 / 2))
-    }
-
     /// There is room in reserve for those who are crowded out by somebody else.
-    fn has_too_many_reads(&self, cx: &Context, reader: Sender) -> bool {
+    fn has_too_many_reads(&self, cx: &Context, query: &Query) -> bool {
         let confirming = self
             .lead
             .as_ref()
             .map_or(0, |lead| lead.reads.len() + lead.listeners.len() + lead.fences.waiting());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
         let limit = cx.config.limits.queued_requests;
+        let reader = || Sender::of_view(query).unwrap_or_default();
         waiting >= 2 * limit
-            || (waiting >= limit && self.executor.hog().is_none_or(|hog| hog == reader))
+            || (waiting >= limit && self.executor.hog().is_none_or(|hog| hog == reader()))
     }
-}
-
-/// Whether a newcomer would wait for over half an election timeout. After a whole one, doors on other nodes send copies.
-fn is_too_slow(lead: &Lead, cx: &Context) -> bool {
-    lead.intake.expected_wait(cx.now.steady, lead.credits.get()) > cx.config.timing.election / 2
 }
 
 /// Rules that a replica does not know stop it, so a leader logs none that it does not know itself.

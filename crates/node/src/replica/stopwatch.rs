@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use crank_kernel::BatchIndex;
 
-use super::leader::credits::Credits;
 use crate::beat::Beat;
 use crate::{Instant, Tally};
 
@@ -17,10 +16,12 @@ pub struct Stopwatch {
     last: Waits,
 }
 
-/// What a released batch waited for once it was saved.
+/// What a released batch waited for. Of several that are released together, the first counts.
 #[derive(Clone, Copy, Default)]
 pub struct Waits {
-    /// For a majority's kernels, the leader's among them.
+    /// For a majority to save it.
+    pub saving: Duration,
+    /// Then for a majority's kernels, the leader's among them.
     pub kernels: Duration,
     /// The part of that after the leader's own kernel had run it.
     pub followers: Duration,
@@ -29,7 +30,6 @@ pub struct Waits {
 struct Lap {
     batch: BatchIndex,
     inputs: u32,
-    requests: usize,
     cut: Instant,
     saved: Option<Instant>,
     ran: Option<Instant>,
@@ -47,38 +47,25 @@ impl Stopwatch {
         self.last
     }
 
-    pub fn cut(&mut self, batch: BatchIndex, inputs: usize, requests: usize, now: Instant) {
-        self.laps.push_back(Lap {
-            batch,
-            inputs: inputs as u32,
-            requests,
-            cut: now,
-            saved: None,
-            ran: None,
-        });
+    pub fn cut(&mut self, batch: BatchIndex, inputs: usize, now: Instant) {
+        self.laps.push_back(Lap { batch, inputs: inputs as u32, cut: now, saved: None, ran: None });
     }
 
     /// Notes how far the batches have got, and counts those that are through.
-    pub fn note(
-        &mut self,
-        progress: Progress,
-        now: Instant,
-        tally: &mut Tally,
-        beat: &mut Beat,
-        credits: &mut Credits,
-    ) {
+    pub fn note(&mut self, progress: Progress, now: Instant, tally: &mut Tally, beat: &mut Beat) {
         for lap in &mut self.laps {
             lap.saved = lap.saved.or((lap.batch <= progress.saved).then_some(now));
             lap.ran = lap.ran.or((lap.batch <= progress.ran).then_some(now));
         }
+        let mut first = None;
         while let Some(lap) = self.laps.pop_front_if(|lap| lap.batch <= progress.released) {
             let (saved, ran) = (lap.saved.unwrap_or(now), lap.ran.unwrap_or(now));
             beat.saved(lap.inputs, saved - lap.cut);
-            self.last = Waits { kernels: now - saved, followers: now - saved.max(ran) };
-            credits.released(lap.requests, self.last.kernels);
-            tally.saving.count(saved - lap.cut, lap.inputs);
+            let (saving, followers) = (saved - lap.cut, now - saved.max(ran));
+            self.last = *first.get_or_insert(Waits { saving, kernels: now - saved, followers });
+            tally.saving.count(saving, lap.inputs);
             tally.running.count(ran - lap.cut, lap.inputs);
-            tally.gate.count(self.last.followers, lap.inputs);
+            tally.gate.count(followers, lap.inputs);
         }
     }
 }
@@ -87,8 +74,8 @@ impl Stopwatch {
 fn the_gate_is_timed_from_the_later_of_saving_and_running() {
     let ms = std::time::Duration::from_millis;
     let (mut stopwatch, mut tally) = (Stopwatch::default(), Tally::default());
-    stopwatch.cut(BatchIndex(1), 2, 0, Instant(ms(10)));
-    stopwatch.cut(BatchIndex(2), 9, 0, Instant(ms(10)));
+    stopwatch.cut(BatchIndex(1), 2, Instant(ms(10)));
+    stopwatch.cut(BatchIndex(2), 9, Instant(ms(10)));
     for (at_ms, reached) in [(11, [0, 2, 0]), (14, [1, 2, 0]), (15, [1, 2, 0]), (19, [2, 2, 1])] {
         let [saved, ran, released] = reached.map(BatchIndex);
         stopwatch.note(
@@ -96,7 +83,6 @@ fn the_gate_is_timed_from_the_later_of_saving_and_running() {
             Instant(ms(at_ms)),
             &mut tally,
             &mut Beat::default(),
-            &mut Credits::default(),
         );
     }
     assert_eq!(

@@ -4,12 +4,16 @@
 //! when to speak: it sends each packet once, holds bare acks back in the hope of a ride, and asks where
 //! the receiver stands when acks stop coming or either side has a new leader. All that it knows has
 //! passed the gate.
+//!
+//! A busy kernel goes on reporting a gap long after the missing messages have reached its leader. To send them again
+//! each time would make it busier still. So a leader notes what it has queued, and neither asks for that nor logs it twice.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::id::era_of;
@@ -23,6 +27,9 @@ const URGENT_ACK: u64 = 256;
 /// With less than this unacknowledged, no window is anywhere near full.
 const TRICKLE_BYTES: usize = 8 << 10;
 
+/// A smaller repeat costs the log next to nothing, and is left to the kernel.
+const REPEAT_BYTES_MIN: usize = 1 << 10;
+
 /// A stream is reported once it has had no ack for so many election timeouts. A change of leader takes less.
 const STUCK_AFTER: u32 = 4;
 
@@ -31,7 +38,7 @@ pub struct Streams {
     term: u64,
     /// The last batch that anything here was learned from.
     batch: BatchIndex,
-    streams: BTreeMap<KernelId, Stream>,
+    streams: FxHashMap<KernelId, Stream>,
     /// When the bare acks that wait are sent anyway.
     acks_due: Option<Instant>,
     /// Bare acks from peers, which wait for a batch to ride in.
@@ -47,6 +54,8 @@ struct Stream {
     /// As heard, so it may be ahead of the kernel.
     acked: u64,
     received: u64,
+    /// The messages up to this one are on their way to the kernel, and since when `received` has been short of that.
+    queued: (u64, Instant),
     /// The peer's, as heard.
     era: Era,
     /// About how much of the kernel's window is in use: what was sent since an ack last went in.
@@ -59,8 +68,8 @@ struct Stream {
     probes: u32,
     /// Since when `acked` has been what it is, and short of `sent`.
     waits_since: Instant,
-    /// From where messages were last sent again, and when. Every packet that was under way when one
-    /// was lost asks for the same, and is not to be answered.
+    /// From where messages were last sent again, and until when that is the answer. Every packet that was under
+    /// way when one was lost asks for the same.
     resent: Option<(u64, Instant)>,
 }
 
@@ -91,12 +100,21 @@ impl Streams {
         self.early.take().into_iter().flat_map(BTreeMap::into_values).collect()
     }
 
-    pub fn send(&mut self, cx: &mut Context, packet: Packet) {
+    pub fn send(&mut self, cx: &mut Context, mut packet: Packet) {
         self.batch = self.batch.max(packet.batch);
         let stream = self.streams.entry(packet.to).or_default();
-        stream.received = stream.received.max(packet.ack);
+        if packet.ack > stream.received {
+            (stream.received, stream.queued.1) = (packet.ack, cx.now.steady);
+        }
         if packet.is_tally() {
             return self.transmit(cx, packet);
+        }
+        packet.resend &= stream.queued_through(cx) <= packet.ack;
+        if let Some((_, until)) = &mut stream.resent
+            && packet.count > 0
+            && packet.first <= stream.sent
+        {
+            *until = cx.now.steady + cx.config.timing.heartbeat;
         }
         if stream.acked >= stream.sent {
             stream.await_progress(cx);
@@ -150,19 +168,29 @@ impl Streams {
             (stream.era, stream.acked) = (packet.era, packet.ack);
             stream.await_progress(cx);
         }
-        let answered =
-            |(after, at)| packet.ack == after && cx.since(at) < cx.config.timing.heartbeat;
+        let answered = |(after, until)| packet.ack == after && cx.now.steady < until;
         if !packet.resend || packet.ack < stream.acked || stream.resent.is_some_and(answered) {
             return None;
         }
-        stream.resent = Some((packet.ack, cx.now.steady));
+        // The messages leave only once the kernel has found them, and the gate has let them go.
+        stream.resent = Some((packet.ack, cx.now.steady + cx.config.timing.election));
         cx.remark(self.me, Remark::StreamResent(packet.from));
         Some(Query::Resend { to: packet.from, after: packet.ack })
     }
 
     /// Gives back a packet that is worth a batch. One that only acknowledges a trickle is kept.
-    pub fn sift(&mut self, packet: Packet) -> Option<Packet> {
+    pub fn sift(&mut self, cx: &Context, mut packet: Packet) -> Option<Packet> {
         let stream = self.streams.entry(packet.from).or_default();
+        if packet.count > 0 && packet.era == stream.era && !packet.is_tally() {
+            let (through, next) =
+                (stream.queued_through(cx), packet.first + u64::from(packet.count));
+            if next <= through + 1 && packet.messages.len() >= REPEAT_BYTES_MIN {
+                (packet.first, packet.count, packet.messages) = (next, 0, Bytes::new());
+            } else if packet.first <= through + 1 {
+                let since = if through > stream.received { stream.queued.1 } else { cx.now.steady };
+                stream.queued = (through.max(next - 1), since);
+            }
+        }
         let asks = packet.probe || packet.resend || packet.is_tally();
         let bare = packet.count == 0 && !asks && packet.era == stream.era;
         if bare
@@ -236,7 +264,10 @@ impl Streams {
     }
 
     fn peers(&self, chosen: impl Fn(&Stream) -> bool) -> Vec<KernelId> {
-        self.streams.iter().filter(|(_, stream)| chosen(stream)).map(|(&peer, _)| peer).collect()
+        let chosen = self.streams.iter().filter(|(_, stream)| chosen(stream));
+        let mut peers: Vec<_> = chosen.map(|(&peer, _)| peer).collect();
+        peers.sort_unstable();
+        peers
     }
 
     fn probe(&mut self, cx: &mut Context, peer: KernelId) {
@@ -292,6 +323,13 @@ impl Streams {
 }
 
 impl Stream {
+    /// The last message that the kernel has or is about to get. One that it is long in taking, it may have turned down.
+    fn queued_through(&self, cx: &Context) -> u64 {
+        let (through, since) = self.queued;
+        let is_believed = cx.since(since) < cx.config.timing.election * 2;
+        self.received.max(if is_believed { through } else { 0 })
+    }
+
     fn await_progress(&mut self, cx: &Context) {
         self.waits_since = cx.now.steady;
         (self.probes, self.probe_at) = (0, cx.now.steady + patience(cx, 0));

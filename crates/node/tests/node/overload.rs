@@ -36,8 +36,56 @@ fn calls_that_wait_at_their_leaders_own_node_are_not_sent_again() {
     let mut group = slow_group();
     ask(&mut group, 0..300);
     group.wait_until("all have ended", |group| group.replies.len() == 300);
-    assert!(!group.remarks.iter().any(|(_, it)| matches!(it, Remark::ForwardedAgain)));
+    assert_eq!(copies(&group), 0);
     assert!(group.replies.iter().all(|it| matches!(it, Reply::Finished(_))));
+}
+
+fn copies(group: &Group) -> usize {
+    group.remarks.iter().filter(|(_, it)| matches!(it, Remark::ForwardedAgain)).count()
+}
+
+#[test]
+fn a_door_on_another_node_sends_again_only_the_call_that_was_lost() {
+    let mut group = slow_group();
+    group.perform(NODES[1], perform(1_000));
+    group.replies.clear();
+    (0..300).for_each(|key| group.ask(NODES[1], perform(key)));
+    group.pass(STEP);
+    group.cut = Some([NODES[0], NODES[1]]);
+    group.ask(NODES[1], perform(300));
+    group.pass(STEP);
+    group.cut = None;
+    group.wait_until("all have ended", |group| group.replies.len() == 301);
+    assert!(group.replies.iter().all(|it| matches!(it, Reply::Finished(_))));
+    // The cut may also have taken the answer to one, and a copy that is refused comes again.
+    assert!((1..10).contains(&copies(&group)), "{} copies", copies(&group));
+}
+
+#[test]
+fn calls_whose_door_has_given_up_are_not_logged() {
+    let mut group = slow_group();
+    let before = group.status(NODES[0]).batch.0;
+    ask(&mut group, 0..1_000);
+    group.pass(Duration::from_secs(12));
+    let finished = group.replies.iter().filter(|it| matches!(it, Reply::Finished(_))).count();
+    let logged = (group.status(NODES[0]).batch.0 - before) as usize;
+    assert!(finished < 1_000 && logged < finished + 20, "{logged} for {finished} answers");
+}
+
+#[test]
+fn a_neighbours_calls_do_not_wait_behind_those_to_a_hot_actor() {
+    let mut group = slow_group();
+    ask(&mut group, 0..300);
+    group.pass(STEP * 30);
+    group.ask(
+        NODES[0],
+        call(|it| {
+            (it.actor, it.method) = (ActorId::new("puppet", "neighbour"), "perform".into());
+            it.argument = b"\x81\x66Caller".as_slice().into();
+        }),
+    );
+    group.pass(STEP * 5);
+    assert!(group.replies.iter().any(|it| format!("{it:?}").contains("client")));
 }
 
 #[test]

@@ -107,15 +107,19 @@ fn a_queue_that_is_full_of_calls_to_a_few_actors_takes_one_to_their_neighbour() 
         let mut group = with_puppets(Limits { queued_requests: 50, ..Limits::default() });
         let flood = (0..60).map(|number| format!("hot{}", number / 3 % actors));
         for (number, id) in flood.chain(["neighbour".into()]).enumerate() {
+            let script = if id == "neighbour" { b"\x81\x66Caller" } else { NOTHING };
             let perform = call(|it| {
                 (it.actor, it.method) = (ActorId::new("puppet", &id), "perform".into());
-                (it.key, it.argument) = (Key::Text(number.to_string()), NOTHING.into());
+                (it.key, it.argument) = (Key::Text(number.to_string()), script.into());
             });
             group.ask(NODES[0], perform);
         }
         group.wait_until("all have ended", |group| group.replies.len() == 61);
         let finished = group.replies.iter().filter(|it| matches!(it, Reply::Finished(_)));
-        assert_eq!(finished.count(), 51, "beside {actors} actors");
+        let is_neighbours = |it: &Reply| format!("{it:?}").contains("client");
+        assert!(finished.clone().any(is_neighbours), "beside {actors} actors");
+        // A hot actor that has had a burst of three less than another may catch up with it.
+        assert!((51..=54).contains(&finished.count()), "beside {actors} actors");
     }
 }
 

@@ -261,6 +261,7 @@ fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
         "history": replica.history,
         "stored": replica.stored,
         "stuck_streams": replica.stuck_streams,
+        "overload": replica.overload,
         "listed": replica.listed,
     })
 }

@@ -117,10 +117,11 @@ impl Mail {
         self.levers.limits.set(&vat.id, limit.map(|limit| (vat.clone(), limit)));
     }
 
-    /// With this much waiting for one of this kernel's vats, it is busy.
+    /// With this much waiting for one of this kernel's vats, it is busy. An operator's limit stands whatever its pace.
     #[inline]
     pub(super) fn backlog_limit(&self, vat: VatId) -> u64 {
-        self.levers.limits.get(&vat).map_or(self.quotas.vat_backlog, |(_, limit)| *limit)
+        let usual = || self.quotas.vat_backlog.min(self.credits.limit(vat));
+        self.levers.limits.get(&vat).map_or_else(usual, |(_, limit)| *limit)
     }
 
     /// The refusal of a request that needs a vat, given `what` is overloaded.

@@ -40,16 +40,16 @@ impl Mail {
 
     /// Counts a batch towards the rests. It is idle if it has no inputs, and finds nothing else to run.
     pub fn pass_batch(&mut self, has_inputs: bool) {
-        let is_idle = !has_inputs && !self.has_vats_in_line();
+        let is_idle = !has_inputs && self.vats_in_line() == 0;
         self.run_queue.pass_batches(if is_idle { IDLE_BATCH_WORTH } else { 1 });
     }
 
     /// Whether a batch would run a crank, or bring the end of a rest nearer.
     pub fn is_runnable(&self) -> bool {
-        self.has_vats_in_line() || self.run_queue.has_rests()
+        self.vats_in_line() > 0 || self.run_queue.has_rests()
     }
 
-    pub fn has_vats_in_line(&self) -> bool {
-        self.run_queue.vats_in_line() > 0
+    pub fn vats_in_line(&self) -> u64 {
+        self.run_queue.vats_in_line() as u64
     }
 }

@@ -3,20 +3,24 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, Request, RequestId};
+use crank_kernel::{
+    Attempt, BatchIndex, Code, Hash, Input, Notice, Packet, Query, Request, RequestId,
+};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
-use super::hog::{SAMPLE, Sender};
+use super::credits::Credits;
+use super::refusals::Refusals;
+use super::sender::{SAMPLE, Sender, majority};
+use super::waiting_room::{Queued, WaitingRoom};
 use crate::date::Date;
 use crate::message::Slip;
-use crate::replica::census::Census;
+use crate::replica::stopwatch::Waits;
 use crate::sizes::encoded_bytes;
-use crate::{Instant, NodeId, Reply, Until};
+use crate::{Freshness, Instant, Limits, NodeId, Operation, Reply, Until};
 
 /// What an input costs beyond its encoding, roughly.
 const INPUT_OVERHEAD_BYTES: usize = 48;
-/// In the search for a hog an input counts once more for each so many bytes, since a queue can be full of either.
-const BYTES_PER_WEIGHT: usize = 1024;
 
 /// Where to send the response to one try.
 #[derive(Debug, Clone, Copy)]
@@ -33,35 +37,29 @@ pub struct Waiter {
     pub origin: Origin,
     pub until: Until,
     pub since: Instant,
-    /// How many were queued when it came.
-    pub ahead: usize,
     /// An input without one is not logged.
     pub date: Option<Date>,
-    pub sender: Sender,
-    /// The actor and the method.
-    pub callee: [Sender; 2],
+    /// Its principal and method.
+    pub method: Sender,
     /// A hash of its whole request, taken only while repeats are about.
     pub mark: Option<Hash>,
-    /// Whether it came to a full queue, and took a place in the reserve.
-    pub is_in_reserve: bool,
 }
 
 /// Invariant: a waiter is in exactly one of the three collections.
 #[derive(Default)]
 pub struct Intake {
     /// Not yet in a batch. Packets and answers from outside carry on what was admitted before, so they never wait behind clients.
-    packets: VecDeque<Input>,
-    /// Each with its size, so that a refusal encodes nothing.
-    queue: VecDeque<(Input, usize, Waiter)>,
-    queued_bytes: usize,
+    packets: VecDeque<(Input, usize)>,
+    packet_bytes: usize,
+    room: WaitingRoom,
+    credits: Credits,
+    /// How many clients' inputs the last batch took, if it had no room for more.
+    full_batch: Option<usize>,
+    refusals: Refusals,
     /// In a batch, and neither saved nor refused yet.
     attempts: FxHashMap<Attempt, Waiter>,
-    /// Of those two, by actor and by method. A queued input has its weight, and one in a batch counts once.
-    callees: [Census; 2],
-    /// Their weight when the last input came that needed no reserve.
-    full_weight: u64,
     /// Saved, and running.
-    running: FxHashMap<RequestId, Vec<Waiter>>,
+    running: FxHashMap<RequestId, SmallVec<[Waiter; 1]>>,
     /// When the last repeat came, unless its waiter would be forgotten by now.
     last_repeat: Option<Instant>,
     /// By mark: requests that were repeated, and their receipts. Some have ended since the last tick.
@@ -69,58 +67,87 @@ pub struct Intake {
 }
 
 impl Intake {
+    /// Whether it has nothing for a batch just now.
     pub fn is_empty(&self) -> bool {
-        self.packets.is_empty() && self.queue.is_empty()
+        self.packets.is_empty() && (self.room.len() == 0 || self.credits.free() == 0)
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.queued_bytes
+        self.packet_bytes + self.room.bytes()
     }
 
-    /// Clients' inputs that have yet to be admitted or refused.
-    pub fn undecided(&self) -> usize {
-        self.queue.len() + self.attempts.len()
+    /// Whether an operation may come in, whose client waits for so long.
+    pub fn admits(
+        &mut self,
+        operation: &Operation,
+        patience: Duration,
+        limits: &Limits,
+        now: Instant,
+    ) -> bool {
+        // A client's view takes the kernel's time as a call does. Other reads are an operator's, or carry on what was admitted.
+        let is_new_work = match operation {
+            Operation::Read(query, freshness) => {
+                matches!((query, freshness), (Query::View { .. }, Freshness::Linearizable))
+            }
+            _ => true,
+        };
+        let next_batch = self.full_batch.unwrap_or(self.credits.for_flows(self.room.flows()));
+        let admits = !is_new_work
+            || (!self.has_filled_kernel(operation, limits)
+                && self.room.admits(operation, patience, (next_batch, limits), now));
+        if !admits {
+            self.refusals.count_by_leader();
+        }
+        admits
     }
 
-    /// The client that has waited longest for a batch.
-    pub fn first_queued(&self) -> Option<&Waiter> {
-        self.queue.front().map(|(.., waiter)| waiter)
+    /// Whether more wait than there are credits.
+    pub fn is_crowded(&self) -> bool {
+        self.room.is_crowded()
     }
 
-    /// Clients' inputs that are in no batch yet.
-    pub fn queued(&self) -> usize {
-        self.queue.len()
+    /// Whether it would [join](Self::join) a request that is running.
+    pub fn is_known_repeat(&self, operation: &Operation) -> bool {
+        let Operation::Call(request, until) = operation else { return false };
+        !self.repeated.is_empty()
+            && self.mark(request, *until).is_some_and(|mark| self.repeated.contains_key(&mark))
     }
 
-    /// How long a newcomer would wait for a batch, at the pace at which the queue has moved since its
-    /// first input came. The next batch takes up to `credits`.
-    pub fn expected_wait(&self, now: Instant, credits: usize) -> Duration {
-        let Some(first) = self.first_queued() else { return Duration::ZERO };
-        let moved = first.ahead + credits;
-        (now - first.since) * self.queued().max(moved) as u32 / moved as u32
-    }
-
-    /// The principals of some of what is undecided, each with the weight that it stands for.
-    pub fn sample(&self) -> impl Iterator<Item = (Sender, usize)> + Clone {
-        let stride = |length: usize| length.div_ceil(SAMPLE).max(1);
-        let (of_queued, of_batched) = (stride(self.queue.len()), stride(self.attempts.len()));
-        let queued = self.queue.iter().step_by(of_queued);
-        let queued = queued.map(move |(_, bytes, it)| (it.sender, of_queued * weight(*bytes)));
+    /// Costly calls rest in the kernel, where they take no credits. They must not fill it, or it would refuse all others.
+    fn has_filled_kernel(&self, operation: &Operation, limits: &Limits) -> bool {
+        let Operation::Call(request, _) = operation else { return false };
         // The order of a hashed table is as good as a shuffle.
-        let batched = self.attempts.values().take(SAMPLE).map(move |it| (it.sender, of_batched));
-        queued.chain(batched)
+        let sample = self.attempts.values().take(SAMPLE).map(|it| it.method);
+        self.attempts.len() >= 3 * limits.queued_requests
+            && majority(sample) == Some(Sender::of_method(request))
     }
 
-    /// Whether it is other actors or other methods that have filled the queue, which with its reserve holds `most`.
-    pub fn is_crowded_out(&self, callee: [Sender; 2], most: usize) -> bool {
-        let left = most.saturating_sub(self.undecided());
-        self.callees.iter().zip(callee).any(|(census, whose)| census.is_crowded_out(whose, left))
+    /// Why requests are being refused for load, if any are.
+    pub fn overload(&self, waits: Waits) -> Option<String> {
+        self.refusals.describe(&self.room, waits)
+    }
+
+    pub fn credits(&mut self) -> &mut Credits {
+        &mut self.credits
+    }
+
+    /// The numbers of a door's tries that will yet be answered.
+    pub fn held_for(&self, door: Origin) -> Vec<u64> {
+        let name = |it: Origin| (it.node, it.slip.boot, it.slip.shard);
+        let mut held = Vec::new();
+        let mut note = |&Waiter { origin, .. }: &Waiter| {
+            held.extend((name(origin) == name(door)).then_some(origin.slip.number))
+        };
+        self.room.for_each(|it| note(&it.waiter));
+        self.attempts.values().chain(self.running.values().flatten()).for_each(note);
+        held.sort_unstable();
+        held
     }
 
     /// What tells a request from all others, if it may be a repeat of one that is running.
-    pub fn mark(&self, request: &Request) -> Option<Hash> {
+    pub fn mark(&self, request: &Request, until: Until) -> Option<Hash> {
         let encode = || postcard::to_extend(request, Vec::new()).expect("a request encodes");
-        self.last_repeat.map(|_| Hash::of(&encode()))
+        self.last_repeat.filter(|_| until == Until::Finished).map(|_| Hash::of(&encode()))
     }
 
     /// Lets a repeat wait for a request that is known to be running, and returns the word that this is saved.
@@ -134,18 +161,7 @@ impl Intake {
     }
 
     pub fn push(&mut self, input: Input, waiter: Waiter) {
-        let bytes = size(&input);
-        self.queued_bytes += bytes;
-        count(&mut self.callees, &waiter, weight(bytes) as i64);
-        if !waiter.is_in_reserve {
-            self.full_weight = self.callees[0].weight();
-        }
-        self.queue.push_back((input, bytes, waiter));
-    }
-
-    /// Whether the reserve has added so many quarters to what was undecided when the queue became full.
-    pub fn has_grown_by(&self, quarters: usize) -> bool {
-        4 * self.callees[0].weight() >= self.full_weight * (4 + quarters as u64)
+        self.room.push(Queued { bytes: size(&input), input, waiter });
     }
 
     pub fn push_packet(&mut self, packet: Packet) {
@@ -154,32 +170,36 @@ impl Intake {
 
     /// Queues what carries on work that was admitted before, and has no door waiting on it.
     pub fn push_sequel(&mut self, input: Input) {
-        self.queued_bytes += size(&input);
-        self.packets.push_back(input);
+        let bytes = size(&input);
+        self.packet_bytes += bytes;
+        self.packets.push_back((input, bytes));
     }
 
     /// Takes the inputs of the batch that will have this index. However many packets there are, one
-    /// client's input comes along. One that `accept` does not accept is dropped.
+    /// client's input comes along if there is a credit. One that `accept` does not accept is dropped, and so is a call whose door has given up.
     pub fn take(
         &mut self,
         batch: BatchIndex,
         max_bytes: usize,
-        max_requests: usize,
+        now: Instant,
         mut accept: impl FnMut(&Input, &Waiter) -> bool,
     ) -> Vec<Input> {
-        let (mut inputs, mut bytes) = (Vec::new(), 0);
+        let (mut inputs, mut bytes) =
+            (Vec::with_capacity(self.packets.len() + self.room.len().min(64)), 0);
         while bytes < max_bytes
-            && let Some(packet) = self.packets.pop_front()
+            && let Some((packet, packet_bytes)) = self.packets.pop_front()
         {
-            bytes += size(&packet);
+            bytes += packet_bytes;
             inputs.push(packet);
         }
-        for _ in 0..max_requests {
-            let Some((input, input_bytes, waiter)) = self.queue.pop_front() else { break };
-            let is_taken = accept(&input, &waiter);
-            count(&mut self.callees, &waiter, i64::from(is_taken) - weight(input_bytes) as i64);
-            if !is_taken {
-                self.queued_bytes -= input_bytes;
+        self.packet_bytes -= bytes;
+        let packets = inputs.len();
+        let most = self.credits.free().min(self.credits.for_flows(self.room.flows()));
+        while inputs.len() - packets < most
+            && let Some(Queued { input, bytes: input_bytes, waiter }) = self.room.pop(now)
+        {
+            let is_late = waiter.origin.until < now && matches!(input, Input::Request(_));
+            if is_late || !accept(&input, &waiter) {
                 continue;
             }
             self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);
@@ -189,7 +209,8 @@ impl Intake {
                 break;
             }
         }
-        self.queued_bytes -= bytes;
+        self.credits.lend(batch, inputs.len() - packets);
+        self.full_batch = (bytes >= max_bytes).then_some((inputs.len() - packets).max(1));
         inputs
     }
 
@@ -202,7 +223,12 @@ impl Intake {
         mut reply: impl FnMut(Origin, Reply),
     ) {
         let (attempt, last_word) = match notice {
-            Notice::Refused(attempt, problem) => (attempt, Reply::Refused(problem)),
+            Notice::Refused(attempt, problem) => {
+                if problem.code == Code::Overloaded {
+                    self.refusals.count_by_kernel(&problem.detail);
+                }
+                (attempt, Reply::Refused(problem))
+            }
             Notice::Done(attempt) => (attempt, Reply::Done(batch)),
             Notice::Saved(attempt, request) => (attempt, Reply::Saved(request, batch, hash)),
             Notice::Finished(finished) => {
@@ -212,8 +238,7 @@ impl Intake {
                 return;
             }
         };
-        let waiter = self.attempts.remove(&attempt).inspect(|it| count(&mut self.callees, it, -1));
-        match (waiter, last_word) {
+        match (self.attempts.remove(&attempt), last_word) {
             (Some(waiter), saved @ Reply::Saved(request, ..))
                 if waiter.until == Until::Finished =>
             {
@@ -230,11 +255,11 @@ impl Intake {
         }
     }
 
-    /// Forgets waiters whose try ended before this moment. A door that still cares has tried again since.
-    pub fn forget_before(&mut self, moment: Instant) {
-        for (_, waiter) in self.attempts.extract_if(|_, waiter| waiter.origin.until < moment) {
-            count(&mut self.callees, &waiter, -1);
-        }
+    /// Forgets waiters whose try ended over `grace` ago. A door that still cares has tried again since.
+    pub fn tick(&mut self, now: Instant, grace: Duration) {
+        self.refusals.tick(now);
+        let moment = Instant(now.0.saturating_sub(grace));
+        self.attempts.retain(|_, waiter| waiter.origin.until >= moment);
         self.running.retain(|_, waiters| {
             waiters.retain(|waiter| waiter.origin.until >= moment);
             !waiters.is_empty()
@@ -246,11 +271,7 @@ impl Intake {
     /// Drops the clients' inputs that are in no batch, and returns who sent them. Packets stay: their
     /// acks have been heard, so nobody would ask for them again.
     pub fn drop_queued(&mut self) -> impl Iterator<Item = Origin> {
-        self.queued_bytes = self.packets.iter().map(size).sum();
-        for (_, bytes, waiter) in &self.queue {
-            count(&mut self.callees, waiter, -(weight(*bytes) as i64));
-        }
-        self.queue.drain(..).map(|(.., waiter)| waiter.origin)
+        std::mem::take(&mut self.room).into_waiters().map(|waiter| waiter.origin)
     }
 
     /// Everyone whose input is in a batch.
@@ -258,14 +279,6 @@ impl Intake {
         let waiters = self.attempts.into_values().chain(self.running.into_values().flatten());
         waiters.map(|waiter| waiter.origin)
     }
-}
-
-fn count(callees: &mut [Census; 2], waiter: &Waiter, weight: i64) {
-    callees.iter_mut().zip(waiter.callee).for_each(|(census, whose)| census.count(whose, weight));
-}
-
-fn weight(bytes: usize) -> usize {
-    1 + bytes / BYTES_PER_WEIGHT
 }
 
 /// What an input counts for in the queue and in a batch. It is never less than it takes in the log.

@@ -7,7 +7,6 @@ use crank_kernel::{
 };
 use rand_core::Rng;
 
-use super::credits::Credits;
 use super::intake::{Intake, Waiter};
 use super::jury::{Finding, Juror, Jury};
 use super::transfer::Transfer;
@@ -43,7 +42,6 @@ pub struct Lead {
     pub elected: Instant,
     pub intake: Intake,
     pub backlog: Backlog,
-    pub credits: Credits,
     pub reads: Reads,
     pub fences: Fences<Held>,
     pub listeners: Listeners,
@@ -111,7 +109,6 @@ impl Replica {
             elected: now,
             intake: Intake::default(),
             backlog: Backlog::default(),
-            credits: Credits::default(),
             reads: Reads::default(),
             fences: Fences::new(),
             listeners: Listeners::new(first),
@@ -188,7 +185,7 @@ impl Replica {
         if let Some(missed) = lead.streams.hear(cx, &packet) {
             self.executor.ask(lead.first, missed, Asker::Streams { term: lead.term });
         }
-        if let Some(packet) = lead.streams.sift(packet) {
+        if let Some(packet) = lead.streams.sift(cx, packet) {
             lead.intake.push_packet(packet);
         }
     }
@@ -219,13 +216,8 @@ impl Replica {
         self.gate.release(agreed.min(self.gate.ran()));
         let (ran, released) = (self.gate.ran(), self.gate.released());
         let progress = Progress { saved: committed, ran, released };
-        lead.stopwatch.note(
-            progress,
-            cx.now.steady,
-            &mut cx.tally,
-            &mut cx.beat,
-            &mut lead.credits,
-        );
+        lead.stopwatch.note(progress, cx.now.steady, &mut cx.tally, &mut cx.beat);
+        lead.intake.credits().released(released, lead.stopwatch.last_waits().kernels);
     }
 
     pub(in crate::replica) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
@@ -234,6 +226,7 @@ impl Replica {
         };
         cx.tally.batches += 1;
         cx.tally.deliveries += outputs.deliveries;
+        lead.intake.credits().ran(&outputs);
         // Packets first: another kernel's work waits on them.
         for packet in outputs.packets {
             lead.streams.send(cx, packet);
@@ -305,7 +298,6 @@ impl Replica {
             if checkpoint {
                 lead.checkpoint = last.next();
             }
-            let most = cx.beat.requests(&limits, &lead.backlog).min(lead.credits.get());
             let accept = |input: &Input, waiter: &Waiter| {
                 cx.tally.gathering.count(now - waiter.since, 1);
                 let is_fresh = waiter
@@ -314,9 +306,8 @@ impl Replica {
                 too_old.extend((!is_fresh).then_some(waiter.origin));
                 is_fresh
             };
-            let inputs = lead.intake.take(last.next(), limits.batch_bytes, most, accept);
-            let requests = inputs.iter().filter(|it| matches!(it, Input::Request(_))).count();
-            lead.stopwatch.cut(last.next(), inputs.len(), requests, now);
+            let inputs = lead.intake.take(last.next(), limits.batch_bytes, now, accept);
+            lead.stopwatch.cut(last.next(), inputs.len(), now);
             let fuel =
                 cx.beat.fuel(&limits, &lead.backlog, inputs.iter().map(messages_in).sum(), now);
             let seed = cx.random.next_u64();
@@ -384,8 +375,7 @@ impl Replica {
         }
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();
-        lead.intake
-            .forget_before(Instant(now.0.saturating_sub(timing.election * LONGEST_RETRY * 2)));
+        lead.intake.tick(now, timing.election * LONGEST_RETRY * 2);
         if let Some(term) = self.leading() {
             cx.routes.heard(self.id, Leader { node: cx.config.me, term }, Way::Direct, now);
         }

@@ -1,9 +1,12 @@
 //! What a replica does only while it leads.
 
 pub mod credits;
-pub mod hog;
+mod fair_queue;
 pub mod intake;
 pub mod jury;
 pub mod lead;
 mod memory;
+mod refusals;
+pub mod sender;
 pub mod transfer;
+mod waiting_room;

@@ -1,0 +1,123 @@
+//! Where clients' inputs wait for [credits](super::credits), and the one rule by which a leader refuses them for load:
+//! **a newcomer is refused if what would be served before it takes longer than [`DRAIN_TIME`] to drain.**
+//!
+//! Usually the next batch takes everything, and inputs only line up. Once there are more than that, they wait in a
+//! [`FairQueue`], so the rule refuses whoever causes the excess. The pace is known only once the queue has stood for a
+//! moment. So a burst is taken whole, up to the limits on memory, and it is load that lasts which is refused.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crank_kernel::{DRAIN_TIME_MS, Input};
+
+use super::fair_queue::FairQueue;
+use super::intake::Waiter;
+use super::sender::{flow_of, flow_of_input};
+use crate::{Instant, Limits, Operation};
+
+/// Half of what a vat gets, since the news of this queue need not travel.
+const DRAIN_TIME: Duration = Duration::from_millis(DRAIN_TIME_MS / 2);
+/// Those who have not filled the memory may make it this much fuller.
+const FULLNESS_MAX: f64 = 1.5;
+
+/// An input, its size and who waits for it.
+pub struct Queued {
+    pub input: Input,
+    pub bytes: usize,
+    pub waiter: Waiter,
+}
+
+/// Invariant: one of the two queues is empty.
+#[derive(Default)]
+pub struct WaitingRoom {
+    line: VecDeque<Queued>,
+    crowd: FairQueue<Queued>,
+    bytes: usize,
+    /// So many have left the crowd since that moment.
+    drained: (usize, Instant),
+}
+
+impl WaitingRoom {
+    pub fn len(&self) -> usize {
+        self.line.len() + self.crowd.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Those who only line up count as one.
+    pub fn flows(&self) -> usize {
+        self.crowd.flows().max(1)
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.crowd.len() > 0
+    }
+
+    pub fn is_mostly_for_few(&self) -> bool {
+        self.crowd.len() > 4 * self.crowd.flows()
+    }
+
+    /// Whether an operation may come in, whose client waits for so long. `next_batch` is how many that can take.
+    pub fn admits(
+        &mut self,
+        operation: &Operation,
+        patience: Duration,
+        (next_batch, limits): (usize, &Limits),
+        now: Instant,
+    ) -> bool {
+        if self.crowd.len() == 0 {
+            let room = next_batch.min(limits.queued_requests);
+            if self.line.len() < room && self.bytes < limits.queued_bytes() {
+                return true;
+            }
+            self.drained = (0, now);
+            self.line.drain(..).for_each(|it| self.crowd.push(flow_of_input(&it.input), it));
+        }
+        let (len, ahead) = (self.crowd.len() as f64, self.crowd.ahead_of(flow_of(operation)));
+        let fullness = (len / limits.queued_requests as f64)
+            .max(self.bytes as f64 / limits.queued_bytes() as f64);
+        // The rest of a client's patience is for running the request.
+        self.time_to_drain(ahead, next_batch, now) <= DRAIN_TIME.min(patience / 3)
+            && fullness * (ahead as f64) < len
+            && fullness < FULLNESS_MAX
+    }
+
+    /// How long so many take to leave, at the pace so far. That is at least as if the next batch were cut now.
+    fn time_to_drain(&self, count: usize, next_batch: usize, now: Instant) -> Duration {
+        let (drained, since) = self.drained;
+        (now - since).mul_f64(count as f64 / drained.max(next_batch) as f64)
+    }
+
+    pub fn push(&mut self, queued: Queued) {
+        self.bytes += queued.bytes;
+        match self.crowd.len() {
+            0 => self.line.push_back(queued),
+            _ => self.crowd.push(flow_of_input(&queued.input), queued),
+        }
+    }
+
+    /// Takes out the input whose turn it is.
+    pub fn pop(&mut self, now: Instant) -> Option<Queued> {
+        let (drained, since) = self.drained;
+        let queued = self.line.pop_front().or_else(|| self.crowd.pop())?;
+        // What is older counts for less and less.
+        self.drained = match now - since {
+            span if span > 4 * DRAIN_TIME => (drained / 2 + 1, since + span / 2),
+            _ => (drained + 1, since),
+        };
+        self.bytes -= queued.bytes;
+        Some(queued)
+    }
+
+    pub fn into_waiters(mut self) -> impl Iterator<Item = Waiter> {
+        let crowd = std::iter::from_fn(move || self.crowd.pop());
+        self.line.into_iter().chain(crowd).map(|it| it.waiter)
+    }
+
+    pub fn for_each(&self, mut look: impl FnMut(&Queued)) {
+        self.line.iter().for_each(&mut look);
+        self.crowd.for_each(look);
+    }
+}
