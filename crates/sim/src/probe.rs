@@ -53,6 +53,7 @@ pub(crate) enum Probe {
     PacketRepeatedInLog,
     WrongClockLed,
     WorkedUnderSiege,
+    WorkedAfterSurge,
     RestartedUnderSiege,
     TaskOutlivedItsRelease,
     ElectedInJointGroup,

@@ -43,6 +43,8 @@ pub struct Pace {
     pub sync: Duration,
     /// To perform a run.
     pub run: Duration,
+    /// A run takes this many times its own estimate on top, so that a kernel can be given too much.
+    pub run_estimates: u32,
     /// To carry out an order to an archive.
     pub archive: Duration,
 }
@@ -64,6 +66,7 @@ impl Shape {
                 message: millisecond,
                 sync: millisecond,
                 run: millisecond,
+                run_estimates: 0,
                 archive: millisecond * 5,
             },
             archive_tick: Duration::from_secs(3_600),
@@ -87,6 +90,7 @@ impl Shape {
                 message: usually(8),
                 sync: usually(15),
                 run: usually(8),
+                run_estimates: 0,
                 archive: usually(30),
             },
             timing: Timing { heartbeat, election: heartbeat * chance.between(5..=8) as u32 },

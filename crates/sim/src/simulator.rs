@@ -1,4 +1,4 @@
-//! The course of one seed: set up, storm, heal, siege, rest, audit.
+//! The course of one seed: set up, storm, heal, siege, rest, surge, audit.
 
 use std::time::Duration;
 
@@ -162,9 +162,29 @@ impl Run {
                 self.nemesis.relent(&mut self.world);
             }
         }
-        self.demand("come to rest", |run| {
-            run.world.now() >= run.world.last_write + QUIET && run.world.has_recovered()
-        });
+        self.demand("come to rest", Self::is_at_rest);
+        if self.chance.one_in(4) {
+            self.surge();
+        }
+    }
+
+    /// A healthy cluster gets far more at once than its limits let in, while some of its nodes stand still. Once they go
+    /// on, the retries and copies that have piled up must not keep it from finishing all of it.
+    fn surge(&mut self) {
+        let stall = self.world.shape.timing.election * self.chance.between(0..=6) as u32;
+        let stalled: Vec<_> =
+            self.world.shape.node_ids().filter(|_| self.chance.one_in(2)).collect();
+        self.clients.plan_steady(&self.world, self.chance.scale(32..=256) as u32, stall / 2);
+        stalled.iter().for_each(|&node| self.world.pause(node, false));
+        self.pass(stall, |_| false);
+        stalled.iter().for_each(|&node| self.world.resume(node));
+        self.demand("finish its work after a surge", |run| run.clients.are_done());
+        self.demand("come to rest after a surge", Self::is_at_rest);
+        self.world.probes.reach(Probe::WorkedAfterSurge);
+    }
+
+    fn is_at_rest(&self) -> bool {
+        self.world.now() >= self.world.last_write + QUIET && self.world.has_recovered()
     }
 
     /// Sees one stage of the set-up through, and calls off a storm that does not let it end.

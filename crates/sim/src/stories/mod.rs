@@ -10,6 +10,7 @@ mod outages;
 mod searches;
 mod slow_links;
 mod splits;
+mod surges;
 mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};

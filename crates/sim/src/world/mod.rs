@@ -338,7 +338,8 @@ impl World {
                 }
             }
             Effect::Run(run) => {
-                let time = self.chance.about(self.machines[&node].pace.run);
+                let pace = self.machines[&node].pace;
+                let time = self.chance.about(pace.run) + run.estimate() * pace.run_estimates;
                 self.later(node, time, Chore::Run(Box::new(run)));
             }
             Effect::Archive(kernel, mut order) => {

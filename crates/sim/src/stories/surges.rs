@@ -1,0 +1,141 @@
+//! Kernels that take time for their work are given too much of it, or stand still for a while.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::{Code, Key, Request};
+use crank_node::{NodeId, Operation, Reply, Ticket, Until};
+use serde_json::json;
+
+use super::{Stage, call, world};
+use crate::shape::ms;
+use crate::workload::encode;
+use crate::{App, Call, Optimize, Shape};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+const NODES: u64 = 3;
+
+/// Clients whose calls each go from one drill to another and back, by way of any node.
+struct Market {
+    stage: Stage,
+    open: BTreeMap<Ticket, Duration>,
+}
+
+/// The waits of the calls that ended in some span of time.
+#[derive(Debug, Default)]
+struct Waits {
+    finished: Vec<Duration>,
+    refused: Vec<Duration>,
+    others: usize,
+}
+
+impl Market {
+    fn open() -> Self {
+        let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
+        let world = world(&app, Shape::new(1, 1, 1));
+        let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
+        stage.found(Shape::new(NODES, 2, 3));
+        (1..=NODES).for_each(|node| stage.world.machine(NodeId(node)).pace.run_estimates = 30);
+        Self { stage, open: BTreeMap::new() }
+    }
+
+    fn ask(&mut self) {
+        self.stage.keys += 1;
+        let number = self.stage.keys;
+        let relay =
+            call(&format!("drill/a{number}"), "relay", json!({"path": [format!("b{number}")]}));
+        let (kernel, Call { actor, method, argument }) = (self.stage.home(&relay), relay);
+        let (key, argument) = (Key::Text(number.to_string()), encode(&argument));
+        let request = Request { principal: String::new(), key, actor, method, argument };
+        let (world, node) = (&mut self.stage.world, NodeId(1 + number % NODES));
+        let ticket = world.ask(node, kernel, Operation::Call(request, Until::Finished), PATIENCE);
+        self.open.insert(ticket.expect("every node is up"), world.now());
+    }
+
+    fn hear_until(&mut self, until: Duration, waits: &mut Waits) {
+        while let Some((ticket, reply)) = self.stage.world.advance(until) {
+            let wait = self.stage.world.now() - self.open.remove(&ticket).expect("it was asked");
+            match reply {
+                Some(Reply::Finished(_)) => waits.finished.push(wait),
+                Some(Reply::Refused(why)) if why.code == Code::Overloaded => {
+                    waits.refused.push(wait)
+                }
+                _ => waits.others += 1,
+            }
+        }
+    }
+
+    /// How many calls finish in a second, from clients that wait for each.
+    fn capacity(&mut self) -> u32 {
+        let mut waits = Waits::default();
+        for _ in 0..2 {
+            waits = Waits::default();
+            for _ in 0..1_000 {
+                (self.open.len()..128).for_each(|_| self.ask());
+                self.hear_until(self.stage.world.now() + ms(1), &mut waits);
+            }
+        }
+        waits.finished.len() as u32
+    }
+
+    fn offer(&mut self, per_s: u32, seconds: u32) -> Waits {
+        let mut waits = Waits::default();
+        for _ in 0..per_s * seconds {
+            self.ask();
+            self.hear_until(self.stage.world.now() + Duration::from_secs(1) / per_s, &mut waits);
+        }
+        waits
+    }
+
+    /// The longest wait at half of the capacity, from two seconds on. Nothing may be refused then.
+    fn calm(&mut self, capacity: u32) -> Duration {
+        self.offer(capacity / 2, 2);
+        let waits = self.offer(capacity / 2, 1);
+        assert_eq!((waits.refused.len(), waits.others), (0, 0));
+        waits.finished.into_iter().max().expect("some have finished")
+    }
+
+    fn overloads(&self) -> Vec<String> {
+        let kernels = self.stage.world.shape.placement.kernels();
+        let statuses = kernels.flat_map(|kernel| self.stage.world.statuses(kernel));
+        statuses.filter_map(|(_, status)| status.overload).collect()
+    }
+}
+
+#[test]
+fn at_three_times_their_capacity_kernels_do_what_they_can_and_refuse_the_rest_at_once() {
+    let mut market = Market::open();
+    let capacity = market.capacity();
+    let usual = market.calm(capacity);
+
+    market.offer(3 * capacity, 2);
+    let Waits { finished, refused, others } = market.offer(3 * capacity, 2);
+    assert!(
+        finished.len() * 10 >= 2 * capacity as usize * 9,
+        "{} of {capacity}",
+        finished.len() / 2
+    );
+    assert_eq!(others, 0, "neither answered in time nor refused");
+    assert!(refused.into_iter().max().is_some_and(|wait| wait <= ms(200)));
+    let said = market.overloads();
+    assert!(said.len() == 2 && said.iter().all(|it| it.contains("to run them")), "{said:?}");
+
+    assert!(market.calm(capacity) <= 2 * usual);
+    assert_eq!(market.overloads(), [""; 0]);
+    market.stage.world.audit();
+}
+
+#[test]
+fn work_is_as_usual_two_seconds_after_a_stall() {
+    let mut market = Market::open();
+    let capacity = market.capacity();
+    let usual = market.calm(capacity);
+    for stalled in [1..=1, 1..=2, 1..=NODES] {
+        stalled.clone().for_each(|node| market.stage.world.pause(NodeId(node), false));
+        market.offer(capacity / 2, 4);
+        stalled.clone().for_each(|node| market.stage.world.resume(NodeId(node)));
+        let longest = market.calm(capacity);
+        assert!(longest <= 2 * usual, "{longest:?} against {usual:?}, after nodes {stalled:?}");
+    }
+    market.stage.world.audit();
+}
