@@ -17,6 +17,8 @@ use crate::{Instant, Limits, Operation};
 
 /// Half of what a vat gets, since the news of this queue need not travel.
 const DRAIN_TIME: Duration = Duration::from_millis(DRAIN_TIME_MS / 2);
+/// What comes within this time is one burst. A node reads 10,000 lines of a stream in less.
+const BURST: Duration = Duration::from_millis(50);
 /// Those who have not filled the memory may make it this much fuller.
 const FULLNESS_MAX: f64 = 1.5;
 
@@ -87,7 +89,8 @@ impl WaitingRoom {
     /// How long so many take to leave, at the pace so far. That is at least as if the next batch were cut now.
     fn time_to_drain(&self, count: usize, next_batch: usize, now: Instant) -> Duration {
         let (drained, since) = self.drained;
-        (now - since).mul_f64(count as f64 / drained.max(next_batch) as f64)
+        let span = Some(now - since).filter(|span| *span >= BURST).unwrap_or_default();
+        span.mul_f64(count as f64 / drained.max(next_batch) as f64)
     }
 
     pub fn push(&mut self, queued: Queued) {
