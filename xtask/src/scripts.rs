@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::npm;
 use crate::shell::{command, read, root, run};
 
-const PYTHON_TOOLS: &str = "ruff==0.17.5 mypy==2.5.0 httpx==0.29.0";
+const PYTHON_TOOLS: &str = "ruff==0.17.5 mypy==2.5.0";
 const NODE_TOOLS: &str = "xtask/lint";
 const EXEMPT: &str = include_str!("../lint/exempt.txt");
 

@@ -228,6 +228,35 @@ class Attempts(unittest.TestCase):
         keys = [json.loads(text)["key"] for text in self.got[2][1].splitlines()]
         self.assertEqual(keys, [calls[0].key, calls[3].key])
 
+    def test_a_connection_is_used_again_unless_its_node_has_closed_it(self) -> None:
+        ports: list[int] = []
+        closed = threading.Event()
+
+        class Handler(StandIn):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["content-length"]))
+                ports.append(self.client_address[1])
+                status, body = (200, line(0)) if len(ports) <= 2 else problem(401)
+                head = f"HTTP/1.1 {status} X\r\ncontent-length: {len(body)}\r\n\r\n"
+                self.wfile.write((head + body).encode())
+                if len(ports) == 2:
+                    self.connection.shutdown(socket.SHUT_WR)
+                    closed.set()
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", timeout_s=180)
+        for end in server.server_close, server.shutdown, client.close:
+            self.addCleanup(end)
+        with mock.patch("crankworks._connections.IDLE_LIMIT_S", 180):
+            client.call("t", "i", "m")
+            client.call("t", "i", "m")
+            closed.wait()
+            self.assertRaisesRegex(Error, "^refused", client.call, "t", "i", "m")
+        self.assertEqual([port == ports[0] for port in ports], [True, True, False])
+
     def test_a_forked_child_does_not_use_its_parents_connection(self) -> None:
         ports: list[int] = []
 

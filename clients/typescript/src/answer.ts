@@ -76,6 +76,11 @@ export function willPass(problem: Problem): boolean {
   return problem.outcome === "unknown" || [0, 429, 503].includes(problem.status) || isMisdirected;
 }
 
+/** Whether a node has more to do than it can. A full one also ends calls that wait with an early timeout. */
+export function isOverload(problem: Problem): boolean {
+  return problem.status === 429 || (problem.status === 504 && problem.code === "timeout");
+}
+
 /** A node's JSON object, which is known from a proxy's by having the given member. */
 export function objectIn<T>(text: string, member: keyof T & string): T {
   try {

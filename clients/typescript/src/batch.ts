@@ -2,13 +2,13 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Answer, CrankError, objectIn, type Problem } from "./answer.js";
-import { problemIn, problemOf, unanswered } from "./answer.js";
+import { problemIn, problemOf, Setback, unanswered } from "./answer.js";
 import { Effort } from "./effort.js";
 import type { Nodes } from "./nodes.js";
 import { asLine, type Keyed } from "./request.js";
 
 /** Few enough to stay within what a principal may have unanswered at a node. */
-const LINES_MAX = 1000;
+export const LINES_MAX = 1000;
 
 interface Line<T> {
   text: string;
@@ -35,31 +35,42 @@ export async function sendAll<T>(nodes: Nodes, requests: Keyed[], timeoutMs: num
 
 /** Sends each line once, and returns how long to pause before the next attempt. */
 async function attempt<T>(nodes: Nodes, lines: Line<T>[]): Promise<number> {
+  let pauseMs = 0;
+  const texts = lines.map((line) => line.text);
+  await exchange<T>(nodes, texts, lines[0]!.effort.attemptLimitMs(), (index, told) => {
+    const line = lines[index]!;
+    const next = told instanceof Setback ? line.effort.after(told.problem) : told;
+    if (typeof next === "number") pauseMs = Math.max(pauseMs, next);
+    else line.end = next;
+  });
+  return pauseMs;
+}
+
+/** Sends lines in one request, and tells what became of each, once and as soon as that is known. */
+export async function exchange<T>(
+  nodes: Nodes,
+  lines: string[],
+  silenceMs: number,
+  tell: (index: number, told: Answer<T> | Setback) => void,
+): Promise<void> {
   const headers = { "content-type": "application/x-ndjson" };
-  const body = lines.map((line) => line.text).join("");
-  const message = { method: "POST", target: "/v1/batch", headers, body } as const;
+  const message = { method: "POST", target: "/v1/batch", headers, body: lines.join("") } as const;
   const url = nodes.current;
-  const problems = new Map<number, Problem>();
-  let ofTheRest = unanswered(`${url} ended the stream before it answered`);
+  const untold = new Set(lines.keys());
+  const fail = (indices: Iterable<number>, problem: Problem) => {
+    nodes.blame(url, problem);
+    const setback = new Setback(problem);
+    for (const index of indices) if (untold.delete(index)) tell(index, setback);
+  };
   try {
-    for await (const text of nodes.attempt(message, lines[0]!.effort.attemptLimitMs(), "\n")) {
+    for await (const text of nodes.attempt(message, silenceMs, "\n")) {
       type Numbered = Answer<T> & { index: number; status: number };
       const { index, status, ...answer } = objectIn<Numbered>(text, "index");
-      if (status === 200) lines[index]!.end = answer;
-      else problems.set(index, problemIn(text));
+      if (status !== 200) fail([index], problemIn(text));
+      else if (untold.delete(index)) tell(index, answer);
     }
+    if (untold.size > 0) fail(untold, unanswered(`${url} ended the stream before it answered`));
   } catch (thrown) {
-    ofTheRest = problemOf(thrown);
+    fail(untold, problemOf(thrown));
   }
-
-  let pauseMs = 0;
-  for (const [index, line] of lines.entries()) {
-    if (line.end) continue;
-    const problem = problems.get(index) ?? ofTheRest;
-    nodes.blame(url, problem);
-    const next = line.effort.after(problem);
-    if (next instanceof CrankError) line.end = next;
-    else pauseMs = Math.max(pauseMs, next);
-  }
-  return pauseMs;
 }

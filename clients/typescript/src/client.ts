@@ -1,12 +1,15 @@
 // Sends a request until it has an answer that is final, or time is up.
 
-import { type Answer, type CrankError, objectIn, problemOf, type Receipt } from "./answer.js";
+import { type Answer, type CrankError, isOverload, objectIn, problemOf, type Receipt } from "./answer.js";
 import { sendAll } from "./batch.js";
 import { Effort } from "./effort.js";
 import { type EventOptions, Events } from "./events.js";
 import { readText } from "./files.js";
-import { type Message, Nodes } from "./nodes.js";
-import { asMessage, type Call, keyed, path, type Read, type Sent } from "./request.js";
+import { Gatherer } from "./gatherer.js";
+import { stringify } from "./json.js";
+import { CONNECTIONS_MAX, type Message, Nodes } from "./nodes.js";
+import { asLine, asMessage, type Call, keyed, path, type Read, type Sent } from "./request.js";
+import { Throttle } from "./throttle.js";
 
 const STILL_RUNNING = {
   status: 202,
@@ -30,7 +33,11 @@ export interface ClientOptions {
 /** A handle on a cluster. A result's type `T` is taken on trust: nothing checks it. */
 export class Client {
   readonly #nodes: Nodes;
+  readonly #gatherer: Gatherer;
+  readonly #throttle = new Throttle();
   readonly #timeoutMs: number;
+  /** The calls and reads that are under way. */
+  #sending = 0;
 
   constructor({
     urls = process.env.CRANK_URL ?? "",
@@ -42,6 +49,7 @@ export class Client {
     // Given nothing, Node would trust the system's authorities instead.
     if (ca?.includes("CERTIFICATE-----") === false) throw new TypeError(`${caCert} has no certificate`);
     this.#nodes = new Nodes(typeof urls === "string" ? urls.split(",") : urls, token, ca, timeoutMs);
+    this.#gatherer = new Gatherer(this.#nodes);
     this.#timeoutMs = timeoutMs;
   }
 
@@ -80,13 +88,27 @@ export class Client {
   /** Sends a call or a read. A call with the same key again gets its first answer. */
   async send<T = unknown>(request: Call | Read): Promise<Answer<T>> {
     const settled = keyed(request);
-    return this.#retry<Answer<T>>(asMessage(settled), "result", this.#effort(settled));
+    const effort = this.#effort(settled);
+    // Written once and now, so that every attempt is the same even if the caller changes the argument.
+    const args = stringify(settled.args);
+    const attempt = async (isFirst: boolean) => {
+      // Only first attempts share a request, since they all have about as much time.
+      const isCrowded = isFirst && this.#sending > CONNECTIONS_MAX;
+      const answer = isCrowded ? await this.#gatherer.attempt(asLine(settled, args), effort.attemptLimitMs()) : undefined;
+      return answer ?? this.#attempt<Answer>(asMessage(settled, args), "result", effort);
+    };
+    this.#sending++;
+    try {
+      return (await this.#repeat(attempt, effort)) as Answer<T>;
+    } finally {
+      this.#sending--;
+    }
   }
 
   /** Returns as soon as a call is saved, after which it is never lost. See {@link wait}. */
   async submit(call: Call): Promise<Receipt> {
     const settled = keyed(call);
-    const message = asMessage(settled, { prefer: "respond-async" });
+    const message = asMessage(settled, stringify(settled.args), { prefer: "respond-async" });
     return this.#retry<Receipt>(message, "request", this.#effort(settled));
   }
 
@@ -130,14 +152,28 @@ export class Client {
     return new Effort(this.#timeoutMs, sent);
   }
 
-  async #retry<T>(message: Message, member: keyof T & string, effort = this.#effort()): Promise<T> {
-    for (;;) {
+  #retry<T>(message: Message, member: keyof T & string, effort = this.#effort()): Promise<T> {
+    return this.#repeat(() => this.#attempt<T>(message, member, effort), effort);
+  }
+
+  async #attempt<T>(message: Message, member: keyof T & string, effort: Effort): Promise<T> {
+    let body = "";
+    for await (const whole of this.#nodes.attempt(message, effort.attemptLimitMs())) body = whole;
+    return objectIn<T>(body, member);
+  }
+
+  async #repeat<T>(attempt: (isFirst: boolean) => Promise<T>, effort: Effort): Promise<T> {
+    for (let isFirst = true, wasThrottled = false; ; isFirst = false) {
       try {
-        for await (const body of this.#nodes.attempt(message, effort.attemptLimitMs())) {
-          return objectIn<T>(body, member);
-        }
+        const answer = await attempt(isFirst);
+        this.#throttle.noteAnswer(wasThrottled);
+        return answer;
       } catch (thrown) {
-        await effort.pause(problemOf(thrown));
+        const problem = problemOf(thrown);
+        wasThrottled = isOverload(problem);
+        if (wasThrottled) this.#throttle.noteOverload();
+        do await effort.pause(problem);
+        while (wasThrottled && !this.#throttle.takeRetry());
       }
     }
   }

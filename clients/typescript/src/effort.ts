@@ -1,7 +1,7 @@
 // All the attempts of one request: whether to make another, and what they come to together.
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { CrankError, type Problem, willPass } from "./answer.js";
+import { CrankError, isOverload, type Problem, willPass } from "./answer.js";
 import type { Sent } from "./request.js";
 
 /** Nodes answer everything within ten seconds by default, so an attempt this old has been lost. */
@@ -34,9 +34,7 @@ export class Effort {
     const { key, mayHaveOthers } = this.sent;
     this.mayBeSaved ||= problem.outcome === "unknown" && key !== undefined;
     // An election is over sooner than `Retry-After` can say. Overload is what retries prolong.
-    // A full node gives new calls a 429, and those that wait an early timeout.
-    const isOverload = problem.status === 429 || (problem.status === 504 && problem.code === "timeout");
-    const [firstMs, lastMs] = isOverload ? [400, 4000] : [8, 1000];
+    const [firstMs, lastMs] = isOverload(problem) ? [400, 4000] : [8, 1000];
     const pauseMs = (Math.min(lastMs, firstMs * 1.5 ** this.#attempts++) * (1 + Math.random())) / 2;
     if (willPass(problem) && performance.now() + pauseMs < this.#deadlineMs) return pauseMs;
     if (problem.outcome === "failed" || problem.outcome === "stalled") {

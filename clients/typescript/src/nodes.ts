@@ -9,7 +9,7 @@ import { type Problem, problemIn, Setback, unanswered, unsent, willPass } from "
 import { CLUSTER, clusterOf, CONNECT_LIMIT_MS, Probes } from "./probe.js";
 
 /** A node allows each principal 256. More requests than this wait their turn. Streams of events never do. */
-const CONNECTIONS_MAX = 128;
+export const CONNECTIONS_MAX = 128;
 
 export interface Message {
   method: "GET" | "POST";

@@ -55,10 +55,11 @@ export function keyed(request: Call | Read): Keyed {
   return { ...request, key, mayHaveOthers: key === request.key };
 }
 
-export function asMessage(request: Keyed, headers: Record<string, string> = {}): Message {
-  const { type, id, args } = request;
+/** `args` is the request's argument as JSON. */
+export function asMessage(request: Keyed, args: string, headers: Record<string, string> = {}): Message {
+  const { type, id } = request;
   if ("view" in request) {
-    const wanted = { args: args === undefined ? args : stringify(args), min_batch: request.minBatch };
+    const wanted = { args: request.args === undefined ? undefined : args, min_batch: request.minBatch };
     return { method: "GET", target: path("actors", type, id, request.view) + query(wanted) };
   }
   // A node takes the quotes off a header, so a key that has its own needs another pair.
@@ -69,17 +70,17 @@ export function asMessage(request: Keyed, headers: Record<string, string> = {}):
     method: "POST",
     target: path("actors", type, id, request.method),
     headers: { ...headers, "idempotency-key": key, "content-type": "application/json" },
-    body: stringify(args),
+    body: args,
   };
 }
 
-export function asLine(request: Keyed): string {
-  const { type, id, args } = request;
+export function asLine(request: Keyed, args = stringify(request.args)): string {
+  const { type, id } = request;
   const action =
     "view" in request
       ? { view: request.view, min_batch: request.minBatch }
       : { method: request.method, key: request.key };
-  return stringify({ type, id, args, ...action }) + "\n";
+  return `${stringify({ type, id, ...action }).slice(0, -1)},"args":${args}}\n`;
 }
 
 export function path(...segments: string[]): string {

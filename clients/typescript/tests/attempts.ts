@@ -166,6 +166,48 @@ test("neither streams nor stuck calls keep a call from ending", { timeout: 120_0
   client.close();
 });
 
+/** A node that answers each call, alone or in a batch, with what `answer` makes of its id. It counts HTTP requests. */
+async function answering(answer: (id: string) => object, timeoutMs = 180_000) {
+  const counts = { requests: 0 };
+  const server = createServer(async (request, response) => {
+    const body = await text(request);
+    if (request.url === "/healthz") return void response.end();
+    counts.requests++;
+    if (request.url !== "/v1/batch") {
+      const alone = answer(request.url!.split("/")[4]!) as { status: number };
+      return void response.writeHead(alone.status).end(JSON.stringify(alone));
+    }
+    const lines = body.trim().split("\n").map((it, index) => ({ index, ...answer(JSON.parse(it).id) }));
+    response.end(lines.reverse().map((it) => JSON.stringify(it) + "\n").join(""));
+  });
+  server.keepAliveTimeout = 0;
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  server.on("connection", (socket) => socket.unref());
+  const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return { client: new Client({ urls, timeoutMs }), counts };
+}
+
+test("many calls at once share requests, and each has its own end and its own retries", async () => {
+  const seen = new Set<string>();
+  const { client, counts } = await answering((id) => {
+    if (id === "500") return JSON.parse(problem(422, "failed")[1]);
+    if (id === "600" && seen.size < seen.add(id).size) return JSON.parse(problem(503)[1]);
+    return { status: 200, result: id };
+  });
+  const ids = Array.from({ length: 1000 }, (_, index) => `${index}`);
+  const call = (id: string) => client.call("t", id, "m").then((it) => it.result, (error) => error.outcome);
+  assert.deepEqual(await Promise.all(ids.map(call)), ids.map((id) => (id === "500" ? "failed" : id)));
+  assert(counts.requests < 200, `${counts.requests} requests`);
+});
+
+test("a lasting overload is not multiplied by retries", async () => {
+  let attempts = 0;
+  // Without the throttle, each would be sent four or five times.
+  const { client } = await answering(() => (attempts++, JSON.parse(problem(429)[1])), 3000);
+  await Promise.all(Array.from({ length: 2000 }, () => assert.rejects(client.send(CALL), CrankError)));
+  assert(attempts < 3 * 2000, `${attempts} attempts`);
+});
+
 test("a timeout is followed by as long a pause as overload is", async () => {
   // No pause of that length fits in the time, however fast or slow the machine is.
   const late = problem(504, "unknown", { code: "timeout" });

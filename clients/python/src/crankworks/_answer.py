@@ -1,7 +1,7 @@
 """What comes back: a result and where in the history it was given, or the reason for none."""
 
 import json
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from typing import Any, Literal, TypedDict, TypeVar, get_args
 
 from ._sends import Sends
@@ -113,7 +113,7 @@ def parse(body: bytes) -> dict[str, Any]:
 
 def build(kind: type[T], members: dict[str, Any]) -> T:
     """Members that a later release adds are passed over."""
-    names = [field.name for field in fields(kind)]  # type: ignore[arg-type]
+    names = kind.__dataclass_fields__  # type: ignore[attr-defined]
     try:
         return kind(**{name: members[name] for name in names if name in members})
     except TypeError:

@@ -5,8 +5,9 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from ._answer import Answer, Error, Problem, Setback, build, parse, problem_in, unanswered
+from ._connections import Message, pieces
 from ._effort import Effort
-from ._nodes import Message, Nodes, pieces
+from ._nodes import Nodes
 from ._request import Call, Read, as_line, key_of
 
 # A node stops reading while its answers go unread, and nothing is read here until all is sent. So

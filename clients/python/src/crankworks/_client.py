@@ -7,9 +7,10 @@ from typing import Any, TypeVar
 
 from ._answer import Answer, Error, Problem, Receipt, Setback, build, parse
 from ._batch import send_all
+from ._connections import Message
 from ._effort import Effort
 from ._events import Events
-from ._nodes import Message, Nodes
+from ._nodes import Nodes
 from ._request import Call, Read, as_message, key_of, path, query
 
 T = TypeVar("T")

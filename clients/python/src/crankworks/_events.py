@@ -6,8 +6,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from ._answer import Setback, build, parse, problem_in, unanswered
+from ._connections import Message, pieces
 from ._effort import Effort
-from ._nodes import Message, Nodes, pieces
+from ._nodes import Nodes
 
 # A node says something every ten seconds.
 SILENCE_LIMIT_S = 25.0

@@ -6,9 +6,8 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-import httpx
-
 from ._answer import Problem, Setback, unsent
+from ._connections import Connections, Message
 
 # Every response names its cluster in this header. A node refuses a request that names another.
 CLUSTER = "crank-cluster"
@@ -16,6 +15,7 @@ CLUSTER = "crank-cluster"
 STRAGGLER_LIMIT_S = 0.25
 # A probe outlives the request that began it, whose own limit may be too short for one.
 PROBE_LIMIT_S = 30.0
+HEALTH = Message("GET", "/healthz", is_endless=True)
 
 
 @dataclass
@@ -29,8 +29,8 @@ class Running:
 class Probes:
     """What the addresses have said so far."""
 
-    def __init__(self, urls: Sequence[str]) -> None:
-        self._urls = urls
+    def __init__(self, urls: Sequence[str], connections: Connections) -> None:
+        self._urls, self._connections = urls, connections
         self._running: dict[int, Running] = {}
         self._clusters: dict[str, str | None] = {}
         self._first_answer_at = float("inf")
@@ -42,17 +42,15 @@ class Probes:
         if self._mixed is not None:
             raise Setback(self._mixed)
 
-    def wait(self, client: httpx.Client, limit_s: float) -> tuple[list[str], str | None]:
+    def wait(self, limit_s: float) -> tuple[list[str], str | None]:
         """The URLs that answer, and their cluster's id. Raises if none does, or if they disagree."""
-        if client.is_closed:
-            raise RuntimeError("the client is closed")
         deadline = time.monotonic() + limit_s
         running = self._running.setdefault(os.getpid(), Running())
         with running.changed:
             for url in set(self._urls) - running.urls - self._clusters.keys():
                 running.urls.add(url)
                 # As a daemon, or a silent address would hold up the program's exit.
-                threading.Thread(target=self._ask, args=[client, url, running], daemon=True).start()
+                threading.Thread(target=self._ask, args=[url, running], daemon=True).start()
             while running.urls and (now := time.monotonic()) < self._decided_at():
                 if now >= deadline:
                     raise Setback(unsent(f"there is no answer from {', '.join(running.urls)}"))
@@ -67,8 +65,8 @@ class Probes:
     def _decided_at(self) -> float:
         return self._first_answer_at + STRAGGLER_LIMIT_S
 
-    def _ask(self, client: httpx.Client, url: str, running: Running) -> None:
-        result = _probe(client, url)
+    def _ask(self, url: str, running: Running) -> None:
+        result = _probe(self._connections, url)
         with running.changed:
             running.urls.remove(url)
             running.changed.notify_all()
@@ -85,13 +83,14 @@ class Probes:
                 self._mixed = Problem(status=409, code=code, outcome="refused", detail=detail)
 
 
-def _probe(client: httpx.Client, url: str) -> Problem | str | None:
+def _probe(connections: Connections, url: str) -> Problem | str | None:
     try:
-        response = client.get(url + "/healthz", timeout=PROBE_LIMIT_S)
-    except (httpx.RequestError, httpx.InvalidURL, RuntimeError) as error:
-        return unsent(f"{url}: {error!r}")
+        with connections.exchange(url, HEALTH, {}, PROBE_LIMIT_S) as response:
+            response.read()
+    except Setback as setback:
+        # However the probe ended, the caller's own request has not been sent.
+        return unsent(setback.problem.detail)
     # A proxy may keep `/healthz` to itself, and says 5xx if it has no node.
-    if response.is_server_error:
-        return unsent(f"{url} answers with status {response.status_code}")
-    cluster: str | None = response.headers.get(CLUSTER)
-    return cluster
+    if response.status >= 500:
+        return unsent(f"{url} answers with status {response.status}")
+    return response.getheader(CLUSTER)

@@ -1,23 +1,21 @@
 """What a client may ask of an actor, and how that is written alone and as a line of a batch."""
 
 import json
-import secrets
+import os
 import time
-import uuid
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
-from ._nodes import Message
+from ._connections import Message
 from ._sends import Sends
 
 
 def new_key() -> str:
     """A UUIDv7. It carries its age, so once it is forgotten it is refused, never applied again."""
-    time_ms = time.time_ns() // 1_000_000
-    version, variant = 7 << 76, 2 << 62
-    chance = secrets.randbits(12) << 64 | secrets.randbits(62)
-    return str(uuid.UUID(int=time_ms << 80 | version | variant | chance))
+    age, chance = f"{time.time_ns() // 1_000_000:012x}", os.urandom(10).hex()
+    variant = "89ab"[int(chance[3], 16) % 4]
+    return f"{age[:8]}-{age[8:]}-7{chance[:3]}-{variant}{chance[4:7]}-{chance[8:]}"
 
 
 class _Fresh(str):
@@ -97,8 +95,9 @@ def as_message(request: Call | Read, *, until_saved: bool = False) -> Message:
 
 
 def as_line(request: Call | Read) -> bytes:
-    given = {it.name: _member(request, it.name) for it in fields(request)}
-    members = {name: value for name, value in given.items() if value is not None}
+    given = _member(request, "__dict__").items()
+    names = _member(request, "__dataclass_fields__")
+    members = {name: value for name, value in given if value is not None and name in names}
     return _json(members).encode() + b"\n"
 
 
@@ -113,5 +112,4 @@ def query(**parameters: str | int | None) -> str:
     return "?" + "&".join(pairs) if pairs else ""
 
 
-def _json(value: Any) -> str:
-    return json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
+_json = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode

@@ -1,0 +1,78 @@
+// Lets calls and reads that are made at about the same time share one HTTP request.
+//
+// A request of its own costs this process eight times as much as a line of a batch.
+
+import { type Answer, Setback, unanswered } from "./answer.js";
+import { exchange, LINES_MAX } from "./batch.js";
+import type { Nodes } from "./nodes.js";
+
+/** Each holds 65 places of its principal's allowance, and each line one. There are at least 4,096. */
+const BATCHES_MAX = 16;
+const LINES_OUT_MAX = 2 * LINES_MAX;
+/** If no batch has ended for this long, they all wait for slow calls, and others must not wait behind those. */
+const STUCK_MS = 100;
+
+interface Waiting {
+  line: string;
+  dueMs: number;
+  resolve: (answer: Answer | undefined) => void;
+  reject: (reason: unknown) => void;
+}
+
+export class Gatherer {
+  readonly #waiting: Waiting[] = [];
+  #batches = 0;
+  #linesOut = 0;
+  #isScheduled = false;
+  #stuck: NodeJS.Timeout | undefined;
+
+  constructor(private readonly nodes: Nodes) {}
+
+  /** One attempt, which throws a `Setback` if it fails. Gives nothing if the line was not sent, and is to go alone. */
+  attempt(line: string, limitMs: number): Promise<Answer | undefined> {
+    return new Promise((resolve, reject) => {
+      this.#waiting.push({ line, dueMs: performance.now() + limitMs, resolve, reject });
+      this.#schedule();
+    });
+  }
+
+  #schedule(): void {
+    if (this.#isScheduled) return;
+    this.#isScheduled = true;
+    setImmediate(() => this.#flush());
+  }
+
+  #flush(): void {
+    this.#isScheduled = false;
+    while (this.#waiting.length > 0 && this.#batches < BATCHES_MAX && this.#linesOut < LINES_OUT_MAX) {
+      clearTimeout(this.#stuck);
+      this.#stuck = undefined;
+      void this.#send(this.#waiting.splice(0, Math.min(LINES_MAX, LINES_OUT_MAX - this.#linesOut)));
+    }
+    if (this.#waiting.length > 0) this.#stuck ??= setTimeout(() => this.#release(), STUCK_MS);
+  }
+
+  /** Has all that wait go alone. */
+  #release(): void {
+    this.#stuck = undefined;
+    for (const { resolve } of this.#waiting.splice(0)) resolve(undefined);
+  }
+
+  async #send(batch: Waiting[]): Promise<void> {
+    this.#batches++;
+    this.#linesOut += batch.length;
+    const limitMs = Math.max(1, Math.min(...batch.map((it) => it.dueMs)) - performance.now());
+    const failAll = (reason: unknown) => batch.forEach((it) => it.reject(reason));
+    // The exchange limits only silences, and other lines' answers end those.
+    const late = setTimeout(() => failAll(new Setback(unanswered("no answer came in time"))), limitMs + STUCK_MS);
+    const lines = batch.map((it) => it.line);
+    await exchange(this.nodes, lines, limitMs, (index, told) => {
+      this.#linesOut--;
+      if (told instanceof Setback) batch[index]!.reject(told);
+      else batch[index]!.resolve(told);
+    }).catch(failAll);
+    clearTimeout(late);
+    this.#batches--;
+    this.#schedule();
+  }
+}
