@@ -11,7 +11,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from rig import Cluster, Rig, RigError, running
+from meter import RigError
+from rig import Cluster, Rig, running
 from trading import CLUSTER, Workload
 
 Record = dict[str, Any]
@@ -24,7 +25,7 @@ BATCH = 1_000
 
 def ask_all(cluster: Cluster, lines: Sequence[Record]) -> list[Any]:
     """The results of calls or reads that must all succeed."""
-    results = []
+    results: list[Any] = []
     for start in range(0, len(lines), BATCH):
         waiting = list(lines[start : start + BATCH])
         while waiting:
@@ -117,7 +118,7 @@ def plain_http(rig: Rig, settings: Record) -> Record:
 
 def python(rig: Rig, settings: Record) -> Record:
     source = rig.build.checkout / "clients/python/src"
-    command = [sys.executable, "-B", DRIVERS / "client.py", source]
+    command = (sys.executable, "-B", DRIVERS / "client.py", str(source))
     return measure(rig, settings, command, ways_of_a_client(settings["in_flight"]))
 
 
@@ -130,7 +131,7 @@ def typescript(rig: Rig, settings: Record) -> Record:
         )
         for step in "ci --prefer-offline --no-audit --ignore-scripts", "run prepack":
             subprocess.run(["npm", *step.split()], cwd=client, stdout=sys.stderr, check=True)
-        command = ["node", DRIVERS / "client.mjs", client / "dist/index.js"]
+        command = ("node", DRIVERS / "client.mjs", client / "dist/index.js")
         return measure(rig, settings, command, ways_of_a_client(settings["in_flight"]))
 
 

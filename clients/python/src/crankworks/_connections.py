@@ -1,6 +1,6 @@
 """HTTP exchanges on connections that are kept for the next one.
 
-This uses the standard library, since httpx took ten times as much CPU for each call.
+This uses the standard library, since httpx took three to four times as much CPU for each call.
 """
 
 import os
