@@ -29,14 +29,13 @@ pub(crate) struct Books<'a> {
     /// are ours alone, and firms are checked together at the close.
     complete: bool,
     firms: Vec<Mutex<FirmBook>>,
-    contracts: Vec<Mutex<Contract>>,
+    contracts: Vec<Contract>,
 }
 
-#[derive(Default)]
 struct Contract {
-    book: ContractBook,
-    /// Those of its symbol at the buyer and the seller, once it has traded.
-    places: Option<[Place; 2]>,
+    book: Mutex<ContractBook>,
+    /// Those of its symbol at the buyer and the seller.
+    places: [Place; 2],
 }
 
 /// A trade that has been offered.
@@ -57,19 +56,23 @@ struct Side {
 
 impl<'a> Books<'a> {
     pub fn new(market: &'a Market, complete: bool) -> Self {
-        let firm = |firm| Mutex::new(FirmBook::opened_with(market.endowment(firm)));
-        let contracts = (0..market.contracts()).map(|_| Mutex::default()).collect();
-        Self { market, complete, firms: (0..market.firms()).map(firm).collect(), contracts }
+        let firm = |firm| FirmBook::opened_with(market.endowment(firm));
+        let mut firms: Vec<_> = (0..market.firms()).map(firm).collect();
+        // Every account is opened now, so that the books do not grow while they are timed.
+        let contract = |contract| {
+            let Terms { buyer, seller, symbol } = market.terms(contract);
+            let places = [buyer, seller].map(|firm| firms[firm as usize].place_of(symbol));
+            Contract { book: Mutex::default(), places }
+        };
+        let contracts = (0..market.contracts()).map(contract).collect();
+        Self { market, complete, firms: firms.into_iter().map(Mutex::new).collect(), contracts }
     }
 
     /// Records a trade before it is first sent.
     pub fn offer(&self, contract: u32, trade: Trade) -> Offer {
-        let Terms { buyer, seller, symbol } = self.market.terms(contract);
-        let mut entry = self.contracts[contract as usize].lock();
-        entry.book.record(trade.qty, None);
-        let find = || [buyer, seller].map(|firm| self.lock(firm).place_of(symbol));
-        let [bought, sold] = *entry.places.get_or_insert_with(find);
-        drop(entry);
+        let Terms { buyer, seller, .. } = self.market.terms(contract);
+        let Contract { ref book, places: [bought, sold] } = self.contracts[contract as usize];
+        book.lock().record(trade.qty, None);
 
         let moved = Amounts { cost: trade.qty * trade.price, qty: trade.qty };
         let cash = self.lock(buyer).buy(bought, moved, None).cover();
@@ -81,7 +84,7 @@ impl<'a> Books<'a> {
     /// Records a trade's end, and checks that it could have ended so.
     pub fn end(&self, offer: Offer, end: End) -> Verdict {
         let Offer { contract, moved, sides: [buyer, seller] } = offer;
-        self.contracts[contract as usize].lock().book.record(moved.qty, Some(end));
+        self.contracts[contract as usize].book.lock().record(moved.qty, Some(end));
         let cash = *self.lock(buyer.firm).buy(buyer.place, moved, Some(end));
         let shares = *self.lock(seller.firm).sell(seller.place, moved, Some(end));
         let can_be_short = |now: &Account, side: Side| match self.complete {
@@ -106,7 +109,7 @@ impl<'a> Books<'a> {
 
     /// The snapshot to take before asking for a summary.
     pub fn contract(&self, contract: u32) -> ContractBook {
-        self.contracts[contract as usize].lock().book
+        *self.contracts[contract as usize].book.lock()
     }
 
     pub fn check_summary(&self, contract: u32, before: &ContractBook, read: &Summary) -> Verdict {
@@ -114,7 +117,7 @@ impl<'a> Books<'a> {
         let terms = [self.market.firm_id(buyer), self.market.firm_id(seller), symbol_name(symbol)];
         let shown = [&read.buyer, &read.seller, &read.symbol];
         require!(shown == terms.each_ref(), "the terms are {shown:?}, not {terms:?}");
-        self.contracts[contract as usize].lock().book.check(before, read)
+        self.contracts[contract as usize].book.lock().check(before, read)
     }
 
     /// The snapshot to take before asking for a balance.
@@ -139,9 +142,9 @@ impl<'a> Books<'a> {
         let (mut least, mut most) =
             (i128::from(now.cash().opening), i128::from(now.cash().opening));
         for (symbol, place, account) in now.shares() {
-            let before = before.shares_at(place).copied().unwrap_or_default();
-            let amount = take(Asset::Shares(symbol), account, &before)?;
-            let change = account.cash_change(&before, amount);
+            let before = before.shares_at(place);
+            let amount = take(Asset::Shares(symbol), account, before)?;
+            let change = account.cash_change(before, amount);
             (least, most) = (least + change.0, most + change.1);
         }
         owned.retain(|_, amount| *amount > 0);

@@ -90,13 +90,12 @@ impl FirmBook {
         &self.legs
     }
 
-    /// The account at a place, if it had been opened when this copy of the book was made.
-    pub(super) fn shares_at(&self, Place(place): Place) -> Option<&Account> {
-        self.shares.get(place as usize)
+    pub(super) fn shares_at(&self, Place(place): Place) -> &Account {
+        &self.shares[place as usize]
     }
 
     /// Every account of shares, with its symbol and place.
     pub(super) fn shares(&self) -> impl Iterator<Item = (u32, Place, &Account)> {
-        self.places.iter().map(|&(symbol, place)| (symbol, place, &self.shares[place.0 as usize]))
+        self.places.iter().map(|&(symbol, place)| (symbol, place, self.shares_at(place)))
     }
 }
