@@ -1,7 +1,7 @@
 # Clients in Python and TypeScript
 
 A client can spoil the cluster's promise in two ways: by changing a call between attempts, so that it takes effect twice, or by
-saying `refused` of a call that was saved. Nothing here was measured for speed. Options that were not chosen were reasoned about, not built.
+saying `refused` of a call that was saved. Their speed is in [what a request costs at the edges](cost-at-the-edges.md). Options that were not chosen were reasoned about, not built.
 
 ## Written, not generated
 
@@ -24,7 +24,7 @@ lost on it would have been `refused`. That was found by reading, and the questio
   whether a request left. So TypeScript uses `node:https`, and gives up browsers, which a node refuses from other origins anyway.
 - A key goes in a header alone and in JSON in a batch, and must be the same key in both. Node writes headers as Latin-1, and servers trim them. So
   keys go as UTF-8 bytes, and one with a space at an end is an error. The tests send a key that is not ASCII both ways.
-- httpx's `iter_lines` also cuts at U+2028, which JSON may hold bare. Streams are cut as bytes.
+- httpx, which the Python client first used, has an `iter_lines` that also cuts at U+2028, which JSON may hold bare. Streams are cut as bytes.
 
 ## Integers in JavaScript
 
@@ -38,7 +38,7 @@ rounded before the client saw it. It is sent with an exponent, so an integer fie
 The Rust client finds each actor's leader, which saves a hop. These stay with one node, chosen at random, until it lets them down. Taking turns would
 spread one client's load, but send a share of its requests into every paused node.
 
-Batches are bounded POSTs and not one open stream, because httpx reads nothing until it has written everything, and a node stops reading
+Batches are bounded POSTs and not one open stream, because Python's HTTP clients read nothing until they have written everything, and a node stops reading
 while answers go unread. So a body is at most 64 KiB in Python.
 
 ## The tests

@@ -3,8 +3,6 @@
 //! A single response and a line of a stream have the same members, and both are written here, straight
 //! into the buffer that goes to the socket.
 
-use std::io::Write;
-
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -16,7 +14,7 @@ use crank_node::Reply;
 
 use super::error::ApiError;
 use super::receipt::Receipt;
-use crank_json::{write_integer, write_json};
+use crank_json::{write_hex, write_integer, write_json};
 
 /// A call or read that went well, or is going well so far.
 #[derive(Debug)]
@@ -105,6 +103,15 @@ pub fn request_of(answer: &Result<Success, ApiError>) -> Option<RequestId> {
     answer.as_ref().map_or_else(ApiError::request, |success| success.receipt.request)
 }
 
+/// The CBOR that a call or a view has returned.
+pub fn result_of(reply: &Reply) -> Option<&[u8]> {
+    match reply {
+        Reply::Finished(Finished { outcome: Outcome::Returned(result), .. })
+        | Reply::Read(Answer::View(Ok(result)), _) => Some(result),
+        _ => None,
+    }
+}
+
 /// Appends one line of a stream, and returns its status.
 pub fn write_line(out: &mut Vec<u8>, index: u64, answer: &Result<Success, ApiError>) -> StatusCode {
     let status = answer.as_ref().map_or_else(ApiError::status, Success::status);
@@ -159,7 +166,7 @@ impl Success {
             // The call has taken effect, so this must not look like a failure.
             if write_json(out, cbor).is_err() {
                 out.extend_from_slice(b"null,\"result_cbor\":\"");
-                cbor.iter().for_each(|byte| drop(write!(out, "{byte:02x}")));
+                write_hex(out, cbor);
                 out.push(b'"');
             }
             out.push(b',');
@@ -185,8 +192,11 @@ mod tests {
 
     use super::*;
 
-    const REQUEST: RequestId =
-        RequestId { kernel: KernelId(3), batch: BatchIndex(7), key: KeyDigest([0; 16]) };
+    const REQUEST: RequestId = RequestId {
+        kernel: KernelId(3),
+        batch: BatchIndex(7),
+        key: KeyDigest(*b"\x00\x01\xab\xffany key here"),
+    };
 
     fn line(reply: Reply) -> Value {
         let mut out = Vec::new();

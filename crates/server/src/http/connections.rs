@@ -27,6 +27,7 @@ use super::body::Drained;
 use super::guard::Visit;
 use super::meter::Metered;
 use super::pipeline::Watched;
+use super::wake::when_woken;
 use super::{ApiState, body};
 use crate::absence::Mark;
 use crate::listen::{Backlog, open_files_max};
@@ -141,13 +142,18 @@ impl Host {
         });
         let connection = self.protocols.serve_connection(TokioIo::new(stream), service);
         let mut connection = std::pin::pin!(connection);
+        let unwelcome = async {
+            tokio::select! {
+                () = self.api.closing() => {}
+                () = visit.outlived() => {}
+                () = visit.gone_stale(&self.api.settings) => {}
+                () = visit.strained(STRANGER_ANSWERS) => {}
+            }
+        };
         tokio::select! {
             biased;
             _ = &mut connection => return,
-            () = self.api.closing() => {}
-            () = visit.outlived() => {}
-            () = visit.gone_stale(&self.api.settings) => {}
-            () = visit.strained(STRANGER_ANSWERS) => {}
+            () = when_woken(unwelcome) => {}
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {

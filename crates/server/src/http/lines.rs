@@ -25,6 +25,11 @@ impl Lines {
         self.chunk.is_empty()
     }
 
+    /// About how many lines are left, up to a limit.
+    pub fn count_hint(&self, limit: usize) -> usize {
+        memchr::memchr_iter(b'\n', &self.chunk).take(limit).count()
+    }
+
     /// Adds the next chunk.
     pub fn feed(&mut self, chunk: Bytes) {
         assert!(self.is_hungry());

@@ -12,6 +12,7 @@ mod directives;
 mod error;
 mod events;
 mod explain;
+mod gathering;
 mod guard;
 mod history;
 mod identity;
@@ -37,6 +38,7 @@ mod tokens;
 mod trace_context;
 mod traffic;
 mod waiting;
+mod wake;
 
 use std::sync::Arc;
 

@@ -29,13 +29,15 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::actors::{Action, ActorRequest};
-use super::answer::{Success, interpret, request_of, withheld, write_line};
+use super::answer::{Success, interpret, request_of, result_of, withheld, write_line};
 use super::body::{JSON_BYTES_MAX, chunk_holding};
 use super::error::ApiError;
+use super::gathering::Gathering;
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
 use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
+use super::wake::when_woken;
 use super::{ApiState, Pass, Shared};
 use crate::absence::Arrival;
 use crate::runtime::inbox::{Errand, LineReply, ReplyTo};
@@ -95,6 +97,7 @@ struct Stream {
     /// The places of those lines that hold more than one, by index.
     heavy: BTreeMap<u64, u32>,
     reply_to: mpsc::UnboundedSender<LineReply>,
+    gathering: Gathering,
     unread: Vec<u8>,
     /// What the large answers among those hold.
     unread_places: Places,
@@ -135,6 +138,7 @@ async fn open(
         places,
         heavy: BTreeMap::new(),
         reply_to,
+        gathering: Gathering::default(),
         unread: Vec::new(),
         unread_places: Places::default(),
     };
@@ -152,13 +156,14 @@ impl Stream {
     ) {
         let (api, pass, visit) =
             (Arc::clone(&self.api), self.pass.clone(), Arc::clone(&self.visit));
-        let mut closing = std::pin::pin!(async {
+        let mut closing = std::pin::pin!(when_woken(async {
             tokio::select! {
                 () = api.closing() => {}
                 () = visit.gone_stale(&api.settings) => {}
                 _ = pass.lapsed() => sleep(LAPSE_NOTICE).await,
             }
-        });
+        }));
+        let (mut gathering, mut is_gathering) = (std::pin::pin!(sleep(Duration::ZERO)), false);
         let is_limited = pass.allowance().is_limited();
         let unread_max = if is_limited { LIMITED_UNREAD_BYTES_MAX } else { UNREAD_BYTES_MAX };
         let (mut reading, mut ready, mut unread_since) = (true, Vec::new(), None);
@@ -177,16 +182,13 @@ impl Stream {
                     let chunk = std::mem::take(&mut self.unread).into();
                     slot.send(Ok(chunk_holding(chunk, std::mem::take(&mut self.unread_places))));
                 }
-                _ = replies.recv_many(&mut ready, STRIDE) => {
-                    self.settle(&ready);
-                    self.unread.reserve(ready.len() * 256);
-                    let now = Instant::now();
-                    for LineReply { index, came, kernel, reply } in ready.drain(..) {
-                        api.metrics.reply(&reply, now - came);
-                        pass.allowance().charge_for_refusal(&reply);
-                        self.answer(index, &interpret(kernel, reply));
+                _ = replies.recv_many(&mut ready, STRIDE), if !is_gathering => {
+                    if let Some(until) = self.answer_all(&mut ready) {
+                        gathering.as_mut().reset(until);
+                        is_gathering = true;
                     }
                 }
+                () = &mut gathering, if is_gathering => is_gathering = false,
                 () = chunks.closed() => break,
                 () = tokio::task::consume_budget(), if has_room && !self.lines.is_hungry() => {
                     self.submit().await;
@@ -211,6 +213,25 @@ impl Stream {
         }
     }
 
+    /// Writes the answers to these replies. Returns until when the next are to gather, if at all.
+    fn answer_all(&mut self, replies: &mut Vec<LineReply>) -> Option<Instant> {
+        self.settle(replies);
+        self.unread.reserve(replies.len() * 256);
+        // Other threads wrote the results. Touched in a row, they are all on their way at once.
+        for reply in &*replies {
+            std::hint::black_box(result_of(&reply.reply).and_then(|it| it.first().copied()));
+        }
+        let (now, are_more_ready) = (Instant::now(), replies.len() == STRIDE);
+        for LineReply { index, came, kernel, reply } in replies.drain(..) {
+            let waited = now - came;
+            self.gathering.note(waited);
+            self.api.metrics.reply(&reply, waited);
+            self.pass.allowance().charge_for_refusal(&reply);
+            self.answer(index, &interpret(kernel, reply));
+        }
+        self.gathering.pause(self.unanswered).filter(|_| !are_more_ready).map(|pause| now + pause)
+    }
+
     /// Takes note that lines have their replies.
     fn settle(&mut self, replies: &[LineReply]) {
         self.unanswered -= replies.len();
@@ -221,7 +242,8 @@ impl Stream {
     /// Starts the next lines.
     async fn submit(&mut self) {
         self.api.guard.ready().await;
-        let (known, mut errands) = (self.api.catalog.known(), Vec::new());
+        let (known, mut errands) =
+            (self.api.catalog.known(), Vec::with_capacity(self.lines.count_hint(STRIDE)));
         let (has_lapsed, mut is_penalised) = (self.pass.check().is_err(), false);
         for _ in 0..STRIDE {
             let mut held = 0;
