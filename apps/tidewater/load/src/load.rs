@@ -28,6 +28,9 @@ use crate::traffic::{Order, Reads, Schedule, Surge, Traffic, pace};
 const PACED_IN_FLIGHT: usize = 300_000;
 /// The rate that one thread is given by default, about a third of what it can send.
 const RATE_A_THREAD: f64 = 40_000.0;
+/// When saturating, there is one thread for so many cores. A request costs it under a fifth of what it costs the nodes,
+/// and further threads would only make more and smaller writes.
+const CORES_A_THREAD: usize = 5;
 
 /// The options of `tidewater load`.
 #[derive(Debug, Clone, clap::Parser)]
@@ -353,8 +356,11 @@ impl Load {
         let highest = self.rate.max(self.surge_rate.unwrap_or(0.0) / stretch);
         let for_rate = (highest / f64::from(self.copies) / RATE_A_THREAD).ceil() as usize;
         let for_opening = (self.contracts / self.copies / 250_000).min(4) as usize;
-        let wanted = if self.saturates() { 4 } else { for_rate.max(for_opening) };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let wanted = match self.saturates() {
+            true => (cores / CORES_A_THREAD).clamp(2, 8),
+            false => for_rate.max(for_opening),
+        };
         self.threads.unwrap_or(wanted.min(cores).max(1))
     }
 }
