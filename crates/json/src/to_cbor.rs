@@ -47,8 +47,7 @@ impl<'de> Deserialize<'de> for Argument {
     fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
         let mut out = Vec::with_capacity(64);
         Value { out: &mut out, depth: 0 }.deserialize(json)?;
-        // With no room to spare, `Bytes` needs no second allocation, which another thread would have to free.
-        Ok(Self(Bytes::copy_from_slice(&out)))
+        Ok(Self(out.into()))
     }
 }
 

@@ -6,7 +6,6 @@
 //! that began after the request came. All who wait share one such read, and reads are spaced out, so a
 //! flood of misspelled types costs the kernels next to nothing.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use crank_node::rejoin::REMEDY;
 use crank_node::{Freshness, NodeId, Operation, Placement, Reply};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Settings;
@@ -45,7 +45,7 @@ pub struct Catalog {
 #[derive(Default)]
 pub struct Listing {
     pub apps: Vec<App>,
-    types: HashMap<String, VatRule>,
+    types: FxHashMap<String, VatRule>,
 }
 
 struct Read {

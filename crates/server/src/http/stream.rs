@@ -41,6 +41,7 @@ use super::wake::when_woken;
 use super::{ApiState, Pass, Shared};
 use crate::absence::Arrival;
 use crate::runtime::inbox::{Errand, LineReply, ReplyTo};
+use crate::runtime::packed::Packed;
 use crank_json::Argument;
 
 const NDJSON: &str = "application/x-ndjson";
@@ -278,7 +279,7 @@ impl Stream {
             match routed {
                 Ok((kernel, request)) => errands.push(Errand {
                     kernel,
-                    operation: request.into_operation(&self.pass),
+                    operation: Packed::new(request.into_operation(&self.pass)),
                     arrival: self.arrival,
                     patience: self.api.settings.request_timeout,
                     reply_to: ReplyTo::Line(self.reply_to.clone(), index, self.came),

@@ -152,6 +152,7 @@ impl Driver {
         let ticket = Ticket(self.next_ticket);
         self.next_ticket += 1;
         self.waiting_bytes += bytes;
+        let operation = operation.unpack();
         let is_read = matches!(operation, Operation::Read(..));
         self.waiting.insert(ticket, Waiting { kernel, reply_to, bytes, is_read });
         let age = arrival.age();

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crank_kernel::KernelId;
-use crank_node::sizes::encoded_bytes;
 use crank_node::{
     Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Stop, Tally, Write,
 };
@@ -16,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, onesho
 
 use crate::absence::Arrival;
 use crate::runtime::mailbox::Mailbox;
+use crate::runtime::packed::Packed;
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
 const ALLOWANCE_BYTES: usize = 32 << 20;
@@ -47,7 +47,7 @@ pub type Allowance = Option<Arc<OwnedSemaphorePermit>>;
 /// A client's operation, and where its reply goes.
 pub struct Errand {
     pub kernel: KernelId,
-    pub operation: Operation,
+    pub operation: Packed,
     pub arrival: Arrival,
     pub patience: Duration,
     pub reply_to: ReplyTo,
@@ -148,7 +148,7 @@ impl Inbox {
         patience: Duration,
     ) -> Reply {
         let (caller, reply) = oneshot::channel();
-        let reply_to = ReplyTo::Caller(caller);
+        let (operation, reply_to) = (Packed::new(operation), ReplyTo::Caller(caller));
         self.submit(vec![Errand { kernel, operation, arrival, patience, reply_to }]).await;
         reply.await.expect("the node answers every operation")
     }
@@ -239,7 +239,7 @@ impl Inbox {
 impl Errand {
     /// Roughly how much memory it holds until it is answered.
     pub fn bytes(&self) -> usize {
-        OVERHEAD_BYTES + encoded_bytes(&self.operation)
+        OVERHEAD_BYTES + self.operation.bytes()
     }
 }
 

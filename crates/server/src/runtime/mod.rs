@@ -6,6 +6,7 @@ pub mod inbox;
 pub mod log_writer;
 pub mod mailbox;
 pub mod pacer;
+pub mod packed;
 pub mod pool;
 pub mod runs;
 mod usage;
