@@ -12,7 +12,6 @@ mod directives;
 mod error;
 mod events;
 mod explain;
-mod gathering;
 mod guard;
 mod history;
 mod identity;

@@ -32,7 +32,6 @@ use super::actors::{Action, ActorRequest};
 use super::answer::{Success, interpret, request_of, result_of, withheld, write_line};
 use super::body::{JSON_BYTES_MAX, chunk_holding};
 use super::error::ApiError;
-use super::gathering::Gathering;
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
 use super::lines::{Lines, TooLong};
@@ -98,7 +97,6 @@ struct Stream {
     /// The places of those lines that hold more than one, by index.
     heavy: BTreeMap<u64, u32>,
     reply_to: mpsc::UnboundedSender<LineReply>,
-    gathering: Gathering,
     unread: Vec<u8>,
     /// What the large answers among those hold.
     unread_places: Places,
@@ -139,7 +137,6 @@ async fn open(
         places,
         heavy: BTreeMap::new(),
         reply_to,
-        gathering: Gathering::default(),
         unread: Vec::new(),
         unread_places: Places::default(),
     };
@@ -164,7 +161,6 @@ impl Stream {
                 _ = pass.lapsed() => sleep(LAPSE_NOTICE).await,
             }
         }));
-        let (mut gathering, mut is_gathering) = (std::pin::pin!(sleep(Duration::ZERO)), false);
         let is_limited = pass.allowance().is_limited();
         let unread_max = if is_limited { LIMITED_UNREAD_BYTES_MAX } else { UNREAD_BYTES_MAX };
         let (mut reading, mut ready, mut unread_since) = (true, Vec::new(), None);
@@ -183,13 +179,7 @@ impl Stream {
                     let chunk = std::mem::take(&mut self.unread).into();
                     slot.send(Ok(chunk_holding(chunk, std::mem::take(&mut self.unread_places))));
                 }
-                _ = replies.recv_many(&mut ready, STRIDE), if !is_gathering => {
-                    if let Some(until) = self.answer_all(&mut ready) {
-                        gathering.as_mut().reset(until);
-                        is_gathering = true;
-                    }
-                }
-                () = &mut gathering, if is_gathering => is_gathering = false,
+                _ = replies.recv_many(&mut ready, STRIDE) => self.answer_all(&mut ready),
                 () = chunks.closed() => break,
                 () = tokio::task::consume_budget(), if has_room && !self.lines.is_hungry() => {
                     self.submit().await;
@@ -214,23 +204,20 @@ impl Stream {
         }
     }
 
-    /// Writes the answers to these replies. Returns until when the next are to gather, if at all.
-    fn answer_all(&mut self, replies: &mut Vec<LineReply>) -> Option<Instant> {
+    /// Writes the answers to these replies.
+    fn answer_all(&mut self, replies: &mut Vec<LineReply>) {
         self.settle(replies);
         self.unread.reserve(replies.len() * 256);
         // Other threads wrote the results. Touched in a row, they are all on their way at once.
         for reply in &*replies {
             std::hint::black_box(result_of(&reply.reply).and_then(|it| it.first().copied()));
         }
-        let (now, are_more_ready) = (Instant::now(), replies.len() == STRIDE);
+        let now = Instant::now();
         for LineReply { index, came, kernel, reply } in replies.drain(..) {
-            let waited = now - came;
-            self.gathering.note(waited);
-            self.api.metrics.reply(&reply, waited);
+            self.api.metrics.reply(&reply, now - came);
             self.pass.allowance().charge_for_refusal(&reply);
             self.answer(index, &interpret(kernel, reply));
         }
-        self.gathering.pause(self.unanswered).filter(|_| !are_more_ready).map(|pause| now + pause)
     }
 
     /// Takes note that lines have their replies.
