@@ -157,9 +157,13 @@ fn each_lie_is_caught() {
         (Lie::ListsAKernelTwice, "a kernel twice"),
         (Lie::LeavesOutTheHome, "leaves out the home"),
     ] {
-        let (_runtime, load) = stage(Some(lie), false);
-        // One at a time, so that no overlap excuses the lie.
-        let report = run(&Load { in_flight: Some(1), ..load });
+        let reports = std::iter::repeat_with(|| {
+            let (_runtime, load) = stage(Some(lie), false);
+            // One at a time, so that no overlap excuses the lie.
+            run(&Load { in_flight: Some(1), ..load })
+        });
+        // If this machine stalls for a whole timeout, the lie may be in an answer that nobody waited for.
+        let report = reports.take(3).find(|report| report.unknown == 0).expect("a run in time");
         let named = report.findings.iter().any(|found| found.contains(finding));
         assert!(!report.ok && named, "{lie:?}: {report}");
     }
