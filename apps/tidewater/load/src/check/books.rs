@@ -72,6 +72,7 @@ impl<'a> Books<'a> {
     pub fn offer(&self, contract: u32, trade: Trade) -> Offer {
         let Terms { buyer, seller, .. } = self.market.terms(contract);
         let Contract { ref book, places: [bought, sold] } = self.contracts[contract as usize];
+        self.warm(contract, [buyer, seller]);
         book.lock().record(trade.qty, None);
 
         let moved = Amounts { cost: trade.qty * trade.price, qty: trade.qty };
@@ -84,6 +85,7 @@ impl<'a> Books<'a> {
     /// Records a trade's end, and checks that it could have ended so.
     pub fn end(&self, offer: Offer, end: End) -> Verdict {
         let Offer { contract, moved, sides: [buyer, seller] } = offer;
+        self.warm(contract, [buyer.firm, seller.firm]);
         self.contracts[contract as usize].book.lock().record(moved.qty, Some(end));
         let cash = *self.lock(buyer.firm).buy(buyer.place, moved, Some(end));
         let shares = *self.lock(seller.firm).sell(seller.place, moved, Some(end));
@@ -182,6 +184,12 @@ impl<'a> Books<'a> {
         let shares =
             book.shares().map(|(symbol, _, account)| (Asset::Shares(symbol), account.net()));
         shares.chain([(Asset::Cash, book.cash().net())]).collect::<Vec<_>>().into_iter()
+    }
+
+    /// Reads three locks in a row. Taking a lock waits for memory, and this way the three waits overlap.
+    fn warm(&self, contract: u32, firms: [u32; 2]) {
+        let contract = self.contracts[contract as usize].book.is_locked();
+        std::hint::black_box((contract, firms.map(|firm| self.firms[firm as usize].is_locked())));
     }
 
     fn lock(&self, firm: u32) -> MutexGuard<'_, FirmBook> {
