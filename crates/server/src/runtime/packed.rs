@@ -1,7 +1,7 @@
 //! An operation on its way from one thread to another.
 //!
 //! A call has four blocks of memory. If the node's thread freed what another had allocated, each block would pass
-//! between their caches twice, which costs more than parsing the call did. Encoded, a usual one needs no block at all.
+//! between their caches twice. Encoded, a usual one needs no block at all.
 
 use crank_node::Operation;
 use smallvec::SmallVec;
