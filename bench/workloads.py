@@ -12,7 +12,7 @@ LOAD_FIGURES = (
     "ok settled_per_s offered_per_s p50_ms p99_ms p999_ms worst_second_p99_ms longest_gap_ms "
     "read_p50_ms read_p99_ms rejected rejected_share refused unknown attempts_refused attempts_unknown opening_s findings"
 ).split()
-KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settlement node_mib".split()
+KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settlement generator_us_per_request node_mib".split()
 SATURATING_S = 15
 
 
@@ -36,6 +36,7 @@ def load_on(cluster, settings):
         "cores_used": round(sum(node_cores), 2),
         "node_cores": [round(used, 2) for used in node_cores],
         "generator_cores": round(cores(generator), 2),
+        "generator_us_per_request": round(1e6 * cores(generator) / max(report["offered_per_s"], 1), 1),
         "node_mib": max(peak_mib),
         "usual_second_p99_ms": span.usual_p99_ms,
         "seconds_over_50_ms": sum(p99_ms > 50 for p99_ms in span.p99s_ms),
