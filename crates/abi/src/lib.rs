@@ -22,6 +22,7 @@
 mod ask;
 mod branch;
 mod entry;
+mod escrow;
 mod failure;
 mod fetch;
 mod manifest;
@@ -29,9 +30,13 @@ mod placement;
 mod version;
 pub mod words;
 
-pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId, Totals};
+pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
 pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_branch_id};
 pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
+pub use escrow::{
+    ChangeKind, EscrowAsk, HoldEnd, HoldId, Progress, Splitting, Standing, Totals, read_amounts,
+    write_amount,
+};
 pub use failure::{Failure, FailureKind};
 pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
 pub use manifest::{Access, ActorType, Manifest, Map, Method, MethodKind, Migration};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{VatRule, Vats};
+use crate::{Splitting, VatRule, Vats};
 
 /// An app: its actor types, their methods, and who may call them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub struct ActorType {
     /// Another type of this app. An id `PREFIX:NAME` then lives in the same slot as that type's actor `PREFIX`.
     #[serde(default)]
     pub beside: Option<String>,
+    /// Whether its actors have an escrow, and so may split.
+    #[serde(default)]
+    pub escrow: Option<Splitting>,
     /// The JSON Schema of the root value, as JSON text.
     pub state_schema: String,
     /// Its methods and views.

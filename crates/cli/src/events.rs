@@ -80,7 +80,7 @@ async fn kernels_of(client: &Client, actor_type: &str, id: &str) -> Result<Vec<u
     let home = client.kernel_of(actor_type, id).await?;
     let Apps { kernels, apps } = client.get("/v1/apps").await?;
     let mut types = apps.iter().filter_map(|app| app.manifest.actor_type(actor_type));
-    let splits = types.any(|it| it.method("escrow_part").is_some());
+    let splits = types.any(|it| it.escrow.is_some());
     Ok(if splits { (0..kernels).collect() } else { vec![home] })
 }
 

@@ -1,8 +1,34 @@
-//! What the kernel does for split actors.
+//! The protocol by which the parts of a split actor share its amounts.
+//!
+//! Each asset is a whole number from 0 to 2^63 - 1. The [`Home`] is the actor itself. While it is split it has a
+//! [`Branch`] on every kernel. A branch that has the rights to a change makes it at once. Any other change goes to the
+//! home, which lends the branch more rights if the asset is plentiful. The home knows which branches have borrowed each
+//! asset. It recalls their rights if it must, and refuses only what the actor as a whole cannot afford.
+//!
+//! This folder imports nothing else of the kernel, and reaches the world only through a [`Store`]. So `model` can run the
+//! same code through every order of events. [`parts`](crate::parts) connects it to cranks, tasks and rows.
 
-pub mod books;
-pub mod branch_timers;
-pub mod branches;
-pub mod holds;
-pub mod sums;
-pub mod totals;
+mod account;
+mod branch;
+mod ending;
+mod home;
+mod lifecycle;
+mod message;
+mod recovery;
+mod status;
+mod store;
+mod sums;
+
+pub(crate) use self::account::Account;
+pub(crate) use self::branch::{AskHome, Branch};
+pub(crate) use self::ending::{destroyed, is_predecessors, objection_to_destroy};
+pub(crate) use self::home::{Decision, Home, Request};
+pub(crate) use self::lifecycle::extra_changes;
+pub(crate) use self::message::{Action, Change, Message, Refusal, Ruling, borrow_all, own_all};
+pub(crate) use self::recovery::in_range;
+pub(crate) use self::status::Status;
+pub(crate) use self::store::{Heard, Held, Store, Ticket};
+pub(crate) use self::sums::{Page, Part, Split, Sums};
+
+#[cfg(test)]
+mod model;

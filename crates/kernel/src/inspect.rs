@@ -12,6 +12,7 @@ use crank_abi::{Manifest, VatId};
 
 use crate::actors::{ActorName, Place};
 use crate::apps::shape::bare;
+use crate::parts::rows::{shown_name, shown_value};
 use crate::{
     ActorId, Alarm, Fault, Finished, Hash, Kernel, KernelId, NAME_BYTES_MAX, RequestId,
     StreamPosition, Version,
@@ -43,9 +44,8 @@ impl Kernel {
             if let Place::Row(row) = &place
                 && let Some(value) = actors.get(&name, &place)?
             {
-                let (map, key) = row.map_and_key();
-                let map = String::from_utf8_lossy(map).into_owned();
-                rows.push((map, Bytes::copy_from_slice(key), bare(value)));
+                let (map, key) = (row.map(), Bytes::copy_from_slice(row.map_and_key().1));
+                rows.push((shown_name(map).into(), key, shown_value(map, value)));
             }
         }
         Ok(ActorState { root: actors.root(&name)?.map(bare), rows })

@@ -115,13 +115,15 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
         None => quote!(None),
     };
     let splits = options.split_above.is_some();
-    let (implement_splits, other_methods, describe_escrow) = match options.split_above {
+    let (implement_splits, escrow) = match options.split_above {
         Some(rate) => (
             quote!(impl ::crankworks::Splits for #actor { const SPLIT_ABOVE: u64 = #rate; }),
-            quote!(__sdk::escrow::start::<Self>(__method, __bytes)),
-            quote!(__sdk::escrow::describe(&mut __described);),
+            quote!(Some(__sdk::abi::Splitting {
+                split_above: #rate,
+                has_constructor: <Self as ::crankworks::Actor>::initial().is_none(),
+            })),
         ),
-        None => (quote!(), quote!(__sdk::unknown_method(#name, __method)), quote!()),
+        None => (quote!(), quote!(None)),
     };
     let names = methods.iter().map(Method::name);
     let handlers = methods.iter().map(handler);
@@ -155,25 +157,23 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
                 fn start(__method: &str, __bytes: &[u8]) {
                     match __method {
                         #(#names => __sdk::handle(__bytes, |__bytes| { #handlers }),)*
-                        _ => #other_methods,
+                        _ => __sdk::unknown_method(#name, __method),
                     }
                 }
 
                 fn describe() -> __sdk::abi::ActorType {
-                    #[allow(unused_mut)]
-                    let mut __described = __sdk::abi::ActorType {
+                    __sdk::abi::ActorType {
                         name: #name.into(),
                         docs: #docs.into(),
                         vats: __sdk::abi::Vats::#vats,
                         beside: #beside,
+                        escrow: #escrow,
                         state_schema: __sdk::schema::<Self>(),
                         methods: ::std::vec![#(#descriptions),*],
                         maps: <Self as __sdk::State>::maps(),
                         migrations: ::std::vec![#(__sdk::describe_migration::<#migrations>()),*],
                         retired: ::std::vec![#(#retired.into()),*],
-                    };
-                    #describe_escrow
-                    __described
+                    }
                 }
             }
 

@@ -109,16 +109,6 @@ fn equal_long(left: &[u8], right: &[u8]) -> bool {
         && left.as_chunks().0.iter().zip(right.as_chunks().0).all(same)
 }
 
-/// Compares two names that have the same length, of 4 to 16 bytes.
-#[inline(always)]
-pub fn equal_name(left: &[u8], right: &[u8]) -> bool {
-    debug_assert!(left.len() == right.len() && (4..=16).contains(&right.len()));
-    let long = |name: &[u8]| Some((word(name.first_chunk()?), word(name.last_chunk()?)));
-    let half = |half: Option<&[u8; 4]>| half.copied().map(u32::from_le_bytes);
-    let short = |name: &[u8]| (half(name.first_chunk()), half(name.last_chunk()));
-    if right.len() < 8 { short(left) == short(right) } else { long(left) == long(right) }
-}
-
 /// The union of `look` over words that hold every byte at least once, and otherwise only ones.
 #[inline(always)]
 fn fold(bytes: &[u8], look: impl Fn(u64) -> u64) -> u64 {
@@ -160,7 +150,6 @@ mod tests {
                 odd[at] = byte;
                 assert_eq!((is_ascii(&odd), has_zero(&odd)), (byte < 0x80, byte == 0));
                 assert!(!equal(&odd, &plain));
-                assert!(!(4..=16).contains(&length) || !equal_name(&odd, &plain));
             }
         }
     }

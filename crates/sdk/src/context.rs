@@ -88,7 +88,7 @@ impl<A: Actor> Context<A> {
         isolation::note_read();
         root::is_stored()
             || A::initial().is_some()
-            || root::is_branch::<A>() && !crate::escrow::has_heard_of_destroy(A::NAME)
+            || root::is_branch::<A>() && !escrow::standing().is_destroyed
     }
 
     /// Removes the actor's state, maps and timers. Its name can be used again. A `self` that is at hand goes
@@ -96,7 +96,7 @@ impl<A: Actor> Context<A> {
     ///
     /// An actor with an escrow must be whole, and have no open hold.
     pub fn destroy(self) {
-        if A::SPLITS { escrow::destroy(A::NAME) } else { root::destroy() }
+        root::destroy();
     }
 
     /// The amounts that this actor owns, which its branches share while it is split.

@@ -44,8 +44,9 @@ pub enum Tag {
     Together = 18,
     AttachUndo = 20,
     Locate = 23,
-    Step = 32,
-    Waive = 33,
+    Escrow = 24,
+    Step = 27,
+    Waive = 28,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.

@@ -9,8 +9,8 @@ const { ModifierFlags, SymbolFlags } = ts;
 
 /** How many changes a second split an actor, unless its type says otherwise. */
 const SPLIT_ABOVE = 1000;
-/** The methods and maps that a type gains with an escrow. */
-const ESCROW_NAMES = ["escrow", "escrow_part", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds", "escrow_empty", "escrow_names", "escrow_heard"];
+/** The maps that a type gains with an escrow. */
+const ESCROW_NAMES = ["escrow", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds", "escrow_empty", "escrow_names", "escrow_heard"];
 const CHOOSE = `other deliveries run on this actor while this method waits, so it must have one of two marks, from "crankworks":
     @isolated     if another delivery writes the actor after this method has read it, the method fails
                   with a conflict at its next write, call, send, fetch, hold or apply. Choose this if in doubt.
@@ -54,7 +54,7 @@ function placeBeside(actors, complaints) {
   }
 }
 
-/** `crank_abi::Manifest`, as serde reads it, less the escrow's entries. `build.rs` adds those to each type that `splits`. */
+/** `crank_abi::Manifest`, as serde reads it. */
 export function manifestOf(name, version, actors) {
   return { name, version, types: actors.filter((actor) => !actor.description.isForeign).map((actor) => actor.manifest) };
 }
@@ -132,7 +132,7 @@ function describeClass(checker, node, complaints) {
         `or write a constructor: \`@method static open(..): ${node.name.text}\``,
     );
   }
-  const taken = splitAbove === undefined ? undefined : [...methods, ...tables].find((it) => ESCROW_NAMES.includes(it.name));
+  const taken = splitAbove === undefined ? undefined : tables.find((it) => ESCROW_NAMES.includes(it.name));
   if (taken) throw new Mistake(`the escrow of a type that splits uses the name \`${taken.name}\`: choose another`);
 
   const state = schemaOfFields(checker, fields);
@@ -160,7 +160,7 @@ function describeClass(checker, node, complaints) {
       name,
       docs: docsOf(checker, symbol),
       vats: options.vats === undefined ? "OneEach" : { Pool: options.vats },
-      splits: splitAbove !== undefined,
+      escrow: splitAbove === undefined ? null : { split_above: splitAbove, has_constructor: methods.some((it) => it.use === "creates") },
       state_schema: text(state),
       methods: methods.map((method) => method.manifest),
       maps: tables.map(({ name, key, value }) => ({ name, key_schema: text(key), value_schema: text(value) })),

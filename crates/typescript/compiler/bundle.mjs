@@ -19,7 +19,7 @@ export async function bundle(actors, rewritten) {
     `import "${sdk}/prelude.ts";`,
     `import { boot } from "${sdk}/boot.ts";`,
     `import { register } from "${sdk}/registry.ts";`,
-    ...(splitting.length > 0 ? [`import { addEscrow } from "${sdk}/../escrow/index.ts";`] : []),
+    ...(splitting.length > 0 ? [`import { addEscrow } from "${sdk}/escrow.ts";`] : []),
     ...actors.map((actor, index) => `import { ${actor.exportedAs} as actor${index} } from ${quote(file(actor))};`),
     ...actors.map((actor, index) => `register(actor${index}, JSON.parse(${quote(quote(actor.description))}));`),
     ...splitting.map((type) => `addEscrow(${quote(type.name)});`),

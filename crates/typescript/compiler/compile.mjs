@@ -21,7 +21,7 @@ if (!/^[a-z][a-z0-9_-]*$/.test(name ?? "")) {
 const settings = JSON.parse(readFileSync(join(SDK, "tsconfig.json"), "utf8"));
 const { options } = ts.convertCompilerOptionsFromJson(settings.compilerOptions, SDK);
 const sources = existsSync("src") ? ts.sys.readDirectory(resolve("src"), [".ts"], ["**/*.test.ts"]).sort() : [];
-const entries = ["runtime/prelude.ts", "runtime/boot.ts", "escrow/index.ts"].map((it) => join(SDK, it));
+const entries = ["runtime/prelude.ts", "runtime/boot.ts", "runtime/escrow.ts"].map((it) => join(SDK, it));
 const program = ts.createProgram([...sources, ...entries], { ...options, pathsBasePath: SDK });
 
 const complaints = new Complaints();

@@ -1,4 +1,4 @@
-// What an app sees of the escrow library. The code in `escrow/` is bundled only if one of its types splits.
+// What an app sees of its escrow. The code in `runtime/escrow.ts` is bundled only if one of its types splits.
 
 import { Failure } from "./failure.ts";
 import type { u64 } from "./integers.ts";

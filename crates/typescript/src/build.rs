@@ -58,7 +58,7 @@ pub fn build(project: &Path) -> Result<PathBuf, Error> {
 
     let read = |path: PathBuf| fs::read(&path).at(&path);
     node(&compiler.join("compile.mjs"), project, &scratch)?;
-    let manifest = complete_manifest(&read(scratch.join("manifest.json"))?)
+    let manifest = serde_json::from_slice::<Manifest>(&read(scratch.join("manifest.json"))?)
         .map_err(|error| Error::Unexpected(format!("the manifest: {error}")))?;
     let encoded = postcard::to_allocvec(&(&manifest, VERSION_MARK)).expect("a manifest encodes");
     let ask = postcard::to_allocvec(&Ask::Return(&encoded)).expect("an ask encodes");
@@ -83,18 +83,6 @@ pub fn tests(project: &Path, filter: Option<&str>) -> Result<Command, Error> {
     node.arg("--enable-source-maps").arg(scratch.join("tests.mjs"));
     node.args(filter).current_dir(project);
     Ok(node)
-}
-
-/// Reads the compiler's manifest. The escrow's entries come from the Rust SDK, so they are the same in both languages.
-fn complete_manifest(text: &[u8]) -> serde_json::Result<Manifest> {
-    let written: serde_json::Value = serde_json::from_slice(text)?;
-    let mut manifest: Manifest = serde_json::from_slice(text)?;
-    for (place, actor_type) in manifest.types.iter_mut().enumerate() {
-        if written["types"][place]["splits"] == true {
-            crankworks::__private::escrow::describe(actor_type);
-        }
-    }
-    Ok(manifest)
 }
 
 /// Runs one of the compiler's programs, which reads and writes files in `scratch`.

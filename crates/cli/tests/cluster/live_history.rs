@@ -38,7 +38,7 @@ fn a_node_of_a_secure_cluster_traces_and_lists_what_other_nodes_hold() {
     assert!(count("settle") == 2 && count("exchange") >= 2, "{trace}");
     let answered = steps.filter(|it| !it["outcome"].is_null()).map(|it| &it["handler"]["method"]);
     let mut methods: Vec<_> =
-        answered.filter_map(Value::as_str).filter(|it| *it != "escrow").collect();
+        answered.filter_map(Value::as_str).filter(|it| *it != "#escrow").collect();
     methods.sort_unstable();
     assert_eq!(methods, ["decide", "exchange", "settle"], "{trace}");
 

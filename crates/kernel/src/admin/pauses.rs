@@ -7,9 +7,9 @@
 
 use crank_abi::{Address, VatId, branch_id, home_id};
 
-use crate::actors::{ActorName, RowName};
-use crate::apps::shape::unmark;
-use crate::escrow::branches::{ESCROW_VIEW, STATUS, Status};
+use crate::actors::ActorName;
+use crate::escrow::Status;
+use crate::parts::rows::{Rows, status_row};
 use crate::state::State;
 use crate::streams::parcel::Frame;
 use crate::{ActorId, Fault, KernelId, Pause, Vat};
@@ -18,7 +18,7 @@ impl State {
     /// Pauses one of this kernel's vats, and the branches of its actors.
     pub fn pause(&mut self, mut pause: Pause) -> Result<(), Fault> {
         for (actor, status) in self.homes_in(&pause.vat)? {
-            for kernel in (0..status.branches).map(KernelId) {
+            for kernel in (0..status.branches()).map(KernelId) {
                 let vat = self.branch_vat(&actor, kernel);
                 let pause = Pause { vat, branches: 0, is_inherited: true, ..pause.clone() };
                 match kernel == self.id {
@@ -26,7 +26,7 @@ impl State {
                     false => self.mail.streams.send(kernel, Frame::Pause(Box::new(pause))),
                 }
             }
-            pause.branches = pause.branches.max(status.branches);
+            pause.branches = pause.branches.max(status.branches());
         }
         self.mail.pause(pause);
         Ok(())
@@ -49,14 +49,13 @@ impl State {
 
     /// Tells all branches again whether their homes are paused, since a pause or a resume may have been lost at either end.
     pub fn repeat_pauses(&mut self) -> Result<(), Fault> {
-        let mut parts = self.actors.with_row(RowName::new(STATUS.0, STATUS.1));
+        let mut parts = self.actors.with_row(status_row());
         parts.sort();
         for name in parts {
             if let Some(home) = name.address()
                 && let Some(vat) = self.apps.vat_of(home).filter(|it| self.is_home_in(home, *it))
                 && !self.mail.is_paused(vat)
-                && let Some(row) = self.actors.row(&name, STATUS.0, STATUS.1)?
-                && Status::read(unmark(row).1, self.mail.slots.kernels).has_split()
+                && Rows::new(&self.actors, &name).status()?.is_some_and(|it| it.has_split())
             {
                 for kernel in (0..self.mail.slots.kernels).map(KernelId) {
                     let vat = self.branch_vat(&ActorId::new(home.actor_type, home.id), kernel).id;
@@ -81,9 +80,8 @@ impl State {
         let mut homes = Vec::new();
         for name in self.candidates_in(vat) {
             if let Some(actor) = name.address().filter(|it| self.is_home_in(*it, vat.id))
-                && let Some(row) = self.actors.row(&name, STATUS.0, STATUS.1)?
+                && let Some(status) = Rows::new(&self.actors, &name).status()?
             {
-                let status = Status::read(unmark(row).1, self.mail.slots.kernels);
                 homes.push((ActorId::new(actor.actor_type, actor.id), status));
             }
         }
@@ -97,14 +95,14 @@ impl State {
             && let Some(rule) = self.apps.vat_rule(actor_type)
         {
             let actor = Address { actor_type, id };
-            if self.apps.resolve(None, actor, ESCROW_VIEW).is_err() {
+            if !self.has_escrow(actor) {
                 return Vec::new();
             }
             if rule.vat_of(id) == *vat && rule.vat_name(actor) == *name && !id.ends_with(":*") {
                 return vec![ActorName::new(*vat, actor)];
             }
         }
-        self.actors.with_row(RowName::new(STATUS.0, STATUS.1))
+        self.actors.with_row(status_row())
     }
 
     fn is_home_in(&self, actor: Address<'_>, vat: VatId) -> bool {

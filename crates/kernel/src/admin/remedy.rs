@@ -13,6 +13,7 @@ use crate::admin::logbook::Decision;
 use crate::admin::obey::{Objection, require};
 use crate::collections::encoding::encode;
 use crate::crank::work::Work;
+use crate::parts::ESCROW;
 use crate::queue::message::{
     Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Verdict, Waiter,
 };
@@ -91,7 +92,7 @@ impl State {
         let commands = incident.repairs.chunk_by(|one, other| one.command == other.command).count();
         let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
         require(commands < REPAIRS_MAX, Code::Conflict, advice)?;
-        let is_escrows = matches!(remedy, Remedy::Call(it) if self.is_escrows_own(it));
+        let is_escrows = matches!(remedy, Remedy::Call(it) if it.method == ESCROW);
         let advice =
             "only the escrow may send that; to end a stalled task's holds, close its incident";
         require(!is_escrows, Code::Forbidden, advice)?;
@@ -104,6 +105,9 @@ impl State {
             let caller = Caller::Actor(sender.address());
             let checked = (kind == Kind::Stalled || !incident.is_timer).then_some(caller);
             let (module, to) = (incident.module_for(kind, call), call.actor.address());
+            if let Some(vat) = self.apps.vat_of(to).filter(|_| call.method == ESCROW) {
+                return Ok(vat);
+            }
             let target = self.apps.resolve_for(module, checked, to, &call.method);
             target.map(|target| target.vat).map_err(Problem::unresolved)
         });

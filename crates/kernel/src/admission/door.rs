@@ -14,8 +14,8 @@ use crate::admission::usage::{Account, Origin};
 use crate::apps::Target;
 use crate::apps::shape::Lens;
 use crate::crank::work::Work;
-use crate::escrow::branches::{BranchResults, Branches, refuse_branch};
 use crate::outside::lineage::Lineage;
+use crate::parts::branches::{BranchResults, Branches, refuse_branch};
 use crate::queue::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::state::State;
 use crate::{

@@ -22,8 +22,8 @@ use crate::crank::Crank;
 use crate::crank::alarms::timer_usage;
 use crate::crank::commit::Run;
 use crate::crank::effects::Effects;
-use crate::crank::task::{Due, Task, open_start};
-use crate::queue::message::{Body, Manner, Start};
+use crate::crank::task::{Due, Task};
+use crate::queue::message::Body;
 use crate::{Alarm, Fault, Time};
 
 /// Why there is no room for what a run would leave behind.
@@ -97,14 +97,7 @@ impl Crank<'_> {
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();
         let of_memory = self.shortage_of_memory(task);
         let of_tasks = || grows.then(|| self.shortage_for_tasks(task.origin, new, own)).flatten();
-        of_memory.or(of_letters).or_else(of_tasks).filter(|_| !self.is_escrows(task))
-    }
-
-    /// The escrow's one-way messages and timers must not fail, and add next to nothing.
-    fn is_escrows(&self, task: &Task) -> bool {
-        let is_between_parts =
-            |start| self.state.is_between_parts(Start { manner: Manner::OneWay, ..start });
-        task.handle.is_none() && open_start(&task.start).is_ok_and(is_between_parts)
+        of_memory.or(of_letters).or_else(of_tasks)
     }
 
     /// Undos and repairs are let through, or an operator could not retry the very letters that fill the room. But their
@@ -126,7 +119,7 @@ impl Crank<'_> {
         let caller = task.handle.filter(|_| answer.len() > FAILURE_BYTES_MAX).map(|it| it.vat);
         let receivers = messages.iter().map(|it| it.lane.to).chain(*forwarded_to).chain(caller);
         let is_stopped = self.state.is_stopped_for_backlog(task.origin.account, receivers);
-        (is_stopped && !task.is_awaited_undo() && !self.is_escrows(task)).then(|| {
+        (is_stopped && !task.is_awaited_undo()).then(|| {
             let message = "far too many messages of requests like this one wait to be delivered";
             Failure::new(FailureKind::Violation, message)
         })

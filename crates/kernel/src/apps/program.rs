@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use crank_abi::{Access, ActorType, Manifest, Method, VERSION, split_version};
+use crank_abi::{Access, ActorType, Manifest, Method, Splitting, VERSION, split_version};
 use crank_sandbox::{LoadError, Module, Sandbox};
 
 use crate::api::rules::MANIFEST_LIST_MAX;
 use crate::apps::shape::Shape;
 use crate::collections::encoding::decode;
 use crate::crank::reader::describe;
-use crate::escrow::branches::ESCROW_VIEW;
+use crate::parts::rows;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
 
 pub(crate) struct Program {
@@ -34,6 +34,7 @@ impl Program {
         let manifest = description
             .map_err(|failure| format!("the module failed to give its manifest: {failure}"))
             .and_then(|description| read_manifest(&description))
+            .map(add_escrow_maps)
             .and_then(check_names);
         Ok(manifest.map(|manifest| {
             let has_migrations = manifest.types.iter().any(|it| !it.migrations.is_empty());
@@ -48,9 +49,15 @@ impl Program {
         self.has_migrations
     }
 
-    /// Whether its code for a type has the escrow library. No other code knows of branches and holds.
+    /// Whether its code for a type has an escrow. No other code knows of branches and holds.
     pub fn has_escrow(&self, actor_type: &str) -> bool {
-        self.manifest.actor_type(actor_type).is_some_and(|it| it.method(ESCROW_VIEW).is_some())
+        self.splitting(actor_type).is_some()
+    }
+
+    /// What it says of that escrow.
+    #[inline]
+    pub fn splitting(&self, actor_type: &str) -> Option<Splitting> {
+        self.manifest.actor_type(actor_type)?.escrow
     }
 
     /// Whether its code for a type uses this map.
@@ -112,6 +119,13 @@ fn read_manifest(description: &[u8]) -> Result<Manifest, String> {
              version {VERSION}; rebuild it with this build's SDK"
         )),
     }
+}
+
+/// The kernel keeps those maps. They are listed so that tools can show them, and so that no upgrade drops them unawares.
+fn add_escrow_maps(mut manifest: Manifest) -> Manifest {
+    let splitting = manifest.types.iter_mut().filter(|it| it.escrow.is_some());
+    splitting.for_each(|actor_type| actor_type.maps.extend(rows::described()));
+    manifest
 }
 
 fn check_names(manifest: Manifest) -> Result<Manifest, String> {

@@ -109,6 +109,11 @@ impl Apps {
         own.or_else(pooled).map_or_else(|| Vat::nameless(id), |name| Vat { id, name })
     }
 
+    /// The latest module in which a type has an escrow.
+    pub fn with_escrow(&self, actor_type: &str) -> Option<&Arc<Program>> {
+        self.kept.iter().map(|kept| &kept.program).find(|program| program.has_escrow(actor_type))
+    }
+
     /// The module that new deliveries to a type start on.
     pub fn active_for(&self, actor_type: &str) -> Option<&Program> {
         self.types.get(actor_type)?.active.as_deref()

@@ -9,7 +9,6 @@
 //! A migration may fail on some value. To fail the delivery for that could strand a settlement between its
 //! two commits. So the delivery is *held back*: it stays at the head of its lane, and its vat is paused until
 //! the next release, which may mend the migration or roll it back. A client's request is simply refused.
-//! A message between the parts of a split actor is held back too, whatever it fails for.
 
 use crank_abi::{Address, Caller, Failure, FailureKind};
 

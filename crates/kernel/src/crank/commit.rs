@@ -32,6 +32,18 @@ pub(crate) struct Run<'a> {
     pub prospect: Prospect,
 }
 
+impl<'a> Run<'a> {
+    /// What the kernel has done itself, in a handler's place.
+    pub fn without_guest(
+        actor: Address<'a>,
+        name: &'a ActorName,
+        program: &'a Program,
+        end: Result<(), Failure>,
+    ) -> Self {
+        Self { actor, name, program, end: end.map(|()| None), prospect: Prospect::None }
+    }
+}
+
 impl Crank<'_> {
     /// Runs a task's next step. [`Self::conclude`] or [`Self::roll_back`] must follow.
     pub fn run<'a>(
@@ -171,8 +183,9 @@ impl Crank<'_> {
     }
 
     /// Lists a task that has answered and ended, if it has left a hold open. One that is undone was listed as it said so.
-    fn list_if_holding(&mut self, task: &Task) -> Result<(), Fault> {
-        if !self.work.effects.is_undone && !self.state.holds_of(task)?.is_empty() {
+    fn list_if_holding(&mut self, task: &mut Task) -> Result<(), Fault> {
+        if !self.work.effects.is_undone && task.claims.has_holds() {
+            self.state.leave_holds(task)?;
             let failure = Failure::new(FailureKind::Stalled, "the handler ended with a hold open");
             let incident = self.incident(Some(task), failure)?;
             self.state.incidents.add_stalled(incident);
@@ -213,7 +226,7 @@ impl Crank<'_> {
     /// Adds this crank's calls and undos to its task.
     fn account(&mut self, task: &mut Task) {
         let effects = &mut self.work.effects;
-        task.has_named |= effects.has_named;
+        task.claims.commit(&mut effects.claims);
         task.undos.commit(&mut effects.undos);
         task.offspring.add(effects.offspring);
         task.next_call += effects.calls.len() as u32;
@@ -257,7 +270,7 @@ impl Crank<'_> {
         // What has not ended yet may still have effects, and their undos would come too late.
         if !task.undos.is_marked() || !task.undos.has_effects() {
             let has_open_call = task.calls.iter().any(|call| call.wait.is_for_call());
-            if runs_on || has_open_call || !self.state.holds_of(task)?.is_empty() {
+            if runs_on || has_open_call || task.claims.has_holds() {
                 task.undos.mark();
             }
         }
@@ -314,6 +327,7 @@ impl Writer<'_, '_> {
         let (fuel, end) = run_guest(&program.module, &entry, memory, &mut self)?;
         self.crank.work.entry = entry;
         self.crank.fuel += fuel;
+        self.count_escrow_fuel(fuel)?;
         if end.is_ok()
             && self.crank.state.apps.has_migrations()
             && let Err(halt) = self.check_old_writes()

@@ -5,9 +5,10 @@ use std::ops::Range;
 use crank_abi::VatId;
 
 use crate::crank::isolation::Access;
-use crate::crank::task::{Due, OpenCall, Purpose};
+use crate::crank::task::{Due, OpenCall};
 use crate::crank::undo::CrankUndos;
 use crate::outside::lineage::Offspring;
+use crate::parts::claims::CrankClaims;
 use crate::queue::message::{Message, Waiter};
 use crate::{Event, Fetch};
 
@@ -23,10 +24,8 @@ pub(crate) struct Effects {
     pub calls: Vec<OpenCall>,
     /// The ids of the calls that were last said to be awaited together.
     pub party: Range<u32>,
-    /// What the next call or sleep is for.
-    pub next_purpose: Purpose,
     pub undos: CrankUndos,
-    pub has_named: bool,
+    pub claims: CrankClaims,
     /// Whether it has sent a one-way message that could become a dead letter.
     pub has_fallible_send: bool,
     /// Whether the answer is `Undone`.
@@ -59,7 +58,7 @@ impl Effects {
         self.answer.clear();
         self.located.clear();
         (self.forwarded_to, self.is_undone, self.has_fallible_send) = (None, false, false);
-        (self.next_purpose, self.has_named) = Default::default();
+        self.claims = CrankClaims::default();
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
     }
 }

@@ -11,7 +11,7 @@
 //! A task could also act on what it has read by calling its own actor. So the task that answers such a call begins with
 //! its caller's watch, whatever its own mark, as it would if it were called as a plain function.
 
-use crank_abi::{Address, Ask, Envelope, Failure, FailureKind};
+use crank_abi::{Address, Ask, EscrowAsk, Failure, FailureKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
@@ -22,20 +22,7 @@ use crate::crank::reader::Halt;
 use crate::crank::task::{Phase, Task, open_start};
 use crate::crank::tasks::Tasks;
 use crate::crank::writer::Writer;
-use crate::escrow::branches::ESCROW;
 use crate::queue::message::{Handle, Waiter};
-
-/// The maps in which the escrow library keeps its books.
-pub(crate) const ESCROW_MAPS: [&str; 8] = [
-    "escrow",
-    "escrow_empty",
-    "escrow_heard",
-    "escrow_holds",
-    "escrow_moved",
-    "escrow_names",
-    "escrow_pages",
-    "escrow_status",
-];
 
 /// Whether what a task has read of its actor still stands.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,7 +139,7 @@ pub(crate) fn inherit(tasks: &Tasks, task: &Task, actor: Address<'_>) -> Result<
 #[inline]
 pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Halt> {
     if writer.task.isolation == Isolation::Overtaken {
-        if writes_state(writer, ask) || is_other_effect(writer, ask) {
+        if writes_state(writer, ask) || is_other_effect(ask) {
             return Err(conflict(writer));
         }
     } else if matches!(ask, Ask::Watch) {
@@ -170,37 +157,25 @@ fn writes_state(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
     match ask {
         // An SDK also stores fields that have not changed: a new actor's, and those in an older encoding.
         Ask::SetRoot(_) => !writer.crank.work.effects.undos.is_bookkeeping(),
-        Ask::Put { map, .. } => !(ESCROW_MAPS.contains(map) && has_escrow(writer)),
-        Ask::Destroy => true,
+        Ask::Put { .. } | Ask::Destroy => true,
         _ => false,
     }
 }
 
-/// The escrow library asks for a check before it begins a change. What it then sends, and what ends a hold, always passes.
-fn is_other_effect(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
-    match *ask {
-        Ask::Send(Envelope { method, .. })
-        | Ask::Call { message: Envelope { method, .. }, .. }
-        | Ask::SetTimer { method, .. } => !(method == ESCROW && is_for_own_escrow(writer, ask)),
-        Ask::Forward(_)
-        | Ask::Fetch(_)
-        | Ask::CancelTimer(_)
-        | Ask::Emit { .. }
-        | Ask::CheckConflict => true,
-        _ => false,
-    }
-}
-
-fn is_for_own_escrow(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
-    let to = match ask {
-        Ask::Send(message) | Ask::Call { message, .. } => message.to,
-        _ => writer.actor,
-    };
-    to.actor_type == writer.actor.actor_type && has_escrow(writer)
-}
-
-fn has_escrow(writer: &Writer<'_, '_>) -> bool {
-    writer.program.has_escrow(writer.actor.actor_type)
+/// A change to the escrow meets a conflict only as it begins, and the end of a hold never does.
+fn is_other_effect(ask: &Ask<'_>) -> bool {
+    matches!(
+        ask,
+        Ask::Send(_)
+            | Ask::Call { .. }
+            | Ask::SetTimer { .. }
+            | Ask::Forward(_)
+            | Ask::Fetch(_)
+            | Ask::CancelTimer(_)
+            | Ask::Emit { .. }
+            | Ask::Escrow(EscrowAsk::Change(..) | EscrowAsk::Deposit(_))
+            | Ask::CheckConflict
+    )
 }
 
 #[cold]

@@ -1,6 +1,6 @@
 //! The asks that change nothing, and the runs that may make no others: views and manifests.
 
-use crank_abi::{Ask, Cause, Entry, Failure, FailureKind, LogLevel, Rows, Scene};
+use crank_abi::{Ask, Cause, Entry, EscrowAsk, Failure, FailureKind, LogLevel, Rows, Scene};
 use crank_sandbox::{End, Host, Module, Paused, Stop};
 
 use crate::actors::Span;
@@ -9,8 +9,9 @@ use crate::api::rules::{
 };
 use crate::apps::shape::Lens;
 use crate::collections::encoding::{append, decode, encode};
-use crate::escrow::branches::Branches;
-use crate::escrow::totals::Adder;
+use crate::parts::branches::{Branches, standing};
+use crate::parts::rows;
+use crate::parts::totals::Adder;
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
 /// Why the host ends a run.
@@ -52,8 +53,15 @@ pub(crate) fn check_size(what: &str, bytes: impl AsRef<[u8]>, limit: usize) -> R
     }
 }
 
+fn check_map(map: &str) -> Result<(), Halt> {
+    if rows::is_escrows(map) {
+        return Err(Halt::violation("a map's name cannot begin with `/`"));
+    }
+    check_size("a map's name", map, NAME_BYTES_MAX)
+}
+
 pub(crate) fn check_row(map: &str, key: &[u8]) -> Result<(), Halt> {
-    check_size("a map's name", map, NAME_BYTES_MAX)?;
+    check_map(map)?;
     check_size("a row's key", key, ROW_KEY_BYTES_MAX)
 }
 
@@ -149,7 +157,7 @@ impl Reader<'_> {
                 // A byte longer than any key, since that is how a scan goes on after one.
                 check_size("a range's bound", from, ROW_KEY_BYTES_MAX + 1)?;
                 check_size("a range's bound", until.unwrap_or_default(), ROW_KEY_BYTES_MAX + 1)?;
-                check_size("a map's name", map, NAME_BYTES_MAX)?;
+                check_map(map)?;
                 let span = Span { map, from, until, reverse, limit };
                 let Rows { rows, more } = lens.state.actors.range(lens.name, &span)?;
                 // A page ends at the same size, whether its rows had to be converted or not.
@@ -166,14 +174,18 @@ impl Reader<'_> {
                 append(answer, &Rows { rows: rows.collect(), more });
                 Ok(ASK_FUEL * values.len() as u64)
             }
-            (Ask::Total(asset), Some(Lens { state, actor, .. })) => {
+            (Ask::Escrow(EscrowAsk::Total(asset)), Some(Lens { state, actor, .. })) => {
                 let adder =
                     Adder { state, actor: *actor, branches: self.branches()?, overhead: converted };
                 let (amount, fuel) = adder.total(asset)?;
                 append(answer, &amount);
                 Ok(fuel)
             }
-            (Ask::Totals(first), Some(Lens { state, actor, .. })) => {
+            (Ask::Escrow(EscrowAsk::Standing), Some(Lens { state, actor, name, .. })) => {
+                append(answer, &standing(rows::Rows::new(&state.actors, name), actor.id)?);
+                Ok(0)
+            }
+            (Ask::Escrow(EscrowAsk::Totals(first)), Some(Lens { state, actor, .. })) => {
                 let adder =
                     Adder { state, actor: *actor, branches: self.branches()?, overhead: converted };
                 let (page, fuel) = adder.totals(first as usize)?;

@@ -46,6 +46,9 @@ impl Crank<'_> {
         (ended @ CallName { id: call, .. }, woken): (CallName, Option<OpenCall>),
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
+        if let Phase::Deciding { .. } = task.phase {
+            return self.resume_part(task, reply.map(drop));
+        }
         // A run that may be taken back and tried again needs an image to begin from.
         if (woken.is_some() || self.state.apps.may_hold_back())
             && let Some(instance) = self.work.live.take(task.id)

@@ -15,6 +15,7 @@ use crate::crank::effects::Effects;
 use crate::crank::isolation::Isolation;
 use crate::crank::undo::{Status, Undos};
 use crate::outside::lineage::{Lineage, Offspring};
+use crate::parts::claims::Claims;
 use crate::queue::message::{Body, CallName, Handle, Message, Stamp, Start, Waiter};
 use crate::recovery::doubt::Past;
 use crate::{Fault, Hash, Time};
@@ -42,8 +43,8 @@ pub(crate) struct Task {
     /// with its call's id.
     pub early: Vec<Stored>,
     pub undos: Undos,
-    /// Whether it has asked for a name, and so may have [holds](crate::escrow::holds).
-    pub has_named: bool,
+    /// Its holds, and its changes to the escrow that wait.
+    pub claims: Claims,
     /// Says only what to fetch ahead, so a restored task does without.
     #[serde(skip)]
     pub actor: Tag,
@@ -62,6 +63,9 @@ pub(crate) enum Phase {
         /// The start names it too, but would have to be checked and decoded for every reply.
         actor: ActorName,
     },
+    /// It is a message between the parts of an actor, which [has no guest](crate::parts) and waits for a call or sleep. It was
+    /// first tried at this time, when that was the part's last `destroy`.
+    Deciding { since: Time, ended: u64 },
     /// It has failed, and waits for its open calls: their replies may bring undos.
     Draining(Failure),
     /// It waits for its undo calls. Those that have failed cleanly are listed by their place in `undos`.
@@ -97,12 +101,18 @@ pub(crate) enum Purpose {
     Plain,
     /// A request to the outside that has an undo.
     UndoableFetch,
-    /// The escrow library waits for the actor's other parts, before it can make a change.
+    /// It waits for the actor's other parts, before it can make a change to the escrow.
     EscrowChange,
     /// It asks the home for a hold.
     EscrowHold,
     /// Its reply was held back and will be delivered again. The task has already taken that reply's undos.
     HeldBack,
+}
+
+impl Purpose {
+    pub fn is_escrows(self) -> bool {
+        matches!(self, Self::EscrowChange | Self::EscrowHold)
+    }
 }
 
 impl Wait {
@@ -149,23 +159,23 @@ impl Task {
             early: Vec::new(),
             actor: Tag::default(),
             undos,
-            has_named: false,
+            claims: Claims::default(),
         }
     }
 
     /// Whether it has a further crank to come, and so belongs in the table.
     pub fn waits(&self) -> bool {
         match self.phase {
-            Phase::Waiting { .. } | Phase::Draining(_) => true,
+            Phase::Waiting { .. } | Phase::Deciding { .. } | Phase::Draining(_) => true,
             Phase::Undoing(..) => !self.calls.is_empty(),
             Phase::New | Phase::Done => false,
         }
     }
 
-    /// Whether it sleeps until a change to its actor's escrow can be decided.
+    /// Whether it waits for other parts until a change to its actor's escrow can be decided.
     pub fn awaits_escrow(&self) -> bool {
         let last = self.calls.last();
-        last.is_some_and(|call| (call.wait, call.purpose) == (Wait::Sleep, Purpose::EscrowChange))
+        last.is_some_and(|call| call.purpose.is_escrows())
     }
 
     /// Whether it has asked its actor's home for a hold, and has not heard what came of that.
@@ -180,7 +190,7 @@ impl Task {
         let kept = undos.chain(&self.early).map(|it| ALARM_ENTRY_BYTES + it.len() as u64);
         let bytes = self.start.letter.len() + self.image_bytes();
         let calls = ALARM_ENTRY_BYTES * self.calls.len() as u64;
-        TASK_ENTRY_BYTES + bytes as u64 + calls + kept.sum::<u64>()
+        TASK_ENTRY_BYTES + bytes as u64 + calls + kept.sum::<u64>() + self.claims.weight()
     }
 
     /// The same, after a crank that leaves an image of this size.
@@ -188,12 +198,12 @@ impl Task {
         let undos =
             crank.undos.list().iter().map(|undo| ALARM_ENTRY_BYTES + undo.message.len() as u64);
         let added = image_bytes as u64 + ALARM_ENTRY_BYTES * crank.calls.len() as u64;
-        self.weight() - self.image_bytes() as u64 + added + undos.sum::<u64>()
+        self.weight() - self.image_bytes() as u64 + added + crank.claims.growth(&self.claims) + undos.sum::<u64>()
     }
 
     /// Whether a crank that leaves such an image makes it larger. The call that resumed it leaves room for one more.
     pub fn grows_to(&self, image_bytes: usize, crank: &Effects) -> bool {
-        image_bytes > self.image_bytes() || crank.calls.len() > 1 || !crank.undos.list().is_empty()
+        image_bytes > self.image_bytes() || crank.calls.len() > 1 || !crank.undos.list().is_empty() || crank.claims.growth(&self.claims) > 0
     }
 
     /// Whether it waits in an instance, and has no image.
@@ -259,6 +269,7 @@ impl Task {
             return Err(Fault::Damaged("a task's image does not match its checksum".into()));
         }
         self.undos.check()?;
+        self.claims.check()?;
         self.early.iter().chain([&self.start.letter]).try_for_each(Stored::check)
     }
 }

@@ -113,10 +113,12 @@ impl CrankUndos {
         (self.step_has_writes, self.step_has_undo) = (false, false);
     }
 
-    /// Takes the change that the home has made for a call as this crank's own.
-    pub fn hear(&mut self, call: CallId) {
-        self.heard.push(call);
-        self.note_effect();
+    /// Notes a change to the escrow. It is covered if it has an undo of its own, or needs none. If the home has made it
+    /// for a call, it becomes this crank's own.
+    pub fn note_escrow_change(&mut self, is_covered: bool, call: Option<CallId>) {
+        self.heard.extend(call);
+        self.has_effects = true;
+        self.is_marked |= !is_covered && self.waivers == 0;
     }
 
     pub fn waive(&mut self, begins: bool) {

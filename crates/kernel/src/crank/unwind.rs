@@ -98,8 +98,11 @@ impl Crank<'_> {
     }
 
     /// Ends a task that has failed.
-    pub fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
-        if task.undos.is_marked() || !self.state.holds_of(task)?.is_empty() {
+    pub fn report(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
+        if task.claims.has_holds() {
+            self.state.leave_holds(task)?;
+        }
+        if task.undos.is_marked() || !self.state.holds_left_by(task)?.is_empty() {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
@@ -161,7 +164,7 @@ impl Crank<'_> {
             repairs: Vec::new(),
             attempts: Default::default(),
             lineage: task.map(|task| task.lineage).unwrap_or_default().or(fresh),
-            holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
+            holds: task.map(|task| self.state.holds_left_by(task)).transpose()?.unwrap_or_default(),
             dropped: 0,
             first_run: None,
             lost_run: unrun.map(|task| task.lineage),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, FETCH_BYTES_MAX, Location, TimerId, home_id,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, TimerId, home_id,
 };
 
 use crate::actors::{ActorName, Place};
@@ -13,14 +13,18 @@ use crate::apps::shape::Lens;
 use crate::collections::encoding::{append, decode_own, encode};
 use crate::collections::stored::Stored;
 use crate::crank::Crank;
-use crate::crank::isolation::{self, ESCROW_MAPS, Isolation};
+use crate::crank::isolation::{self, Isolation};
 use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
 use crate::crank::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::crank::undo::{Status, Undo};
-use crate::escrow::books::ACCOUNTS;
-use crate::escrow::branches::{ESCROW, outlives_its_actor, refuse_branch};
+use crate::parts::ESCROW;
+use crate::parts::branches::refuse_branch;
+use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::queue::message::{Body, CallName, Handle, Manner, Stamp, Start, Waiter};
 use crate::{ActorId, Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+
+/// How many of a branch's changes may wait for a home that is overloaded.
+const ASKS_OF_BUSY_HOME_MAX: u64 = 16;
 
 /// A method's side of its crank.
 pub(crate) struct Writer<'a, 'k> {
@@ -46,17 +50,17 @@ impl Answers for Writer<'_, '_> {
             | Ask::Range { .. }
             | Ask::Log { .. }
             | Ask::Fail(_)
-            | Ask::Total(_)
-            | Ask::Totals(_) => {
+            | Ask::Escrow(EscrowAsk::Standing | EscrowAsk::Total(_) | EscrowAsk::Totals(_)) => {
                 let Self { program, actor, name, .. } = *self;
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
                 return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
+            Ask::Escrow(ask) => return self.ask_escrow(ask, answer),
             Ask::SetRoot(_) if self.keeps_newer_root()? => {}
             Ask::SetRoot(value) => {
                 self.store(None, value)?;
-                self.note_writes(writes, None);
+                self.note_writes(writes);
             }
             Ask::Put { map, key, value } => {
                 check_row(map, key)?;
@@ -64,30 +68,29 @@ impl Answers for Writer<'_, '_> {
                     Some(value) => self.store(Some((map, key)), value)?,
                     None => _ = self.crank.state.actors.write_row(self.name, (map, key), None),
                 }
-                self.note_writes(writes, Some(map));
+                self.note_writes(writes);
             }
             Ask::Destroy => {
                 let fuel = self.destroy(converted)?;
-                self.note_writes(writes, None);
+                self.note_writes(writes);
                 return Ok(fuel);
             }
             Ask::Send(envelope) => {
-                let effects = &mut self.crank.work.effects;
-                effects.undos.note_effect();
-                // The escrow's messages are held back if they fail.
-                effects.has_fallible_send |= !effects.undos.is_bookkeeping()
-                    && (envelope.method != ESCROW || !self.crank.state.has_escrow(envelope.to));
-                self.send(envelope, Manner::OneWay)?;
+                check_envelope(envelope)?;
+                self.crank.work.effects.undos.note_effect();
+                self.crank.work.effects.has_fallible_send = true;
+                self.send(envelope, Manner::OneWay);
             }
             Ask::Call { message, timeout_ms } => {
-                let stamp = Stamp::of_batch(self.crank.work.seed);
-                let call = self.open_call(Wait::Reply, stamp, timeout_ms)?;
-                let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
-                self.send(message, Manner::Call(Handle { vat: self.crank.vat, waiter }))?;
-                append(answer, &call);
+                check_envelope(message)?;
+                append(answer, &self.call(message, Purpose::Plain, timeout_ms)?);
             }
             Ask::Sleep { duration_ms } => {
-                let call = self.open_call(Wait::Sleep, Stamp::default(), Some(duration_ms))?;
+                let call = self.open_call(
+                    (Wait::Sleep, Purpose::Plain),
+                    Stamp::default(),
+                    Some(duration_ms),
+                )?;
                 append(answer, &call);
             }
             Ask::Fetch(request) => append(answer, &self.fetch(request)?),
@@ -96,15 +99,11 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
-            Ask::Undo(envelope) => self.register_undo(envelope, Status::Due)?,
-            Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
-            Ask::Heard(call) => self.crank.work.effects.undos.hear(call),
-            Ask::AwaitEscrow { is_hold } => {
-                let effects = &mut self.crank.work.effects;
-                effects.next_purpose =
-                    if is_hold { Purpose::EscrowHold } else { Purpose::EscrowChange };
-                append(answer, &CallId(self.task.next_call + effects.calls.len() as u32));
+            Ask::Undo(envelope) => {
+                self.check_undo(envelope)?;
+                self.register_undo(envelope, Status::Due)?;
             }
+            Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {
                 self.crank.work.effects.undos.end_step();
                 return Ok(0);
@@ -113,13 +112,11 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.undos.waive(begins);
                 return Ok(0);
             }
-            Ask::Name => {
-                self.crank.work.effects.has_named = true;
-                append(answer, &self.crank.state.new_name(self.task.id));
-            }
             Ask::NoReturn => self.crank.work.effects.undos.make_final(),
             Ask::SetTimer { at_ms, method, argument } => {
                 let envelope = Envelope { to: self.actor, method, argument };
+                check_envelope(envelope)?;
+                self.crank.work.effects.undos.note_effect();
                 append(answer, &self.set_timer(Time(at_ms), envelope)?);
             }
             Ask::CancelTimer(timer) => {
@@ -153,7 +150,6 @@ impl Answers for Writer<'_, '_> {
             Ask::Locate(actor) => append(answer, &self.locate(actor)?),
             Ask::Watch => append(answer, &(self.task.isolation == Isolation::Overtaken)),
             Ask::CheckConflict => return Ok(0),
-            Ask::Kernels => append(answer, &self.crank.state.mail.slots.kernels),
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
                 self.spend_handle(question)?;
@@ -193,12 +189,9 @@ impl<'a> Writer<'a, '_> {
 
     /// Notes for undo what an ask has written, if the crank has made more writes than `before`.
     #[inline]
-    fn note_writes(&mut self, before: usize, map: Option<&str>) {
-        let undos = &mut self.crank.work.effects.undos;
-        match map {
-            _ if self.crank.state.actors.writes() == before => {}
-            Some(ACCOUNTS) if self.program.has_escrow(self.actor.actor_type) => undos.note_effect(),
-            _ => undos.note_write(),
+    fn note_writes(&mut self, before: usize) {
+        if self.crank.state.actors.writes() != before {
+            self.crank.work.effects.undos.note_write();
         }
     }
 
@@ -221,18 +214,22 @@ impl<'a> Writer<'a, '_> {
     }
 
     fn destroy(&mut self, converted: &mut u64) -> Result<u64, Halt> {
-        let has_escrow = self.crank.state.has_escrow(self.actor);
-        if has_escrow {
-            self.crank.state.check_destroy(self.program, self.actor)?;
+        if self.crank.state.has_escrow(self.actor) {
             // Its amounts go with it, and a step's undo does not cover those.
             self.crank.work.effects.undos.note_effect();
+            if self.program.has_escrow(self.actor.actor_type) {
+                return self.destroy_with_escrow(|it| it.remove_for_guest(converted));
+            }
+            self.crank.state.check_destroy(self.actor)?;
         }
-        let places = self.crank.state.actors.places(self.name);
-        let places = places.filter(|place| !(has_escrow && outlives_its_actor(place)));
-        let places: Vec<_> = places.take(DESTROY_ROWS_MAX + 1).collect();
-        let count = places.len();
-        if count > DESTROY_ROWS_MAX {
-            self.crank.fuel += EFFECT_FUEL * count as u64;
+        self.remove_for_guest(converted)
+    }
+
+    /// Removes all that the actor has stored, unless that is too much or a newer version's.
+    fn remove_for_guest(&mut self, converted: &mut u64) -> Result<u64, Halt> {
+        let places: Vec<_> = self.places().take(DESTROY_ROWS_MAX + 1).collect();
+        if places.len() > DESTROY_ROWS_MAX {
+            self.crank.fuel += EFFECT_FUEL * places.len() as u64;
             return Err(Halt::violation(format!(
                 "an actor with over {DESTROY_ROWS_MAX} rows and timers cannot be destroyed in one \
                  crank; remove some first"
@@ -243,9 +240,16 @@ impl<'a> Writer<'a, '_> {
             .filter_map(|it| if let Place::Row(row) = it { Some(row.map()) } else { None });
         let mut maps: Vec<_> = maps.collect();
         maps.dedup();
-        for map in maps.into_iter().filter(|map| !(has_escrow && ESCROW_MAPS.contains(map))) {
+        for map in maps.into_iter().filter(|map| !is_escrows(map)) {
             check_new_map(self.lens(), map, converted)?;
         }
+        Ok(self.remove_all()?)
+    }
+
+    /// Removes the actor's root value, rows and timers, and returns the fuel for that.
+    pub fn remove_all(&mut self) -> Result<u64, Fault> {
+        let places = Vec::from_iter(self.places());
+        let fuel = EFFECT_FUEL * (1 + places.len() as u64);
         self.remove(Place::Root);
         for place in places {
             match place {
@@ -253,15 +257,30 @@ impl<'a> Writer<'a, '_> {
                 row => self.remove(row),
             }
         }
-        Ok(EFFECT_FUEL * (1 + count as u64))
+        Ok(fuel)
     }
 
-    fn send(&mut self, envelope: Envelope<'_>, manner: Manner) -> Result<(), Halt> {
-        check_envelope(envelope)?;
+    fn places(&self) -> impl Iterator<Item = Place> {
+        self.crank.state.actors.places(self.name).filter(|place| !outlives_its_actor(place))
+    }
+
+    pub fn send(&mut self, envelope: Envelope<'_>, manner: Manner) {
         let start = self.start(envelope, manner);
         let message = self.crank.address(start);
         self.crank.work.effects.messages.push(message);
-        Ok(())
+    }
+
+    pub fn call(
+        &mut self,
+        envelope: Envelope<'_>,
+        purpose: Purpose,
+        timeout_ms: Option<u64>,
+    ) -> Result<CallId, Halt> {
+        let stamp = Stamp::of_batch(self.crank.work.seed);
+        let call = self.open_call((Wait::Reply, purpose), stamp, timeout_ms)?;
+        let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
+        self.send(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
+        Ok(call)
     }
 
     /// A message from the running actor and its code.
@@ -277,9 +296,9 @@ impl<'a> Writer<'a, '_> {
         Start { lineage, written_for, origin: self.task.origin, ..start }
     }
 
-    fn open_call(
+    pub fn open_call(
         &mut self,
-        wait: Wait,
+        (wait, purpose): (Wait, Purpose),
         stamp: Stamp,
         wake_after_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
@@ -298,7 +317,6 @@ impl<'a> Writer<'a, '_> {
         });
         let party = &self.crank.work.effects.party;
         let party = if party.contains(&id.0) { CallId(party.start) } else { id };
-        let purpose = std::mem::take(&mut self.crank.work.effects.next_purpose);
         let call = OpenCall { stamp, alarm, purpose, party, ..OpenCall::plain(id.into(), wait) };
         self.crank.work.effects.calls.push(call);
         Ok(id)
@@ -306,7 +324,7 @@ impl<'a> Writer<'a, '_> {
 
     fn fetch(&mut self, request: &[u8]) -> Result<CallId, Halt> {
         check_size("a request to the outside", request, FETCH_BYTES_MAX)?;
-        let call = self.open_call(Wait::Reply, Stamp::default(), None)?;
+        let call = self.open_call((Wait::Reply, Purpose::Plain), Stamp::default(), None)?;
         let waiter = Waiter::Task(self.task.id, call.into());
         let (Task { lineage, offspring, .. }, now) =
             (self.task, &mut self.crank.work.effects.offspring);
@@ -329,12 +347,11 @@ impl<'a> Writer<'a, '_> {
         };
         call.purpose = Purpose::UndoableFetch;
         let status = Status::AwaitsFetch(call.id);
+        self.check_undo(envelope)?;
         self.register_undo(envelope, status)
     }
 
-    fn register_undo(&mut self, envelope: Envelope<'_>, status: Status) -> Result<(), Halt> {
-        check_envelope(envelope)?;
-        self.check_undo(envelope)?;
+    pub fn register_undo(&mut self, envelope: Envelope<'_>, status: Status) -> Result<(), Halt> {
         let Start { written_for, lineage, .. } = self.start(envelope, Manner::OneWay);
         let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
         let undos = &mut self.crank.work.effects.undos;
@@ -349,7 +366,8 @@ impl<'a> Writer<'a, '_> {
     }
 
     /// Refuses an undo that could never be delivered, so that its author learns of that before any request fails.
-    fn check_undo(&self, Envelope { to, method, .. }: Envelope<'_>) -> Result<(), Halt> {
+    fn check_undo(&self, undo @ Envelope { to, method, .. }: Envelope<'_>) -> Result<(), Halt> {
+        check_envelope(undo)?;
         if (to.actor_type, home_id(to.id)) != (self.actor.actor_type, home_id(self.actor.id)) {
             return Err(Halt::violation(format!(
                 "an undo must go to the actor that registers it: have {}/{} register its own",
@@ -367,9 +385,7 @@ impl<'a> Writer<'a, '_> {
         })
     }
 
-    fn set_timer(&mut self, at: Time, envelope: Envelope<'_>) -> Result<TimerId, Halt> {
-        check_envelope(envelope)?;
-        self.crank.work.effects.undos.note_effect();
+    pub fn set_timer(&mut self, at: Time, envelope: Envelope<'_>) -> Result<TimerId, Fault> {
         let timer = self.crank.new_timer(self.actor);
         let due = (at, timer.0);
         let start = self.start(envelope, Manner::Timer(timer, self.crank.split_of(self.actor)?));
@@ -398,8 +414,10 @@ impl<'a> Writer<'a, '_> {
         }
         let (location, vat) = self.crank.state.nearest(self.program, actor);
         self.crank.work.effects.located.extend(vat);
-        if let Location::Branch(_) = location {
-            // A branch passes on what it cannot decide, so a backlog for the home must hold requests back too.
+        // A branch passes on what it cannot decide. While much of that waits, a busy home must hold requests back too.
+        if let (Location::Branch(_), Some(vat)) = (location, vat)
+            && self.crank.state.tasks.undecided_in(vat) >= ASKS_OF_BUSY_HOME_MAX
+        {
             self.crank.work.effects.located.extend(self.crank.state.apps.vat_of(actor));
         }
         Ok(location)
@@ -434,5 +452,8 @@ fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) -> Result<(),
     check_size("an actor's type", to.actor_type, NAME_BYTES_MAX)?;
     check_size("an actor's id", to.id, NAME_BYTES_MAX)?;
     check_size("a method's name", method, NAME_BYTES_MAX)?;
+    if method == ESCROW {
+        return Err(Halt::violation(format!("only the kernel may send `{ESCROW}`")));
+    }
     check_size("an argument", argument, VALUE_BYTES_MAX)
 }

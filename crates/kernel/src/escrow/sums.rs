@@ -1,4 +1,4 @@
-//! Adding up what the parts of a split actor own. The escrow's model check compiles this file too.
+//! Adding up what the parts of a split actor own.
 //!
 //! The node reads all parts as they were at one moment. Every part shows whole changes, and no change is at two
 //! parts. A branch that closes keeps a copy of each page of accounts until the home has taken it over, so what is on its

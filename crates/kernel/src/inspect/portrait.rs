@@ -9,6 +9,7 @@ use crate::apps::shape::unmark;
 use crate::apps::unknown_type;
 use crate::collections::encoding::decode_own;
 use crate::crank::task::{Due, Phase, Task, open_start};
+use crate::parts::rows::{is_escrows, shown_value, stored_name};
 use crate::state::State;
 use crate::{ActorId, Code, Fault, Hash, Invocation, NAME_BYTES_MAX, Problem, Time, Vat};
 
@@ -114,10 +115,16 @@ impl State {
                 None => &[],
             };
             let limit = if bytes < ROWS_BYTES_MAX { framing.most.into() } else { 0 };
-            let span = Span { map: &map.name, from, until: None, reverse: false, limit };
+            let has_escrow = declared.is_some_and(|it| it.escrow.is_some());
+            let stored = if has_escrow { stored_name(&map.name) } else { &map.name };
+            let span = Span { map: stored, from, until: None, reverse: false, limit };
             let found = self.actors.range(name, &span)?;
             bytes += found.rows.iter().map(|(_, value)| value.len()).sum::<usize>();
-            let row = |&(key, value)| (Bytes::copy_from_slice(key), shaped(value));
+            let shown = |value| match is_escrows(stored) {
+                true => (0, shown_value(stored, value)),
+                false => shaped(value),
+            };
+            let row = |&(key, value)| (Bytes::copy_from_slice(key), shown(value));
             let rows = found.rows.iter().map(row).collect();
             pages.push(MapPage { map: map.clone(), rows, more: found.more });
         }

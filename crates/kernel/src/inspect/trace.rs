@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{Place, Value, Written};
 use crate::api::id::ParseError;
 use crate::api::slots::Slots;
-use crate::apps::shape::bare;
 use crate::crank::task::Due;
+use crate::parts::rows::{shown_name, shown_value};
 use crate::queue::message::{Body, Message, Verdict};
 use crate::{
     Attempt, BatchIndex, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Time, Trial,
@@ -252,7 +252,8 @@ impl Write {
         if let Place::Timer(_) = place {
             return Ok(None);
         }
-        let copy = |value: Value<'_>| value.read().map(bare);
+        let map = if let Place::Row(row) = place { row.map() } else { "" };
+        let copy = |value: Value<'_>| value.read().map(|it| shown_value(map, it));
         let [before, after] = [before, after].map(|value| value.map(copy).transpose());
         Ok(Some(Self { row: row_of(place), before: before?, after: after? }))
     }
@@ -275,8 +276,7 @@ impl Write {
 /// The map and the key, if the place is a row.
 pub(crate) fn row_of(place: &Place) -> Option<(String, Bytes)> {
     let Place::Row(row) = place else { return None };
-    let (map, key) = row.map_and_key();
-    Some((String::from_utf8_lossy(map).into_owned(), Bytes::copy_from_slice(key)))
+    Some((shown_name(row.map()).into(), Bytes::copy_from_slice(row.map_and_key().1)))
 }
 
 impl Content {

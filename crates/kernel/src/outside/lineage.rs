@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::admission::keys::Claim;
-use crate::escrow::branches::ESCROW;
+use crate::parts::ESCROW;
 use crate::{Attempt, FetchKey};
 
 /// No two messages of one history have the same, unless a reopening has had one sent twice. The default is none.

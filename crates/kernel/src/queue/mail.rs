@@ -180,6 +180,7 @@ impl Mail {
                 Frame::Limits(limits) => news.limits = Some(*limits),
                 Frame::Release(app, release) => news.releases.push((app, release)),
                 Frame::Pause(pause) => self.pause(*pause),
+                Frame::Ping => {}
                 Frame::Resume(vat) => self.resume(vat),
                 Frame::NotPaused(vat) => self.end_inherited_pause(vat),
                 Frame::Jam(jam, report) => self.jams.hear(peer, jam, report),

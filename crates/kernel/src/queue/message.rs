@@ -121,7 +121,7 @@ pub(crate) enum Manner {
     OneWay,
     /// With the split in which a branch has set it, or 0.
     Timer(TimerId, u64),
-    /// A timer has fallen due at a branch after that split, and [is passed to its home](crate::escrow::branch_timers).
+    /// A timer has fallen due at a branch after that split, and [is passed to its home](crate::parts::branch_timers).
     BranchTimer(u64),
 }
 

@@ -157,6 +157,12 @@ impl State {
         for (_, task) in self.tasks.sorted() {
             let handles = task.waiters().map(|waiter| Handle { vat: task.start.lane.to, waiter });
             events.extend(handles.filter(|it| evidence.may_have_answered(*it)).map(ended));
+            // A sleep with no alarm is a wait for the escrow, which almost anything may have ended.
+            for call in task.calls.iter().filter(|it| it.wait == Wait::Sleep && it.alarm.is_none())
+            {
+                let waiter = Waiter::Task(task.id, call.name());
+                events.push((Handle { vat: task.start.lane.to, waiter }, timed_out));
+            }
         }
 
         while let Some((Handle { vat, waiter }, more)) = events.pop() {
@@ -267,7 +273,7 @@ impl Crank<'_> {
         if self.state.eras.has_lost_with_a_peer()
             && self.state.mail.slots.owner(message.lane.to) != self.state.id
             && let Body::Start(start) = message.open()?.body
-            && !self.state.is_between_parts(start)
+            && !start.is_between_parts()
         {
             let task = Task::new(TaskId(0), message.clone(), &start, None);
             self.list_doubt(

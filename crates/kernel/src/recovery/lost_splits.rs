@@ -1,24 +1,23 @@
-//! Telling the parts of split actors that batches were lost, so that the escrow library can work each actor out anew.
+//! Telling the parts of split actors that batches were lost, so that each actor can work out its books anew.
 //!
 //! A home on the reopened kernel may have forgotten that it had split. So the peers name its branches in their tallies,
-//! and it hears of them before it runs anything else. Until then a read of that actor [recounts](crate::escrow::books).
+//! and it hears of them before it runs anything else. Until then a read of that actor [recounts](crate::parts::books).
 
 use std::collections::BTreeSet;
 use std::mem;
 
 use crank_abi::{Address, Envelope, home_id};
 
-use crate::actors::{ActorName, RowName};
+use crate::actors::ActorName;
 use crate::crank::task::open_start;
 use crate::crank::work::Work;
-use crate::escrow::branches::{ESCROW, ESCROW_VIEW, STATUS};
+use crate::escrow::Message;
+use crate::parts::ESCROW;
+use crate::parts::rows::status_row;
 use crate::queue::message::{Body, Lane, Sender, Start};
 use crate::state::State;
 use crate::{ActorId, Attempt, Fault, KernelId};
 
-/// The escrow library's messages `"lost"` and `"recover"`, as CBOR.
-const LOST: &[u8] = b"\x64lost";
-const RECOVER: &[u8] = b"\x67recover";
 /// The most actors that one tally names. If it names so many, the reopened kernel asks for those after the last.
 pub(crate) const BRANCHED_MAX: usize = 2000;
 
@@ -27,19 +26,16 @@ impl State {
     pub fn tell_parts_of_loss(&mut self, at: Attempt, work: &mut Work) -> Result<(), Fault> {
         self.repeat_pauses()?;
         // The recovery replaces these messages. One that came after it could open a branch that the home does not know.
-        let apps = &self.apps;
-        self.incidents.drop_arguments(|call| {
-            call.method == ESCROW && apps.resolve(None, call.actor.address(), ESCROW_VIEW).is_ok()
-        });
+        self.incidents.drop_arguments(|call| call.method == ESCROW);
         let mut parts = self.branches()?;
-        for name in self.actors.with_row(RowName::new(STATUS.0, STATUS.1)) {
+        for name in self.actors.with_row(status_row()) {
             let status = name.address().map(|part| self.escrow_status(part)).transpose()?.flatten();
-            if status.is_some_and(|status| status.has_split() || status.is_waiting) {
+            if status.is_some_and(|status| status.has_split() || status.is_about_to_split()) {
                 parts.insert(name);
             }
         }
         let parts = parts.iter().filter_map(ActorName::address);
-        parts.for_each(|part| self.tell_part(part, LOST, at, work));
+        parts.for_each(|part| self.tell_part(part, &Message::Lost, at, work));
         Ok(())
     }
 
@@ -65,7 +61,7 @@ impl State {
         for home in mem::take(&mut self.eras.branched) {
             match self.kernel_of(&home) {
                 Some(kernel) if kernel == self.id => {
-                    self.tell_part(home.address(), RECOVER, at, work)
+                    self.tell_part(home.address(), &Message::Recover, at, work)
                 }
                 Some(_) => {}
                 None => _ = self.eras.branched.insert(home),

@@ -20,14 +20,13 @@ use serde::{Deserialize, Serialize};
 use crate::admin::incident::Kind;
 use crate::crank::Crank;
 use crate::crank::work::Work;
-use crate::escrow::branches::ESCROW;
 use crate::outside::lineage::Lineage;
 use crate::queue::message::{Body, Handle, Handover, Manner, Message, Start, Verdict, Waiter};
 use crate::recovery::recent::Way;
 use crate::state::State;
 use crate::{BatchIndex, Content, Fault, Incident, KernelId, Repeated, Source};
 
-/// How the escrow library's message `Change` begins, as CBOR.
+/// How the escrow's message `Change` begins, as CBOR.
 const CHANGE: &[u8] = b"\xa1\x66change";
 
 /// What a reopened kernel tells a peer.
@@ -125,9 +124,7 @@ impl State {
         for message in messages {
             let letter = message.open()?;
             let Body::Start(start) = letter.body else { continue };
-            if handle_of(&start).is_some_and(|it| self.waits_for(it))
-                || self.is_between_parts(start)
-            {
+            if handle_of(&start).is_some_and(|it| self.waits_for(it)) || start.is_between_parts() {
                 continue;
             }
             let words = format!(
@@ -154,7 +151,7 @@ impl State {
             // Whoever still waits is told that its call has stalled.
             let is_told = handle_of(&start).is_some_and(|handle| self.waits_for(handle));
             let reply = handle_of(&start).and_then(|it| replies.remove(&(it.vat, it.waiter)));
-            if is_told || self.is_between_parts(start) || did_nothing(reply.as_ref()) {
+            if is_told || start.is_between_parts() || did_nothing(reply.as_ref()) {
                 continue;
             }
             let words = format!(
@@ -222,7 +219,7 @@ impl State {
             let Body::Start(start) = letter.body else { continue };
             let reply = handle_of(&start).and_then(|it| replies.get(&(it.vat, it.waiter)));
             let is_written_off = self.eras.orphans.contains_key(&checksum);
-            if is_written_off || self.is_between_parts(start) || did_nothing(reply) {
+            if is_written_off || start.is_between_parts() || did_nothing(reply) {
                 continue;
             }
             // A later call of the same task may have undone this one.
@@ -237,7 +234,7 @@ impl State {
                 }
                 _ => None,
             };
-            let lineage = (!self.is_escrows(&start)).then_some(start.lineage);
+            let lineage = (!start.is_escrows()).then_some(start.lineage);
             let (waits, sent) = (waiting.contains(&checksum), (letter.source, kept));
             let run = FirstRun { kernel: peer, lineage, result, waits, sent };
             incidents.push((message, start, reply.map_or(letter.source, |it| it.0), run));
@@ -287,10 +284,6 @@ impl State {
             }
     }
 
-    pub fn is_escrows(&self, start: &Start<'_>) -> bool {
-        start.envelope.method == ESCROW && self.has_escrow(start.envelope.to)
-    }
-
     /// The open incident of a message's first run, if it has had one. Once an operator has begun to mend that, it does not count.
     fn first_run_of(&self, message: &Message, start: &Start<'_>) -> Option<Incident> {
         let from =
@@ -306,7 +299,7 @@ impl State {
                 && call.actor.address() == start.envelope.to
         };
         // A change reaches a home as the app's call or, by way of a branch, as the escrow's. The two runs may differ in that.
-        let first = match self.is_escrows(start) {
+        let first = match start.is_escrows() {
             true if start.envelope.argument.starts_with(CHANGE) => runs(any).find(is_alike),
             true => None,
             false => runs(same).chain(runs(None..=None)).find(is_alike),

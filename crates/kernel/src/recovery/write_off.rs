@@ -16,6 +16,8 @@ use crate::admission::usage::Account;
 use crate::crank::Crank;
 use crate::crank::task::{Phase, Task};
 use crate::crank::work::Work;
+use crate::parts::claims::Claims;
+use crate::parts::holds::abandoned_task;
 use crate::queue::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::recovery::evidence::{Evidence, Sign};
 use crate::state::State;
@@ -71,7 +73,7 @@ impl State {
         let Body::Start(start) = it.open()?.body else { return Ok(false) };
         Ok(requests.contains(&start.origin.account)
             || matches!(start.manner, Manner::Request(..))
-            || (self.is_escrows(&start) && !matches!(start.manner, Manner::Call(_))))
+            || (start.is_escrows() && !matches!(start.manner, Manner::Call(_))))
     }
 
     /// Notes the calls that wait here from a peer's lost batches, and the replies that tell of effects in them. To act
@@ -152,7 +154,7 @@ impl State {
         for (number, message) in messages {
             // The escrow's recovery accounts for what the parts say to each other.
             if self.is_spent(peer, *number, message)?
-                && !matches!(message.open()?.body, Body::Start(start) if self.is_between_parts(start))
+                && !matches!(message.open()?.body, Body::Start(start) if start.is_between_parts())
             {
                 *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
             }
@@ -253,10 +255,10 @@ impl Crank<'_> {
             task.undos.mark();
         }
         // Its hold is still open, and must be listed again.
-        if let Some(id) = self.state.abandoned_task(start) {
-            (task.id, task.has_named) = (id, true);
+        if let Some(id) = abandoned_task(start) {
+            (task.id, task.claims) = (id, Claims::left_behind());
         }
-        self.report(&task, why).map(|()| true)
+        self.report(&mut task, why).map(|()| true)
     }
 }
 

@@ -38,6 +38,8 @@ pub(crate) enum Frame {
     Taken(Box<Progress>),
     /// News of messages that pile up at the sender.
     Jam(Jam, Report),
+    /// It says nothing. Its acknowledgement shows that the receiver is up.
+    Ping,
 }
 
 impl Frame {

@@ -315,6 +315,7 @@ impl Streams {
         let message = match frame {
             Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
             Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) | Frame::Jam(..) => return true,
+            Frame::Ping => return true,
             Frame::Taken(progress) => return progress.taken.len() == self.streams.len(),
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,

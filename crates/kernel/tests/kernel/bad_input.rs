@@ -4,7 +4,7 @@ mod garbled;
 mod steps;
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, Envelope, Failure, FailureKind, WAITING};
+use crank_abi::{Address, Ask, Envelope, EscrowAsk, Failure, FailureKind, WAITING};
 use crank_kernel::{Answer, Code, Command, Hash, Input, Query};
 use probe_actors::Step::*;
 use rand::RngExt;
@@ -321,22 +321,25 @@ fn bookkeeping_excuses_only_what_is_done_while_it_is_on() {
 fn branches_are_read_only_by_a_clients_view_and_only_those_that_can_exist() {
     let mut cluster = mimics();
     let branch = Address { id: "victim@branch-1", ..VICTIM };
-    for ask in [Ask::Total("cash"), Ask::Totals(0), Ask::Locate(branch)] {
+    for ask in [
+        Ask::Escrow(EscrowAsk::Total("cash")),
+        Ask::Escrow(EscrowAsk::Totals(0)),
+        Ask::Locate(branch),
+    ] {
         assert_fails(&mut cluster, FailureKind::Violation, &[say(&ask), answer(b"")]);
     }
     let look = |cluster: &Cluster, asset| {
-        cluster.view_bytes("mimic/m", "look", moves(&[say(&Ask::Total(asset)), answer(b"")]))
+        cluster.view_bytes(
+            "mimic/m",
+            "look",
+            moves(&[say(&Ask::Escrow(EscrowAsk::Total(asset))), answer(b"")]),
+        )
     };
     let long = "x".repeat(100_000);
     assert!(matches!(look(&cluster, &long), Answer::View(Err(_))));
 
-    let status = encode(&json!({"branches": 3}));
-    let value = Some(&status[..]);
-    act(&mut cluster, &[say(&Ask::Put { map: "escrow_status", key: &[0], value }), answer(b"")]);
-    let Answer::NeedsBranches(read) = look(&cluster, "cash") else { panic!("it is not split") };
-    assert_eq!(read.branches, 2);
-    let script = moves(&[say(&Ask::Total("cash")), answer(b"")]);
-    for view in ["look", "act", &read.view] {
+    let script = moves(&[say(&Ask::Escrow(EscrowAsk::Total("cash"))), answer(b"")]);
+    for view in ["look", "act", "#owned"] {
         let (actor, argument) = (actor("mimic/m"), script.clone());
         let viewed = cluster.query(1, &Query::Branch { actor, view: view.into(), argument });
         assert!(matches!(viewed, Answer::Refused(_)), "{viewed:?}");

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Answer, BranchResults};
+use crank_kernel::{Answer, BranchResults, KernelId};
 use rand::RngExt;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, decode, encode};
+use crate::cluster::{Cluster, actor, decode, encode};
 use crate::exchange::{terms, verdict};
 use crate::network::Weather::{Calm, Stormy};
 
@@ -61,6 +61,40 @@ fn an_actor_splits_when_hot_merges_when_cool_and_does_not_flap() {
     cluster.assert_no_incidents();
     // Kernels that are restored from checkpoints on the way split and merge in the same batches.
     cluster.assert_replays(97);
+}
+
+#[test]
+fn an_actor_whose_changes_are_costly_splits_far_below_its_rate() {
+    for (turns, splits) in [(0, false), (10_000_000, true)] {
+        let mut cluster = stocked(2, 1000);
+        for _ in 0..12 {
+            cluster.call(STOCK, "toil", &turns).bytes();
+            cluster.pass_time(40);
+        }
+        assert_eq!(cluster.has_branches(STOCK, "totals"), splits, "{turns} turns");
+    }
+}
+
+#[test]
+fn a_change_that_waits_takes_no_crank_until_it_can_be_decided() {
+    let mut cluster = stocked(3, 60);
+    cluster.call(STOCK, "split", &()).bytes();
+    cluster.drain();
+    let home = cluster.home(&actor(STOCK));
+    // The home has 30 items, and each branch 10.
+    cluster.network.cut_off = Some(KernelId((home as u32 + 1) % 3));
+    let [all, most] = [60, 50].map(|items| cluster.start(STOCK, "take", &items));
+    cluster.wait(most).bytes();
+    (0..30).for_each(|_| cluster.step());
+    let before = cluster.members[home].log.len();
+    for _ in 0..10 {
+        cluster.time.0 += 1_000;
+        (0..6).for_each(|_| cluster.step());
+    }
+    assert!(cluster.members[home].log[before..].iter().all(|(_, it)| it.deliveries == 0));
+    cluster.network.cut_off = None;
+    assert!(cluster.wait(all).failure().message.contains("too little items"));
+    cluster.assert_replays(1);
 }
 
 #[test]
@@ -203,23 +237,36 @@ fn wide_firm(cluster: &mut Cluster) -> (String, String) {
 }
 
 #[test]
-fn a_split_spreads_a_branchs_rows_over_many_small_batches() {
+fn a_wide_firm_lends_a_symbol_only_to_the_branch_that_trades_it() {
     let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
     let (firm, contract) = wide_firm(&mut cluster);
-    let before = cluster.members[1].log.len();
     cluster.call(&firm, "split", &()).bytes();
-    (0..60).for_each(|_| cluster.pass_time(25));
-    let fuel = cluster.members[1].log[before..].iter().map(|(_, outputs)| outputs.fuel_used);
-    assert!(fuel.clone().max().unwrap() * 10 < fuel.clone().sum(), "{:?}", fuel.max());
+    cluster.drain();
+    let accounts = |cluster: &Cluster, kernel: usize| {
+        let branch = actor(&format!("{firm}@branch-{kernel}"));
+        let rows = cluster.members[kernel].kernel.actor_state(&branch, usize::MAX).unwrap().rows;
+        rows.iter().filter(|(map, ..)| map == "escrow_empty").count()
+    };
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
+    assert_eq!([0, 1, 2].map(|kernel| accounts(&cluster, kernel)), [0, 2, 0]);
 
-    // The branch has the last symbol's rights by now, so it needs no home.
+    // No other kernel has to be asked before the firm can refuse.
+    cluster.network.cut_off = Some(KernelId(2));
+    assert!(cluster.trade(&contract, 600, 1).contains("short of"));
+    cluster.network.cut_off = None;
+    (0..100).for_each(|_| {
+        cluster.pass_time(100);
+        assert_eq!(cluster.trade(&contract, 1, 1), "settled");
+    });
+
+    // The branch has the symbol's rights again, so it needs no home.
     cluster.pause_home_alone(&firm);
-    assert_eq!(cluster.trade(&contract, 100, 1), "settled");
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
     cluster.assert_no_incidents();
 }
 
 #[test]
-fn answers_are_exact_whatever_comes_between_the_pages_of_a_split() {
+fn answers_are_exact_whatever_comes_between_a_split_and_the_first_use_of_a_symbol() {
     for (seed, event) in (0..).zip(["sale", "merge", "resplit", "home lost", "branch lost"]) {
         let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
         let (firm, contract) = wide_firm(&mut cluster);
@@ -238,7 +285,7 @@ fn answers_are_exact_whatever_comes_between_the_pages_of_a_split() {
             _ => cluster.lose(1, survives[1]),
         }
         cluster.drain();
-        // The second sale has the symbol recalled before its page is due.
+        // The second sale has the symbol recalled.
         assert_eq!(cluster.trade(&contract, 1, 1), "settled", "{event}");
         assert!(cluster.trade(&contract, 600, 1).contains("short of"), "{event}");
         (0..60).for_each(|_| cluster.pass_time(25));

@@ -205,7 +205,8 @@ fn closing_an_incident_ends_its_hold_once() {
                 let incident = cluster.holding_incident();
                 let end = json!({"changes": [["seats", -90]], "commits": false, "recovery": 0});
                 let (actor, argument) = (actor(SHOP), encode(&json!({"end_hold": end})));
-                let by_hand = Remedy::Call(Invocation { actor, method: "escrow".into(), argument });
+                let by_hand =
+                    Remedy::Call(Invocation { actor, method: "#escrow".into(), argument });
                 assert_eq!(cluster.resolve(&incident, by_hand).refusal().code, Code::Forbidden);
                 assert_eq!(cluster.resolve(&incident, remedy.clone()), Fate::Done);
                 cluster.resolve(&incident, remedy.clone()).refusal();

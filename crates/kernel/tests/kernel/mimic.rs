@@ -19,6 +19,7 @@ pub fn manifest(name: &str) -> Manifest {
         docs: String::new(),
         vats: Vats::OneEach,
         beside: None,
+        escrow: None,
         state_schema: "true".into(),
         methods: vec![method("act", MethodKind::Update), method("look", MethodKind::View)],
         maps: Vec::new(),

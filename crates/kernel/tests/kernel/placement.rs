@@ -109,9 +109,10 @@ fn a_client_cannot_reach_a_branch_or_the_escrow() {
     let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
     let firm = cluster.open_firm(1, (100, 100), true);
     let branch = format!("{firm}@branch-0");
-    for (id, method, view) in [(&branch, "merge", "balance"), (&firm, "escrow", "escrow_part")] {
+    let at_branch = (&branch, "merge", "balance", Code::Forbidden);
+    for (id, method, view, code) in [at_branch, (&firm, "#escrow", "#owned", Code::UnknownMethod)] {
         let name = format!("firm/{id}");
-        assert_eq!(cluster.call(&name, method, &()).refusal().code, Code::Forbidden);
+        assert_eq!(cluster.call(&name, method, &()).refusal().code, code);
         assert!(matches!(cluster.view_bytes(&name, view, encode(&())), Answer::Refused(_)));
     }
     // Nor by way of a contract's terms.

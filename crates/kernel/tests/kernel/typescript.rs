@@ -1,6 +1,4 @@
 //! TypeScript actors that are placed and split, on several kernels.
-//!
-//! `crates/typescript/tests/typescript/twins.rs` compares the same app with its Rust twin, crank by crank.
 
 use std::collections::BTreeSet;
 use std::path::Path;

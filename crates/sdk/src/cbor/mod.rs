@@ -9,7 +9,6 @@
 
 mod decode;
 mod encode;
-mod integers;
 mod numbers;
 #[cfg(test)]
 mod tests;
@@ -20,7 +19,6 @@ use serde::de::{Expected, Unexpected};
 
 pub use decode::{count_not_finite, decode, decode_sent};
 pub use encode::encode_onto;
-pub use integers::Integers;
 
 /// How deep values may nest, well within the guest's stack. It binds the encoder too, or an actor
 /// could store a state that it can never read.

@@ -141,6 +141,7 @@ mod tests {
             docs,
             vats,
             beside: None,
+            escrow: None,
             state_schema,
             methods,
             maps,

@@ -1,13 +1,13 @@
-//! Probes for the rare paths of the escrow library, found by watching its messages in the replay.
+//! Probes for the rare paths of the escrow, found by watching its messages in the replay.
 
-use crank_kernel::{Content, Delivery};
+use crank_kernel::{Content, Delivery, Write};
 use serde_cbor_2::Value;
 
 use crate::Probes;
 use crate::probe::Probe;
 
 /// The method through which the parts of a split actor talk.
-const METHOD: &str = "escrow";
+const METHOD: &str = "#escrow";
 
 /// Notes the paths that one crank took.
 pub(super) fn probe(delivery: &Delivery, probes: &mut Probes) {
@@ -26,19 +26,31 @@ pub(super) fn probe(delivery: &Delivery, probes: &mut Probes) {
             Probe::MergedWithOpenHolds
         } else if get(&["recall"]).is_some() {
             Probe::RightsRecalled
-        } else if is_zero(&["grant", "rights", "spend"]) || is_zero(&["grant", "rights", "room"]) {
-            Probe::BranchToppedUp
         } else if get(&["grant"]).is_some() {
-            Probe::RightsHandedOutAgain
+            if delivery.writes.iter().any(ends_scarcity) {
+                Probe::RightsHandedOutAgain
+            } else {
+                Probe::BranchToppedUp
+            }
         } else if get(&["end_hold"]).is_some() {
             Probe::HoldEndedAtHome
-        } else if get(&["change", "lacking"]) == Some(&Value::Null) {
+        } else if get(&["change", "wants"]) == Some(&Value::Null) {
             Probe::ChangeReachedClosedBranch
         } else {
             continue;
         };
         probes.reach(probe);
     }
+}
+
+/// Whether an account that was kept at the home no longer is.
+fn ends_scarcity(write: &Write) -> bool {
+    let is_scarce = |row: Option<&[u8]>| {
+        let account = row.and_then(|row| serde_cbor_2::from_slice(row).ok());
+        let size = account.as_ref().and_then(|it| member(it, &["loans", "large_change"]));
+        matches!(size, Some(Value::Integer(1..)))
+    };
+    is_scarce(write.before.as_deref()) && !is_scarce(write.after.as_deref())
 }
 
 fn message(content: &Content) -> Option<Value> {

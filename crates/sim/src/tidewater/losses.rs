@@ -139,11 +139,11 @@ fn correction(timer: &Content) -> Option<(String, i64)> {
 }
 
 fn is_bookkeeping(call: &Invocation) -> bool {
-    call.method == "escrow" && !CHANGING.iter().any(|kind| is_message(call, kind))
+    call.method == "#escrow" && !CHANGING.iter().any(|kind| is_message(call, kind))
 }
 
 fn is_message(call: &Invocation, kind: &str) -> bool {
-    call.method == "escrow" && decode(&call.argument).get(kind).is_some()
+    call.method == "#escrow" && decode(&call.argument).get(kind).is_some()
 }
 
 fn name(first: &Delivery) -> String {

@@ -4,9 +4,6 @@ import { fail } from "./blame.ts";
 
 const MARK = "@branch-";
 
-/** How much longer a branch's id can be than its actor's. */
-export const BRANCH_SUFFIX_BYTES_MAX = MARK.length + 5;
-
 export function branchId(id: string, kernel: number): string {
   return `${id}${MARK}${kernel}`;
 }

@@ -28,8 +28,6 @@ export interface ActorType {
   readonly class: Class;
   /** Whether its actors exist only once a constructor has been called. */
   readonly isConstructed: boolean;
-  /** If it has an escrow: how many changes a second split one of its actors, and the library. */
-  readonly splitAbove: number | undefined;
   escrow: Escrow | undefined;
   /** What `ctx.destroy` does, if the type has an escrow. */
   destroy?: () => void;
@@ -94,7 +92,6 @@ export function register(actorClass: Class, description: Description): void {
     name,
     class: actorClass,
     isConstructed: description.methods.some((method) => method.use === "creates"),
-    splitAbove: description.splitAbove,
     escrow: undefined,
     state: compile(state),
     fields: new Set(Object.keys(state.properties ?? {})),

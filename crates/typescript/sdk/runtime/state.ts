@@ -64,7 +64,7 @@ export function isStored(): boolean {
 
 /** Whether a branch is running. It has no fields and no tables, since a merge could not keep them. */
 export function isBranch(): boolean {
-  return scene.type.splitAbove !== undefined && branchOf(scene.id) !== undefined;
+  return scene.type.escrow !== undefined && branchOf(scene.id) !== undefined;
 }
 
 /** Whether an object is the handler's `this`, and not one that is still being constructed. */

@@ -28,7 +28,12 @@ export function awaitReply(start: number, result: Codec): Promise<any> {
   return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result, isNeeded: true }));
 }
 
-/** The same for a sleep. */
+/** Awaits a call that the kernel has opened, and whose result is the kernel's own. */
+export function awaitCall(call: number): Promise<void> {
+  return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: true }));
+}
+
+/** Puts the ask that began there, for a sleep. */
 export function awaitSleep(start: number): Promise<void> {
   const call = put(start);
   const sleep = new Sleep((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: false }));

@@ -33,12 +33,7 @@ export const enum Ask {
   Undone,
   Bookkeeping,
   Locate,
-  Kernels,
-  AwaitEscrow,
-  Heard,
-  Name,
-  Total,
-  Totals,
+  Escrow,
   Watch,
   CheckConflict,
   Step,
@@ -160,6 +155,22 @@ export function closeLength(start: number): void {
   bytes[start - 3] = length | 0x80;
   bytes[start - 2] = (length >> 7) | 0x80;
   bytes[start - 1] = length >> 14;
+}
+
+/** Writes a list as `crank_abi::write_amount` does. */
+export function writeAmounts(list: [string, bigint][]): void {
+  const start = openLength();
+  for (let place = 0; place < list.length; place++) {
+    const asset = list[place][0], head = at;
+    at += 12;
+    checkRoom(start);
+    const length = writeText(at, asset);
+    if (length !== asset.length) checkWellFormed(asset);
+    view.setUint32(head, length, true);
+    view.setBigInt64(head + 4, list[place][1], true);
+    at += length;
+  }
+  closeLength(start);
 }
 
 /** Takes a copy of what was written since `start`, and goes back there. */

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crank_abi::{Address, Ask, CallId, Caller, Cause, Entry, Scene};
+use crank_abi::{Address, Ask, CallId, Caller, Cause, Entry, EscrowAsk, Scene};
 use crank_sandbox::{End, Host, Image, Module, Stop};
 use serde_json::Value;
 
@@ -107,7 +107,8 @@ impl Host for Actor<'_> {
             }
             Ask::CancelTimer(timer) => answer.push(self.timers.contains(&timer.0).into()),
             Ask::Destroy => (self.root, self.rows) = Default::default(),
-            Ask::Kernels => answer.push(2),
+            Ask::Escrow(EscrowAsk::Standing) => answer.extend([0; 3]),
+            Ask::Escrow(_) => answer.push(0),
             Ask::Random => answer.extend([self.asks.len() as u8; 32]),
             Ask::Range { .. } => {
                 let row = |((_, key), value): (&(String, Vec<u8>), &Option<Vec<u8>>)| {

@@ -8,5 +8,4 @@ mod frozen;
 mod messages;
 mod post;
 mod rig;
-mod twins;
 mod values;

@@ -23,9 +23,9 @@ fn garbled_asks_never_harm_the_host() {
         Ask::Step,
         Ask::Waive(true),
         Ask::Waive(false),
-        Ask::AwaitEscrow { is_hold: true },
-        Ask::AwaitEscrow { is_hold: false },
-        Ask::Heard(crank_abi::CallId(0)),
+        Ask::Escrow(EscrowAsk::Change(crank_abi::ChangeKind::Hold, b"")),
+        Ask::Escrow(EscrowAsk::Resume(crank_abi::CallId(0))),
+        Ask::Escrow(EscrowAsk::Merge),
         Ask::Undo(Envelope { to: Address { id: "m", ..VICTIM }, ..to_victim(&telltale) }),
         Ask::Destroy,
         Ask::Random,
@@ -33,9 +33,9 @@ fn garbled_asks_never_harm_the_host() {
         Ask::Bookkeeping(true),
         Ask::Bookkeeping(false),
         Ask::Locate(VICTIM),
-        Ask::Kernels,
-        Ask::Total("cash"),
-        Ask::Totals(0),
+        Ask::Escrow(EscrowAsk::Standing),
+        Ask::Escrow(EscrowAsk::Total("cash")),
+        Ask::Escrow(EscrowAsk::Totals(0)),
     ];
     let mut repertoire = effects();
     repertoire.extend(others.iter().map(say).chain([Move::Exit(WAITING), Move::Exit(WAITING)]));

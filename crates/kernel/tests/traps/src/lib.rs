@@ -36,6 +36,14 @@ impl Stock {
         Ok(ctx.escrow().apply([("items", -items)]).await?)
     }
 
+    /// Takes one item, after so many turns of a loop.
+    #[public]
+    #[overlapping]
+    async fn toil(ctx: Context<Self>, turns: u64) -> Result<()> {
+        (0..turns).for_each(|turn| _ = std::hint::black_box(turn));
+        Ok(ctx.escrow().apply([("items", -1)]).await?)
+    }
+
     /// Takes items from the nearest part of another stock.
     #[public]
     #[overlapping]

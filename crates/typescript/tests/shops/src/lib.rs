@@ -1,4 +1,4 @@
-//! The Rust twin of `shops.ts`. `tests/typescript/twins.rs` demands the same of both.
+//! The Rust twin of `shops.ts`. The kernel's tests run both.
 
 #![allow(missing_docs, reason = "a test's app")]
 

@@ -1,0 +1,339 @@
+//! What one part of an actor records of one asset.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// The least time for which an asset stays at the home after it was lacking there, so that recalls and grants do not
+/// alternate quickly.
+const STAY_HOME_MS: u64 = 100;
+/// The first and the longest pause before a branch asks again for rights that have not come. Each of a burst of changes
+/// would otherwise draw a grant, and leave none for the other branches.
+const ASK_AGAIN_MS: (u64, u64) = (100, 1600);
+
+/// One part's share in one asset.
+///
+/// Ownership is apart from the right to spend. `owned` changes only when a change is made here, so the
+/// actor's amount is the sum of `owned` over its parts, whatever rights are on their way. A right that is
+/// given to another part is set aside just as for a hold, and one that is received is the negative of that.
+/// So two accounts are merged by adding them, and a hold may be taken at one part and ended at another.
+///
+/// The three numbers wrap around, since rights may go round any number of times. What is computed from
+/// them is exact, because it always lies between 0 and 2^63 - 1.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Account {
+    /// The sum of the changes that were made at this part.
+    owned: i64,
+    /// How much of that this part may not spend.
+    #[serde(default, skip_serializing_if = "is_default")]
+    outgoing: i64,
+    /// How much of its room against overflow it may not fill.
+    #[serde(default, skip_serializing_if = "is_default")]
+    incoming: i64,
+    /// At a branch: the home counts it among the borrowers. Only then may it have free rights.
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_borrower: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    loans: Loans,
+}
+
+/// Where the rights to an asset are, as the home knows it. A branch uses only `awaited` and `until_ms`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+struct Loans {
+    /// The split that this is about. In any other it means nothing.
+    generation: u64,
+    /// Bit `n % 64` is set if branch `n` has had a grant since the last recall.
+    borrowers: u64,
+    /// How many branches have yet to answer that recall. At a branch, how often it has asked since its last grant.
+    awaited: u32,
+    /// Nothing is granted before then. At a branch, nothing is asked for.
+    until_ms: u64,
+    /// While the asset is scarce: the size of a large recent change, to judge when it is plentiful again.
+    large_change: i64,
+    /// Whether changes may be waiting for it.
+    has_waiters: bool,
+}
+
+/// The rights to one asset.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Rights {
+    /// How much may be taken out.
+    pub spend: i64,
+    /// How much may be put in.
+    pub room: i64,
+}
+
+/// # Amounts and rights
+impl Account {
+    pub fn owned(&self) -> i64 {
+        self.owned
+    }
+
+    /// An account that has lent, borrowed and set aside nothing.
+    pub(super) fn owning(owned: i64) -> Self {
+        Self { owned, ..Self::default() }
+    }
+
+    /// The rights that are free at a home, which begins with all the room.
+    pub(super) fn home_rights(&self) -> Rights {
+        let rights = self.branch_rights();
+        Rights { room: rights.room.wrapping_add(i64::MAX), ..rights }
+    }
+
+    /// Those at a branch, which begins with none.
+    pub(super) fn branch_rights(&self) -> Rights {
+        Rights {
+            spend: self.owned.wrapping_sub(self.outgoing),
+            room: self.owned.wrapping_add(self.incoming).wrapping_neg(),
+        }
+    }
+
+    /// The rights that are set aside or lent.
+    pub(super) fn set_aside(&self) -> Rights {
+        Rights { spend: self.outgoing, room: self.incoming }
+    }
+
+    /// Makes a change.
+    pub(super) fn add(&mut self, change: i64) {
+        self.owned = self.owned.wrapping_add(change);
+    }
+
+    /// Sets aside what a change needs: the asset if it is negative, room if it is positive.
+    pub(super) fn hold(&mut self, change: i64) {
+        self.give(Rights::needed_for(change));
+    }
+
+    /// Frees what a hold set aside and, if it commits, makes its change.
+    pub(super) fn end_hold(&mut self, change: i64, commits: bool) {
+        self.receive(Rights::needed_for(change));
+        self.add(if commits { change } else { 0 });
+    }
+
+    /// Adds a closed branch's account.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.add(other.owned);
+        self.give(other.set_aside());
+    }
+
+    /// The amounts alone.
+    pub(super) fn without_loans(self) -> Self {
+        Self { is_borrower: false, loans: Loans::default(), ..self }
+    }
+
+    fn give(&mut self, rights: Rights) {
+        self.outgoing = self.outgoing.wrapping_add(rights.spend);
+        self.incoming = self.incoming.wrapping_add(rights.room);
+    }
+
+    fn receive(&mut self, rights: Rights) {
+        self.outgoing = self.outgoing.wrapping_sub(rights.spend);
+        self.incoming = self.incoming.wrapping_sub(rights.room);
+    }
+}
+
+/// # At the home
+///
+/// Invariant: if there is no borrower and no answer is awaited, all free rights are at the home.
+impl Account {
+    /// The account as it stands in a split or, with none, while the actor is whole.
+    pub(super) fn during(self, split: Option<u64>) -> Self {
+        if Some(self.loans.generation) == split { self } else { self.without_loans() }
+    }
+
+    /// Whether what the home lacks the actor lacks. This waits for no hold to end, since two actors could otherwise wait
+    /// for each other's for ever.
+    pub(super) fn has_all_rights(&self) -> bool {
+        self.loans.borrowers == 0 && self.loans.awaited == 0
+    }
+
+    /// Whether a branch may have this share.
+    pub(super) fn may_lend(&self, share: Rights, now_ms: u64) -> bool {
+        let Loans { awaited, until_ms, large_change, .. } = self.loans;
+        awaited == 0 && now_ms >= until_ms && share.spend.min(share.room) >= large_change
+    }
+
+    pub(super) fn has_lent_to(&self, branch: u32) -> bool {
+        self.loans.borrowers & bit_of(branch) != 0
+    }
+
+    /// Lends each of some branches so much.
+    pub(super) fn lend(&mut self, generation: u64, branches: Range<u32>, rights: Rights) {
+        let borrowers = self.loans.borrowers;
+        self.loans = Loans { generation, borrowers, ..Loans::default() };
+        for branch in branches {
+            self.give(rights);
+            self.loans.borrowers |= bit_of(branch);
+        }
+    }
+
+    /// Gives those of the branches that must now be asked to return their rights.
+    pub(super) fn recall(&mut self, branches: u32) -> Vec<u32> {
+        let borrowers = Vec::from_iter((0..branches).filter(|it| self.has_lent_to(*it)));
+        self.loans.borrowers = 0;
+        self.loans.awaited += borrowers.len() as u32;
+        borrowers
+    }
+
+    /// Takes in a branch's answer to the recall of the given split.
+    pub(super) fn take_back(&mut self, generation: u64, rights: Rights) {
+        self.receive(rights);
+        if self.loans.generation == generation {
+            self.loans.awaited = self.loans.awaited.saturating_sub(1);
+        }
+    }
+
+    /// Keeps the asset at the home for so much longer than the least time, and then until it is plentiful.
+    pub(super) fn keep_at_home(&mut self, generation: u64, change: i64, from_ms: u64) {
+        self.loans.generation = generation;
+        self.loans.large_change = self.loans.large_change.max(change.saturating_abs());
+        self.stay_from(from_ms);
+    }
+
+    pub(super) fn stay_from(&mut self, from_ms: u64) {
+        self.loans.until_ms = self.loans.until_ms.max(from_ms + STAY_HOME_MS);
+    }
+
+    pub(super) fn is_scarce(&self) -> bool {
+        self.loans.large_change > 0
+    }
+
+    /// Notes the size of a change to a scarce asset. An unusually large one is forgotten over the next few dozen.
+    pub(super) fn note_size(&mut self, change: i64) {
+        if self.is_scarce() {
+            let before = self.loans.large_change;
+            self.loans.large_change = (before - before / 16).max(change.saturating_abs());
+        }
+    }
+
+    pub(super) fn has_waiters(&self) -> bool {
+        self.loans.has_waiters
+    }
+
+    pub(super) fn set_has_waiters(&mut self, has_waiters: bool) {
+        self.loans.has_waiters = has_waiters;
+    }
+}
+
+/// # At a branch
+impl Account {
+    pub(super) fn is_borrower(&self) -> bool {
+        self.is_borrower
+    }
+
+    /// Takes in a grant.
+    pub(super) fn borrow(&mut self, rights: Rights) {
+        *self = Self { is_borrower: true, ..self.without_loans() };
+        self.receive(rights);
+    }
+
+    /// Gives up all free rights, and gains none until the next grant.
+    pub(super) fn give_back(&mut self) -> Rights {
+        let rights = self.branch_rights();
+        self.give(rights);
+        self.is_borrower = false;
+        rights
+    }
+
+    /// Says whether it is time to ask for rights, and notes that it has.
+    pub(super) fn ask_for_rights(&mut self, now_ms: u64) -> bool {
+        let Loans { awaited: asks, until_ms, .. } = &mut self.loans;
+        let is_due = now_ms >= *until_ms;
+        if is_due {
+            let pause_ms = ASK_AGAIN_MS.0 << (*asks).min(u32::BITS);
+            (*asks, *until_ms) = (asks.saturating_add(1), now_ms + pause_ms.min(ASK_AGAIN_MS.1));
+        }
+        is_due
+    }
+}
+
+/// # As it is stored
+///
+/// A byte of flags and the three amounts, and then the loans if there are any. A change leaves the length as it is.
+impl Account {
+    /// It fits one cache line.
+    pub const BYTES_MAX: usize = 61;
+    const BYTES_MIN: usize = 25;
+
+    #[inline]
+    pub fn write<'r>(&self, row: &'r mut [u8; Self::BYTES_MAX]) -> &'r [u8] {
+        let Self { owned, outgoing, incoming, is_borrower, loans } = self;
+        row[0] = u8::from(*is_borrower) | u8::from(loans.has_waiters) << 1;
+        row[1..9].copy_from_slice(&owned.to_le_bytes());
+        row[9..17].copy_from_slice(&outgoing.to_le_bytes());
+        row[17..25].copy_from_slice(&incoming.to_le_bytes());
+        if is_default(loans) {
+            return &row[..Self::BYTES_MIN];
+        }
+        row[25..33].copy_from_slice(&loans.generation.to_le_bytes());
+        row[33..41].copy_from_slice(&loans.borrowers.to_le_bytes());
+        row[41..45].copy_from_slice(&loans.awaited.to_le_bytes());
+        row[45..53].copy_from_slice(&loans.until_ms.to_le_bytes());
+        row[53..].copy_from_slice(&loans.large_change.to_le_bytes());
+        row
+    }
+
+    #[inline]
+    pub fn read(mut row: &[u8]) -> Option<Self> {
+        let [flags] = take(&mut row)?;
+        let owned = i64::from_le_bytes(take(&mut row)?);
+        let outgoing = i64::from_le_bytes(take(&mut row)?);
+        let incoming = i64::from_le_bytes(take(&mut row)?);
+        let loans = match row {
+            [] => Loans::default(),
+            _ => Loans {
+                generation: u64::from_le_bytes(take(&mut row)?),
+                borrowers: u64::from_le_bytes(take(&mut row)?),
+                awaited: u32::from_le_bytes(take(&mut row)?),
+                until_ms: u64::from_le_bytes(take(&mut row)?),
+                large_change: i64::from_le_bytes(take(&mut row)?),
+                has_waiters: flags & 2 != 0,
+            },
+        };
+        Some(Self { owned, outgoing, incoming, is_borrower: flags & 1 != 0, loans })
+    }
+}
+
+impl Rights {
+    /// Whether they suffice for a change.
+    pub(super) fn allow(self, change: i64) -> bool {
+        if change < 0 { change >= self.spend.saturating_neg() } else { change <= self.room }
+    }
+
+    /// What is left of them after a change that they allow.
+    pub(super) fn less(self, change: i64) -> Self {
+        let needed = Self::needed_for(change);
+        Self { spend: self.spend - needed.spend, room: self.room - needed.room }
+    }
+
+    fn needed_for(change: i64) -> Self {
+        Self { spend: change.min(0).wrapping_neg(), room: change.max(0) }
+    }
+}
+
+fn bit_of(branch: u32) -> u64 {
+    1 << (branch % u64::BITS)
+}
+
+/// Takes the next bytes of a row.
+#[inline]
+pub(super) fn take<const N: usize>(row: &mut &[u8]) -> Option<[u8; N]> {
+    let (first, rest) = row.split_first_chunk()?;
+    *row = rest;
+    Some(*first)
+}
+
+pub(super) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[test]
+fn an_account_is_read_as_it_was_written() {
+    let plain = Account { owned: -1, outgoing: i64::MAX, incoming: 3, ..Account::default() };
+    let (generation, borrowers, awaited, until_ms) = (4, 5 << 60, 6, 7);
+    let loans =
+        Loans { generation, borrowers, awaited, until_ms, large_change: 8, has_waiters: true };
+    for account in [plain, Account { is_borrower: true, ..plain }, Account { loans, ..plain }] {
+        assert_eq!(Account::read(account.write(&mut [0; _])), Some(account));
+    }
+}

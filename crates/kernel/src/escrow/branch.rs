@@ -1,0 +1,247 @@
+//! A branch: it makes the changes that it has the rights to, and never says no.
+
+use smallvec::SmallVec;
+
+use super::account::{Account, Rights};
+use super::message::{Action, Change, Message};
+use super::recovery;
+use super::status::{Stage, Status, branch_net_max};
+use super::store::{Heard, Store};
+use super::sums::Page;
+
+/// What the results of all branches may have in one read, and what one result may have.
+const READ_BYTES_MAX: (u32, u32) = (14 << 20, 1 << 20);
+/// The most that an amount takes in a result, apart from its name.
+const AMOUNT_BYTES: u32 = 13;
+
+type Accounts = SmallVec<[Account; 2]>;
+
+/// One branch, for the length of one step. It need not be open: messages may come after it has closed.
+pub(crate) struct Branch<'a, S> {
+    store: &'a mut S,
+    number: u32,
+    status: Option<Status>,
+}
+
+/// A branch leaves some changes to the home.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct AskHome {
+    /// The places of the changes for whose assets it wants rights, if it is open and lacks some.
+    pub wants: Option<Vec<usize>>,
+}
+
+impl<'a, S: Store> Branch<'a, S> {
+    /// The branch on this kernel.
+    pub fn load(store: &'a mut S, number: u32) -> Self {
+        Self { status: store.status(), store, number }
+    }
+
+    /// The number of the last recovery before it opened.
+    pub fn recovery(&self) -> u64 {
+        self.status.map_or(0, |status| status.recovery)
+    }
+
+    /// Applies or holds all of the changes, or none.
+    pub fn attempt(self, action: Action, changes: &[Change<'_>]) -> Result<(), AskHome> {
+        let mut status = self.open_status()?;
+        let mut accounts: Accounts = changes.iter().map(|it| self.store.account(it.0)).collect();
+        if !changes.iter().zip(&accounts).all(|(it, account)| account.branch_rights().allow(it.1)) {
+            return Err(self.ask_for_rights(changes, &mut accounts));
+        }
+        for ((_, change), account) in changes.iter().zip(&mut accounts) {
+            match action {
+                Action::Apply => account.add(*change),
+                Action::Hold => account.hold(*change),
+            }
+        }
+        status.changes = status.changes.saturating_add(1);
+        status.holds += i64::from(action == Action::Hold);
+        self.save(&status, changes, &accounts, action == Action::Apply)
+    }
+
+    /// Ends a hold that was set aside under the given recovery, wherever it was taken, or writes nothing.
+    ///
+    /// That frees rights, which only a borrower may gain: the home would not know of them, and could refuse a change
+    /// that the actor can afford.
+    pub fn end_hold(
+        self,
+        changes: &[Change<'_>],
+        commits: bool,
+        recovery: u64,
+    ) -> Result<(), AskHome> {
+        let mut status = self.open_status()?;
+        let mut accounts: Accounts = changes.iter().map(|it| self.store.account(it.0)).collect();
+        if status.recovery != recovery || !accounts.iter().all(Account::is_borrower) {
+            return Err(AskHome::default());
+        }
+        changes.iter().zip(&mut accounts).for_each(|(it, account)| account.end_hold(it.1, commits));
+        status.holds -= 1;
+        self.save(&status, changes, &accounts, commits)
+    }
+
+    /// Counts a costly crank as [so many further changes](super::extra_changes).
+    pub fn count_extra(self, changes: u64) {
+        if let Ok(status) = self.open_status() {
+            let changes = status.changes.saturating_add(changes);
+            self.store.set_status(Some(&Status { changes, ..status }));
+        }
+    }
+
+    /// Acts on a one-way message from the home.
+    pub fn receive(mut self, message: Message) {
+        match message {
+            Message::Lost => recovery::stop(self.store),
+            // Only lost batches can have an open branch opened again.
+            Message::Open { .. } if self.status.is_some() => recovery::stop(self.store),
+            Message::Surrender { recovery, ended } => {
+                recovery::surrender(self.store, self.number, recovery, ended)
+            }
+            Message::Rebuild { recovery, step, from } => {
+                recovery::rebuild_branch(self.store, self.number, recovery, step, &from)
+            }
+            Message::Open { generation, shares, recovery, ended } => {
+                let status = Status { generation, recovery, ended, ..Status::default() };
+                self.store.set_heard(Heard { split: generation, ended });
+                self.store.set_status(Some(&status));
+                shares.into_iter().for_each(|(asset, rights)| self.borrow(&asset, rights));
+            }
+            Message::Grant { asset, rights } => self.borrow(&asset, rights),
+            Message::Recall { generation, asset } => {
+                let mut account = self.store.account(&asset);
+                let rights = account.give_back();
+                self.store.set_account(&asset, &account);
+                self.store.send_home(&Message::Return { generation, asset, rights });
+            }
+            Message::Count { generation } => {
+                let Some(status) = self.status else { return };
+                self.store.set_status(Some(&Status { changes: 0, ..status }));
+                self.store.send_home(&Message::Counted { generation, changes: status.changes });
+            }
+            Message::Close => self.close(),
+            Message::Absorbed { page } => self.store.set_page(page, None),
+            other => debug_assert!(false, "a branch was sent {other:?}"),
+        }
+    }
+
+    fn borrow(&mut self, asset: &str, rights: Rights) {
+        let mut account = self.store.account(asset);
+        account.borrow(rights);
+        self.store.set_account(asset, &account);
+    }
+
+    fn open_status(&self) -> Result<Status, AskHome> {
+        self.status.filter(|status| status.stage == Stage::Steady).ok_or_else(AskHome::default)
+    }
+
+    #[inline(never)]
+    fn ask_for_rights(self, changes: &[Change<'_>], accounts: &mut [Account]) -> AskHome {
+        let (mut wants, now_ms) = (Vec::new(), self.store.now_ms());
+        for (place, (&(asset, change), account)) in changes.iter().zip(accounts).enumerate() {
+            if !account.branch_rights().allow(change) && account.ask_for_rights(now_ms) {
+                self.store.set_account(asset, account);
+                wants.push(place);
+            }
+        }
+        AskHome { wants: Some(wants) }
+    }
+
+    /// Counts the assets that these changes have given it or left it without. It takes on no more than a read can carry.
+    /// Those that it has moved in earlier splits still count, since a recount reads them.
+    #[inline(never)]
+    fn count_names(
+        &mut self,
+        ended: u64,
+        changes: &[Change<'_>],
+        accounts: &[Account],
+    ) -> Result<(), AskHome> {
+        let (mut added, mut removed) = (0, 0);
+        for ((asset, change), account) in changes.iter().zip(accounts) {
+            let count = match account.owned() {
+                0 => &mut removed,
+                owned if owned == *change => &mut added,
+                _ => continue,
+            };
+            if self.store.moved(ended, asset) == 0 {
+                *count += asset.len() as u32 + AMOUNT_BYTES;
+            }
+        }
+        if added != removed {
+            let bytes = self.store.name_bytes(ended).saturating_add(added).saturating_sub(removed);
+            // A sixty-fourth is left for the rest of the result.
+            let limit = (READ_BYTES_MAX.0 / self.store.kernels()).min(READ_BYTES_MAX.1) / 64 * 63;
+            if added > removed && bytes > limit {
+                return Err(AskHome::default());
+            }
+            self.store.set_name_bytes(ended, bytes);
+        }
+        Ok(())
+    }
+
+    /// Writes the accounts, in which the changes were made or only held, or writes nothing.
+    fn save(
+        mut self,
+        status: &Status,
+        changes: &[Change<'_>],
+        accounts: &[Account],
+        are_made: bool,
+    ) -> Result<(), AskHome> {
+        let limit = branch_net_max(self.store.kernels());
+        if !accounts.iter().all(|account| (-limit..=limit).contains(&account.owned())) {
+            return Err(AskHome::default());
+        }
+        let mut pairs = changes.iter().zip(accounts);
+        if are_made && pairs.any(|((_, change), it)| it.owned() == 0 || it.owned() == *change) {
+            self.count_names(status.ended, changes, accounts)?;
+        }
+        for ((asset, _), account) in changes.iter().zip(accounts) {
+            self.store.set_account(asset, account);
+        }
+        self.store.set_status(Some(status));
+        Ok(())
+    }
+
+    /// Holds that are still open go to the home with the accounts, so this waits for nothing.
+    fn close(self) {
+        let Some(status) = self.status.filter(|it| !it.is_recovering()) else { return };
+        let (accounts, is_last) = self.first_page();
+        for (asset, account) in &accounts {
+            hand_over(self.store, status.ended, asset, account.owned());
+        }
+        let holds = is_last.then_some(status.holds);
+        let owned = accounts.iter().map(|(asset, account)| (asset.clone(), account.owned()));
+        let owned = owned.filter(|(_, amount)| *amount != 0).collect();
+        let Status { generation, pages: number, .. } = status;
+        let page = Page { generation, number, holds: holds.unwrap_or(0), owned };
+        self.store.set_page(number, Some(&page));
+        self.store.send_home(&Message::Absorb { accounts, holds });
+        if is_last {
+            self.store.set_status(None);
+        } else {
+            let status = Status { stage: Stage::Moving, pages: number + 1, ..status };
+            self.store.set_status(Some(&status));
+            self.store.send_branches(self.number..self.number + 1, &Message::Close);
+        }
+    }
+
+    /// As many of its first accounts as fit in one message, and whether those are all.
+    fn first_page(&self) -> (Vec<(String, Account)>, bool) {
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for (asset, account) in self.store.accounts_from("") {
+            if bytes >= S::PAGE_BYTES {
+                return (page, false);
+            }
+            bytes += asset.len() + Account::BYTES_MAX;
+            page.push((asset, account.without_loans()));
+        }
+        (page, true)
+    }
+}
+
+/// Drops a branch's account, and counts what that owned as moved to the home.
+pub(super) fn hand_over(store: &mut impl Store, ended: u64, asset: &str, owned: i64) {
+    store.set_account(asset, &Account::default());
+    if store.add_moved(ended, asset, owned) {
+        let bytes = store.name_bytes(ended).saturating_sub(asset.len() as u32 + AMOUNT_BYTES);
+        store.set_name_bytes(ended, bytes);
+    }
+}

@@ -1,0 +1,293 @@
+//! The home: it keeps a reserve, lends rights, recalls them, and alone may say no.
+
+use smallvec::SmallVec;
+
+use super::account::{Account, Rights};
+use super::ending::is_predecessors;
+use super::lifecycle::{Lifecycle, share_of};
+use super::message::{Action, Change, Message, Refusal};
+use super::recovery;
+use super::status::{Stage, Status};
+use super::store::Store;
+
+/// A branch that lacks room gets no more than enough for so many such changes, or this much. All branches together
+/// can have only so much, however often they ask.
+const TOP_UP_CHANGES: i64 = 1 << 10;
+const TOP_UP_ROOM_MIN: i64 = 1 << 40;
+/// A change that waits keeps its assets at the home for as long again as it has waited, up to this. The first of them
+/// could otherwise be lent out each time before the last has come.
+const STAY_MS_MAX: u64 = 30_000;
+
+/// The home, for the length of one step.
+pub(crate) struct Home<'a, S> {
+    store: &'a mut S,
+    status: Status,
+    /// The actor splits when it is asked for more changes a second than this.
+    split_above: u64,
+}
+
+/// Some changes that the home is to decide.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Request<'a, 'n> {
+    pub action: Action,
+    pub changes: &'a [Change<'n>],
+    /// The branch that asks, and the places of the changes for whose assets it wants rights.
+    pub wants: Option<(u32, &'a [usize])>,
+    /// How long they have waited so far.
+    pub waited_ms: u64,
+}
+
+/// What the home makes of a [`Request`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Decision<'a> {
+    /// The changes are made, or held.
+    Done,
+    /// The actor as a whole cannot afford them.
+    Refused(Refusal<&'a str>),
+    /// Rights to this change are on their way back or, with none, a recovery is under way. The caller must add it to
+    /// the store's waiters, and try again when that is woken.
+    Wait(Option<Change<'a>>),
+}
+
+impl<'a, S: Store> Home<'a, S> {
+    pub fn load(store: &'a mut S, split_above: u64) -> Self {
+        Self { status: store.status().unwrap_or_default(), store, split_above }
+    }
+
+    /// The number of its last recovery.
+    pub fn recovery(&self) -> u64 {
+        self.status.recovery
+    }
+
+    /// Applies or holds all of the changes, or none.
+    pub fn attempt<'r>(mut self, request: Request<'_, 'r>) -> Decision<'r> {
+        if self.status.is_recovering() {
+            return Decision::Wait(None);
+        }
+        let Request { action, changes, wants, .. } = request;
+        let mut accounts: SmallVec<[_; 2]> = changes.iter().map(|it| self.account(it.0)).collect();
+        let mut pairs = changes.iter().zip(&accounts);
+        if !pairs.all(|((_, change), account)| account.home_rights().allow(*change)) {
+            return self.refuse_or_recall(request, &mut accounts);
+        }
+        for (place, (&(asset, change), account)) in changes.iter().zip(&mut accounts).enumerate() {
+            match action {
+                Action::Apply => account.add(change),
+                Action::Hold => account.hold(change),
+            }
+            account.note_size(change);
+            if let Some((branch, _)) = wants.filter(|it| it.1.binary_search(&place).is_ok()) {
+                self.top_up(branch, (asset, change), account);
+            }
+            self.save(asset, account);
+        }
+        self.status.holds += i64::from(action == Action::Hold);
+        self.lifecycle().count_change(changes);
+        Decision::Done
+    }
+
+    /// Ends a hold that was set aside under the given recovery, wherever it was taken.
+    pub fn end_hold(mut self, changes: &[Change<'_>], commits: bool, recovery: u64) {
+        // Its actor was destroyed, so it has ended before, in batches that are lost.
+        if is_predecessors(recovery, self.status.ended) {
+            return;
+        }
+        let is_counted = recovery == self.status.recovery;
+        for &(asset, change) in changes {
+            let mut account = self.account(asset);
+            if !is_counted {
+                account.hold(change);
+            }
+            account.end_hold(change, commits);
+            self.save(asset, &mut account);
+        }
+        if is_counted {
+            self.status.holds -= 1;
+            self.store.set_status(Some(&self.status));
+        } else if commits && !self.status.is_recovering() {
+            // Nothing was set aside for this change, so only a recovery can put the rights in order.
+            recovery::begin(self.store, self.status);
+        }
+    }
+
+    /// Adds to assets out of the home's own room, or names one for which that is too little. It never waits.
+    pub fn deposit<'r>(mut self, amounts: &[Change<'r>]) -> Result<(), &'r str> {
+        let mut accounts = std::collections::BTreeMap::new();
+        for &(asset, amount) in amounts {
+            let account = accounts.entry(asset).or_insert_with(|| self.account(asset));
+            let fits = match self.status.stage {
+                // Its rights mean nothing until the account is corrected.
+                Stage::Recovering => account.owned().checked_add(amount).is_some(),
+                _ => account.home_rights().allow(amount),
+            };
+            if amount < 0 || !fits {
+                return Err(asset);
+            }
+            account.add(amount);
+        }
+        accounts.iter_mut().for_each(|(asset, account)| self.save(asset, account));
+        Ok(())
+    }
+
+    /// Acts on a one-way message from a branch or a timer.
+    pub fn receive(mut self, message: Message) {
+        match message {
+            // A recovery takes back all rights, and the branch will report what these accounts owned.
+            Message::Return { .. } | Message::Absorb { .. } if self.status.is_recovering() => {}
+            // It was asked for in lost batches.
+            Message::Absorb { .. } if self.status.stage == Stage::Steady => {
+                recovery::begin(self.store, self.status)
+            }
+            Message::Return { generation, asset, rights } => {
+                let mut account = self.account(&asset);
+                account.take_back(generation, rights);
+                self.save(&asset, &mut account);
+            }
+            Message::Absorb { accounts, holds } => {
+                for (asset, theirs) in accounts {
+                    let mut account = self.account(&asset);
+                    account.absorb(&theirs);
+                    self.save(&asset, &mut account);
+                    self.store.add_moved(self.status.ended, &asset, theirs.owned());
+                }
+                self.lifecycle().absorbed(holds)
+            }
+            Message::Lost => recovery::hear_of_loss(self.store, self.status),
+            Message::Recover => recovery::begin(self.store, self.status),
+            Message::Report { recovery, moved, holds } => {
+                recovery::reported(self.store, recovery, moved, holds)
+            }
+            Message::Surrendered { recovery } => recovery::surrendered(self.store, recovery),
+            Message::Rebuild { recovery, step, from } => {
+                recovery::rebuild_home(self.store, recovery, step, &from)
+            }
+            Message::Hot { hot_ms, used, pings } => self.lifecycle().prepare(hot_ms, used, pings),
+            Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
+            Message::Counted { generation, changes } => {
+                self.lifecycle().counted(generation, changes)
+            }
+            other => debug_assert!(false, "the home was sent {other:?}"),
+        }
+    }
+
+    /// Its splitting and merging.
+    pub fn lifecycle(self) -> Lifecycle<'a, S> {
+        Lifecycle::new(self.store, self.status, self.split_above)
+    }
+
+    #[inline]
+    fn account(&self, asset: &str) -> Account {
+        let Status { generation, branches, .. } = self.status;
+        self.store.account(asset).during((branches > 0).then_some(generation))
+    }
+
+    /// Every account is written by this, so no change goes on waiting for rights that are here.
+    #[inline]
+    fn save(&mut self, asset: &str, account: &mut Account) {
+        if account.has_waiters() {
+            self.wake(asset, account);
+        }
+        self.store.set_account(asset, account);
+    }
+
+    /// Wakes as many changes as the rights suffice for, or all once no more rights can come.
+    #[inline(never)]
+    fn wake(&mut self, asset: &str, account: &mut Account) {
+        let (mut rights, mut has_waiters) = (account.home_rights(), false);
+        for adds in [false, true] {
+            while let Some((change, ticket)) = self.store.first_waiter(asset, adds) {
+                if !rights.allow(change) && !account.has_all_rights() {
+                    has_waiters = true;
+                    break;
+                }
+                if self.store.wake(asset, change, ticket) && rights.allow(change) {
+                    rights = rights.less(change);
+                }
+            }
+        }
+        account.set_has_waiters(has_waiters);
+        account.stay_from(self.store.now_ms());
+    }
+
+    #[inline(never)]
+    fn refuse_or_recall<'r>(
+        mut self,
+        Request { changes, waited_ms, .. }: Request<'_, 'r>,
+        accounts: &mut [Account],
+    ) -> Decision<'r> {
+        let Status { generation, branches, .. } = self.status;
+        let lacks = |change: i64, account: &Account| !account.home_rights().allow(change);
+        let is_certain =
+            |change, account: &Account| lacks(change, account) && account.has_all_rights();
+        let certain = |accounts: &[Account]| {
+            changes.iter().zip(accounts).position(|(it, account)| is_certain(it.1, account))
+        };
+        let from_ms = self.store.now_ms() + waited_ms.min(STAY_MS_MAX);
+        if certain(accounts).is_none() {
+            for (&(asset, change), account) in changes.iter().zip(&mut *accounts) {
+                if lacks(change, account) {
+                    self.recall(asset, account);
+                }
+                if lacks(change, account) || account.is_scarce() {
+                    account.keep_at_home(generation, change, from_ms);
+                }
+            }
+        }
+        // The recalls may have found that all borrowers are merged.
+        let certain = certain(accounts);
+        let first = changes.iter().zip(&*accounts).position(|(it, account)| lacks(it.1, account));
+        let place = certain.or(first).expect("some right is lacking");
+        if branches > 0 {
+            for (at, (&(asset, change), account)) in changes.iter().zip(accounts).enumerate() {
+                // A refusal for an asset that the actor has never had leaves no row.
+                if Some(at) == certain && *account != Account::default() {
+                    account.keep_at_home(generation, change, self.store.now_ms());
+                }
+                if account.has_waiters() {
+                    self.wake(asset, account);
+                }
+                account
+                    .set_has_waiters(account.has_waiters() || (at == place && certain.is_none()));
+                self.store.set_account(asset, account);
+            }
+        }
+        if certain.is_none() {
+            return Decision::Wait(Some(changes[place]));
+        }
+        self.lifecycle().count_refusal();
+        Decision::Refused(match changes[place] {
+            (asset, ..0) => Refusal::Short(asset),
+            (asset, _) => Refusal::Overflow(asset),
+        })
+    }
+
+    fn recall(&mut self, asset: &str, account: &mut Account) {
+        let message = Message::Recall { generation: self.status.generation, asset: asset.into() };
+        for branch in account.recall(self.status.branches) {
+            self.store.send_branches(branch..branch + 1, &message);
+        }
+    }
+
+    /// Gives a branch more of what it lacked, unless the asset is scarce or that would not pay for one such change. A
+    /// first grant has both kinds of right, since an asset that is taken out at a branch is usually put in there too.
+    #[inline(never)]
+    fn top_up(&mut self, branch: u32, (asset, change): Change<'_>, account: &mut Account) {
+        let Status { generation, branches, stage, .. } = self.status;
+        if branch >= branches || stage != Stage::Steady {
+            return;
+        }
+        let share = share_of(account, branches);
+        if !share.allow(change) || !account.may_lend(share, self.store.now_ms()) {
+            return;
+        }
+        let ample = change.saturating_abs().saturating_mul(TOP_UP_CHANGES).max(TOP_UP_ROOM_MIN);
+        let is_first = !account.has_lent_to(branch);
+        let rights = Rights {
+            spend: if is_first || change < 0 { share.spend } else { 0 },
+            room: if is_first || change > 0 { share.room.min(ample) } else { 0 },
+        };
+        account.lend(generation, branch..branch + 1, rights);
+        let grant = Message::Grant { asset: asset.into(), rights };
+        self.store.send_branches(branch..branch + 1, &grant);
+    }
+}

@@ -1,0 +1,241 @@
+//! When and how an actor splits and merges.
+//!
+//! The rule uses only counts, fuel and batch time, so it is the same on every replica and in a replay. An actor splits
+//! within half a second of passing its rate, and sooner if its messages pile up. A change that takes much fuel counts as
+//! several. It merges after ten seconds at an eighth of that rate, so one whose load hovers near either limit stays as it is.
+//!
+//! A split actor needs every kernel for its reads. So it splits by itself only once every kernel has acknowledged a frame
+//! of its stream since the actor became hot. A kernel does that as it takes the frame in, however much waits for its vats.
+
+use super::account::{Account, Rights};
+use super::message::{Change, Changes, Message, own_all};
+use super::status::{BRANCHES_NET_MAX, Stage, Status, branch_net_max};
+use super::store::Store;
+
+/// A whole actor's changes are counted over this long.
+const HOT_WINDOW_MS: u64 = 500;
+/// With half a second's worth of messages waiting, this many times fewer changes are enough. It may get no more turns.
+const BACKLOG_RATIO: u64 = 16;
+/// An actor of the usual rate is hot if its changes take this much fuel a second, which is about a fifth of a core.
+const HOT_FUEL_PER_SECOND: u64 = 500_000_000;
+const USUAL_RATE: u64 = 1000;
+/// A split actor's changes are counted over this long.
+const COOL_WINDOW_MS: u64 = 10_000;
+/// It merges when its rate is this many times lower than the one that splits it.
+const COOL_RATIO: u64 = 8;
+/// If the acknowledgements take longer, a kernel that gave one early may have gone down since.
+const ACKS_MS_MAX: u64 = 5_000;
+/// The shortest and the longest pause between two looks at them.
+const ACKS_PAUSE_MS: (u64, u64) = (1, 100);
+
+/// The home's part in splitting and merging. Each method that changes the status ends by storing it.
+pub(crate) struct Lifecycle<'a, S> {
+    store: &'a mut S,
+    status: Status,
+    split_above: u64,
+}
+
+/// How many further changes a crank counts as, if it has asked for one and has taken so much fuel. No single crank makes an
+/// actor hot.
+#[inline]
+pub(crate) fn extra_changes(fuel: u64, split_above: u64) -> u64 {
+    (fuel.saturating_mul(split_above.min(USUAL_RATE)) / HOT_FUEL_PER_SECOND).min(split_above / 8)
+}
+
+/// One branch's part of the half of the home's reserve that it would lend.
+pub(super) fn share_of(account: &Account, branches: u32) -> Rights {
+    let (Rights { spend, room }, parts) = (account.home_rights(), 2 * i64::from(branches));
+    // The home keeps all other room, since a deposit cannot wait for a recall.
+    let spare = BRANCHES_NET_MAX.saturating_sub(account.set_aside().room).max(0);
+    Rights { spend: spend / parts, room: (room.min(spare) / parts).min(branch_net_max(branches)) }
+}
+
+impl<'a, S: Store> Lifecycle<'a, S> {
+    pub(super) fn new(store: &'a mut S, status: Status, split_above: u64) -> Self {
+        Self { store, status, split_above }
+    }
+
+    /// Splits the actor until [`merge`](Self::merge) is called, or says why not.
+    pub fn split(mut self) -> Result<(), &'static str> {
+        match self.status {
+            Status { branches: 0, .. } => self.open_branches(&Vec::new()),
+            Status { stage: Stage::Steady, .. } => return Err("is already split"),
+            _ => return Err("is in the middle of a merge; wait until that has ended"),
+        }
+        self.save();
+        Ok(())
+    }
+
+    /// Begins a merge, or says why not. All that wait are woken when it ends.
+    pub fn merge(mut self) -> Result<(), &'static str> {
+        match self.status {
+            Status { branches: 0, .. } => return Err("is not split"),
+            Status { stage: Stage::Steady, .. } => self.close_highest_branch(),
+            _ => return Err("is already in the middle of a merge"),
+        }
+        self.save();
+        Ok(())
+    }
+
+    /// Counts a costly crank as [so many further changes](extra_changes).
+    pub fn count_extra(mut self, changes: u64) {
+        self.count(changes);
+        self.save();
+    }
+
+    /// Counts a change, and prepares a split if the actor is hot.
+    #[inline]
+    pub(super) fn count_change(mut self, changes: &[Change<'_>]) {
+        self.count(1);
+        if self.status.branches == 0 && self.status.hot_ms.is_none() && self.is_hot() {
+            let hot_ms = self.store.now_ms();
+            self.status.hot_ms = Some(hot_ms);
+            let used = own_all(&changes[..changes.len().min(S::SHARES_MAX)]);
+            // This crank may yet be taken back, and a request is refused if it sends to a kernel that is swamped.
+            self.store.send_home(&Message::Hot { hot_ms, used, pings: None });
+        }
+        self.save();
+    }
+
+    /// A refusal is work too, but alone it is no reason to split: only the home can refuse.
+    pub(super) fn count_refusal(self) {
+        if self.status.branches > 0 {
+            self.count_extra(1);
+        }
+    }
+
+    /// Splits once every kernel has acknowledged its ping, unless that takes too long.
+    pub(super) fn prepare(mut self, hot_ms: u64, used: Changes, pings: Option<Vec<(u32, u64)>>) {
+        if self.status.hot_ms != Some(hot_ms) {
+            return;
+        }
+        let (now_ms, store) = (self.store.now_ms(), &mut *self.store);
+        let mut pings =
+            pings.unwrap_or_else(|| (0..store.kernels()).map(|it| (it, store.ping(it))).collect());
+        pings.retain(|&(kernel, number)| store.acknowledged(kernel) < number);
+        let waited_ms = now_ms.saturating_sub(hot_ms);
+        if waited_ms > ACKS_MS_MAX {
+            self.status.hot_ms = None;
+        } else if pings.is_empty() {
+            self.open_branches(&used);
+            self.check_later();
+        } else {
+            let at_ms = now_ms + (waited_ms / 2).clamp(ACKS_PAUSE_MS.0, ACKS_PAUSE_MS.1);
+            store.set_timer(at_ms, &Message::Hot { hot_ms, used, pings: Some(pings) });
+        }
+        self.save();
+    }
+
+    pub(super) fn check_load(mut self, generation: u64) {
+        if self.is_steady_in(generation) {
+            self.status.awaited_counts = self.status.branches;
+            self.store.send_branches(0..self.status.branches, &Message::Count { generation });
+            self.save();
+        }
+    }
+
+    /// While a kernel is down its count does not come, so no merge begins that could not end.
+    pub(super) fn counted(mut self, generation: u64, changes: u64) {
+        if !self.is_steady_in(generation) {
+            return;
+        }
+        self.count(changes);
+        self.status.awaited_counts = self.status.awaited_counts.saturating_sub(1);
+        if self.status.awaited_counts == 0 {
+            let elapsed_ms = self.store.now_ms().saturating_sub(self.status.since_ms);
+            let cool = self.split_above.saturating_mul(elapsed_ms) / (1000 * COOL_RATIO);
+            if self.status.changes <= cool {
+                self.close_highest_branch()
+            } else {
+                self.check_later()
+            }
+        }
+        self.save();
+    }
+
+    /// The highest branch has sent some of its accounts or, if its holds come too, the last of them.
+    pub(super) fn absorbed(mut self, holds: Option<i64>) {
+        let Status { branches, pages: page, .. } = self.status;
+        self.store.send_branches(branches - 1..branches, &Message::Absorbed { page });
+        (self.status.stage, self.status.pages) = (Stage::Moving, page + 1);
+        if let Some(holds) = holds {
+            self.status.pages = 0;
+            self.status.holds += holds;
+            self.status.branches -= 1;
+            if self.status.branches > 0 {
+                self.close_highest_branch();
+            } else {
+                self.status = self.status.whole();
+                self.store.wake_all();
+            }
+        }
+        self.save();
+    }
+
+    #[inline]
+    fn count(&mut self, changes: u64) {
+        let now_ms = self.store.now_ms();
+        if self.status.branches == 0 && now_ms.saturating_sub(self.status.since_ms) >= HOT_WINDOW_MS
+        {
+            (self.status.since_ms, self.status.changes) = (now_ms, 0);
+        }
+        self.status.changes = self.status.changes.saturating_add(changes);
+    }
+
+    #[inline]
+    fn is_hot(&self) -> bool {
+        let (changes, most) = (self.status.changes, self.split_above / (1000 / HOT_WINDOW_MS));
+        let is_behind = || changes > most / BACKLOG_RATIO && self.store.backlog() > most;
+        (changes > most || is_behind()) && self.store.kernels() > 1
+    }
+
+    fn is_steady_in(&self, generation: u64) -> bool {
+        let status = &self.status;
+        status.branches > 0 && status.stage == Stage::Steady && status.generation == generation
+    }
+
+    fn check_later(&mut self) {
+        let (now_ms, generation) = (self.store.now_ms(), self.status.generation);
+        (self.status.since_ms, self.status.changes) = (now_ms, 0);
+        self.store.set_timer(now_ms + COOL_WINDOW_MS, &Message::CheckLoad { generation });
+    }
+
+    /// Opens a branch on every kernel. The same message brings its shares, so no branch is used without them.
+    ///
+    /// An actor with few assets lends half of each, evenly. One with many lends only those of the change that made it hot,
+    /// and a branch asks for the others as it uses them. An asset stays here if a share would not pay for that change.
+    fn open_branches(&mut self, used: &Changes) {
+        let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
+        self.status = Status { generation, branches, hot_ms: None, ..self.status };
+        let mut accounts: Vec<_> = self.store.accounts_from("").take(S::SHARES_MAX + 1).collect();
+        if accounts.len() > S::SHARES_MAX {
+            accounts = used.iter().map(|(it, _)| (it.clone(), self.store.account(it))).collect();
+        }
+        // Assets have different units, so only the smallest amount of a change says anything of the others.
+        let least = used.iter().map(|(_, change)| change.saturating_abs()).min().unwrap_or(0);
+        let mut shares = Vec::new();
+        for (asset, account) in accounts {
+            let (mut account, share) = (account.without_loans(), share_of(&account, branches));
+            let change = used.iter().find(|it| it.0 == asset).map_or(-least, |it| it.1);
+            if share.allow(change) && share.room > 0 {
+                account.lend(generation, 0..branches, share);
+                self.store.set_account(&asset, &account);
+                shares.push((asset, share));
+            }
+        }
+        let Status { recovery, ended, .. } = self.status;
+        self.store
+            .send_branches(0..branches, &Message::Open { generation, shares, recovery, ended });
+    }
+
+    /// One at a time, so that the home's kernel has time for other work in between.
+    fn close_highest_branch(&mut self) {
+        self.status.stage = Stage::Merging;
+        self.store.send_branches(self.status.branches - 1..self.status.branches, &Message::Close);
+    }
+
+    #[inline]
+    fn save(self) {
+        self.store.set_status(Some(&self.status));
+    }
+}

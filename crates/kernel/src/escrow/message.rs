@@ -1,0 +1,155 @@
+//! What the home and the branches of one actor say to each other.
+//!
+//! The protocol relies on the order of messages between two vats. A grant reaches a branch before a later
+//! recall, and whatever a branch has sent reaches the home before its answer to that recall.
+
+use serde::{Deserialize, Serialize};
+
+use super::account::{Account, Rights};
+
+/// An asset, and how much it is to change. In a list none is named twice, and no amount is zero.
+pub(crate) type Change<'a> = (&'a str, i64);
+/// Such a list in a message.
+pub(super) type Changes = Vec<(String, i64)>;
+
+pub(crate) fn own_all(changes: &[Change<'_>]) -> Changes {
+    changes.iter().map(|&(asset, change)| (asset.into(), change)).collect()
+}
+
+pub(crate) fn borrow_all(changes: &[(String, i64)]) -> Vec<Change<'_>> {
+    changes.iter().map(|(asset, change)| (&**asset, *change)).collect()
+}
+
+/// What is to be done with some changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Action {
+    /// Make them.
+    Apply,
+    /// Set aside what they need.
+    Hold,
+}
+
+/// Why changes cannot be made. It is exact: the actor as a whole lacks it, counting what holds have set aside.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Refusal<Name = String> {
+    /// There is too little of this asset.
+    Short(Name),
+    /// This asset would pass 2^63 - 1.
+    Overflow(Name),
+}
+
+/// What the home answers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Ruling {
+    /// It has done as it was asked.
+    Done,
+    Refused(Refusal),
+    /// It has done nothing, since its last recovery has this number.
+    AskAgain(u64),
+}
+
+/// What one part says to another. Only the first four are answered, with a [`Ruling`].
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Message {
+    /// To the home: decide what a branch could not. `wants` are the places of the changes for whose assets it wants rights.
+    ///
+    /// It is decided only under this recovery, and the answer names any other. So a task must ask again after a loss,
+    /// and one that was written off is given nothing.
+    /// `split` is what the branch has last heard of, and the change fails if that actor was destroyed.
+    Change {
+        action: Action,
+        changes: Changes,
+        wants: Option<Vec<usize>>,
+        recovery: u64,
+        split: u64,
+    },
+    /// To the home: make these changes, which take back those of a request that has failed. A refusal is an error.
+    /// Those were made under this recovery, so nothing is left to take back if that actor was destroyed.
+    Revert { changes: Changes, recovery: u64 },
+    /// To the home: end a hold that a branch may not.
+    EndHold { changes: Changes, commits: bool, recovery: u64 },
+    /// To the home: commit such a hold, and register its undo.
+    CommitUndoable { changes: Changes, recovery: u64 },
+    /// To any part, from its kernel: an operator has closed the incident of this hold's task.
+    Abandon { name: String, commits: bool },
+
+    /// To the home, from itself and then from its timer: it was found hot at that time, by the changes in `used`. It splits
+    /// once the kernels in `pings` have acknowledged those frames.
+    Hot { hot_ms: u64, used: Changes, pings: Option<Vec<(u32, u64)>> },
+    /// To a branch: begin with these rights.
+    Open { generation: u64, shares: Vec<(String, Rights)>, recovery: u64, ended: u64 },
+    /// To a branch: take these rights.
+    Grant { asset: String, rights: Rights },
+    /// To a branch: return all rights to this asset, and gain none until the next grant.
+    Recall { generation: u64, asset: String },
+    /// To the home: the answer to that.
+    Return { generation: u64, asset: String, rights: Rights },
+
+    /// To the home, from its timer: find out whether the actor has cooled.
+    CheckLoad { generation: u64 },
+    /// To a branch: say how many changes it has made since it was last asked.
+    Count { generation: u64 },
+    /// To the home: the answer to that.
+    Counted { generation: u64, changes: u64 },
+
+    /// To a branch: send the next of its accounts to the home.
+    Close,
+    /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.
+    Absorb { accounts: Vec<(String, Account)>, holds: Option<i64> },
+    /// To a branch: the home has this page, so drop its copy.
+    Absorbed { page: u32 },
+
+    /// To a former branch: the actor is gone, so drop its timers and rows.
+    Destroyed { ended: u64 },
+
+    /// To any part, from its kernel: some kernel has given up batches.
+    Lost,
+    /// To the home: a branch has heard that.
+    Recover,
+    /// To a branch, open or not: report to the home, and be gone.
+    Surrender { recovery: u64, ended: u64 },
+    /// To the home: a branch has moved so much to it in all, and its tasks have these holds.
+    Report { recovery: u64, moved: Changes, holds: Vec<Changes> },
+    /// To the home: that branch has no more to report.
+    Surrendered { recovery: u64 },
+    /// To any part, from itself: go on with a recovery, from this row.
+    Rebuild { recovery: u64, step: Step, from: String },
+    /// To the home, from its timer: fail with these words, so that an operator finds them.
+    Corrected { words: String },
+}
+
+/// Which rows a recovery is going through. They come in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Step {
+    /// The home takes back all rights. A branch counts all that it owns as moved.
+    Accounts,
+    /// The home takes out what was moved. A branch reports it.
+    Moved,
+    /// The home sets aside what its own holds need. A branch reports its holds.
+    Holds,
+    /// Once all branches have reported, the home brings its amounts into range.
+    Amounts,
+}
+
+impl<Name: std::fmt::Display> std::fmt::Display for Refusal<Name> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Short(asset) => write!(formatter, "there is too little {asset}"),
+            Self::Overflow(asset) => write!(formatter, "{asset} would overflow"),
+        }
+    }
+}
+
+impl Refusal<&str> {
+    pub fn into_owned(self) -> Refusal {
+        match self {
+            Self::Short(asset) => Refusal::Short(asset.into()),
+            Self::Overflow(asset) => Refusal::Overflow(asset.into()),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A [`Store`] in memory, for one part and one crank.
+
+use std::ops::Range;
+
+use crate::escrow::account::Account;
+use crate::escrow::message::Message;
+use crate::escrow::status::Status;
+use crate::escrow::store::{Heard, Held, Store, Ticket};
+use crate::escrow::sums::Page;
+
+/// The parts are the branches, by their numbers, and then the home.
+pub const BRANCHES: usize = 2;
+pub const HOME: usize = BRANCHES;
+pub const ASSETS: [&str; 2] = ["a", "b"];
+
+pub fn place_of(asset: &str) -> usize {
+    usize::from(asset != ASSETS[0])
+}
+
+/// What one part has stored.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Rows {
+    pub status: Option<Status>,
+    pub accounts: [Account; 2],
+    /// By number: the generation, holds and amounts of each page that is kept.
+    pub pages: [Option<(u8, i8, [i64; 2])>; 4],
+}
+
+#[derive(Default)]
+pub struct Memory<const PAGE_BYTES: usize> {
+    pub rows: Rows,
+    pub now_ms: u64,
+    /// Each message with the part that it is for.
+    pub sent: Vec<(usize, Message)>,
+    pub timers: Vec<(u64, Message)>,
+    /// The asset, the change and the ticket of each task that has not been woken.
+    pub waiters: Vec<(usize, i64, Ticket)>,
+    pub pings: [bool; BRANCHES],
+}
+
+impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
+    const PAGE_BYTES: usize = PAGE_BYTES;
+    const SHARES_MAX: usize = if PAGE_BYTES < super::LARGE_PAGE { 1 } else { ASSETS.len() };
+
+    fn status(&self) -> Option<Status> {
+        self.rows.status
+    }
+
+    fn set_status(&mut self, status: Option<&Status>) {
+        self.rows.status = status.copied();
+    }
+
+    fn account(&self, asset: &str) -> Account {
+        self.rows.accounts[place_of(asset)]
+    }
+
+    fn set_account(&mut self, asset: &str, account: &Account) {
+        self.rows.accounts[place_of(asset)] = *account;
+    }
+
+    fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
+        let all = ASSETS.into_iter().zip(self.rows.accounts).filter(move |(it, _)| *it >= first);
+        all.filter(|(_, it)| *it != Account::default()).map(|(asset, it)| (asset.into(), it))
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Page> {
+        (0..).zip(self.rows.pages).filter_map(|(number, page)| {
+            let (generation, holds, amounts) = page?;
+            let owned = ASSETS.into_iter().zip(amounts).filter(|(_, amount)| *amount != 0);
+            let owned = owned.map(|(asset, amount)| (asset.into(), amount)).collect();
+            Some(Page { generation: generation.into(), number, holds: holds.into(), owned })
+        })
+    }
+
+    fn set_page(&mut self, number: u32, page: Option<&Page>) {
+        self.rows.pages[number as usize] = page.map(|page| {
+            let mut amounts = [0; 2];
+            page.owned.iter().for_each(|(asset, amount)| amounts[place_of(asset)] = *amount);
+            (page.generation as u8, page.holds as i8, amounts)
+        });
+    }
+
+    // The next kinds of row matter only after a loss or a `destroy`, or with very many assets. None of those comes up here.
+    fn moved(&self, _: u64, _: &str) -> i64 {
+        0
+    }
+
+    fn set_moved(&mut self, _: u64, _: &str, _: i64) {}
+
+    fn name_bytes(&self, _: u64) -> u32 {
+        0
+    }
+
+    fn set_name_bytes(&mut self, _: u64, _: u32) {}
+
+    fn heard(&self) -> Heard {
+        Heard::default()
+    }
+
+    fn set_heard(&mut self, _: Heard) {}
+
+    fn moved_from(&self, _: u64, _: &str) -> impl Iterator<Item = (String, i64)> {
+        std::iter::from_fn(|| panic!("no batch is lost here, yet the actor recovers"))
+    }
+
+    fn holds_from(&self, _: &str) -> impl Iterator<Item = (String, Held)> {
+        std::iter::empty()
+    }
+
+    fn renew_hold(&mut self, _: &str, _: Option<u64>) {}
+
+    fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)> {
+        let is_its = |it: &&(usize, i64, Ticket)| it.0 == place_of(asset) && (it.1 > 0) == adds;
+        let first = self.waiters.iter().filter(is_its).min_by_key(|it| it.1.unsigned_abs());
+        first.map(|&(_, change, ticket)| (change, ticket))
+    }
+
+    fn wake(&mut self, _: &str, _: i64, ticket: Ticket) -> bool {
+        self.waiters.retain(|it| it.2 != ticket);
+        true
+    }
+
+    fn wake_all(&mut self) {
+        self.waiters.clear();
+    }
+
+    fn send_home(&mut self, message: &Message) {
+        self.send_branches(HOME as u32..HOME as u32 + 1, message);
+    }
+
+    fn send_branches(&mut self, branches: Range<u32>, message: &Message) {
+        self.sent.extend(branches.map(|number| (number as usize, message.clone())));
+    }
+
+    fn set_timer(&mut self, at_ms: u64, message: &Message) {
+        self.timers.push((at_ms, message.clone()));
+    }
+
+    fn ping(&mut self, kernel: u32) -> u64 {
+        // One is enough: the home's own kernel is not asked either.
+        self.pings[kernel as usize] = kernel > 0;
+        1
+    }
+
+    fn acknowledged(&self, kernel: u32) -> u64 {
+        (!self.pings[kernel as usize]).into()
+    }
+
+    fn backlog(&self) -> u64 {
+        0
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn kernels(&self) -> u32 {
+        BRANCHES as u32
+    }
+}

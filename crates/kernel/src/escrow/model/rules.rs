@@ -1,0 +1,160 @@
+//! What must hold, judged from the model's own record of the changes and in numbers that cannot wrap.
+
+use super::memory::{ASSETS, BRANCHES, HOME, place_of};
+use super::world::{Amounts, Task, World, amounts_of};
+use crate::escrow::account::Rights;
+use crate::escrow::message::{Message, Refusal};
+use crate::escrow::status::Stage;
+
+const MAX: i128 = i64::MAX as i128;
+
+/// A rule that was broken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Broken {
+    Panic,
+    /// An amount, or a part's right, is negative or too large.
+    Range,
+    /// The parts and the messages do not own what the changes add up to.
+    Ownership,
+    /// Rights were made or lost.
+    Rights,
+    /// The count of holds is not the number that are open.
+    Holds,
+    /// A closed branch has an account, or a merge has stopped halfway.
+    LeftOver,
+    WrongRefusal,
+    /// A branch has free rights, and the home would not ask for them.
+    UnknownBorrower,
+    /// An actor has split by itself before every kernel had acknowledged.
+    EarlySplit,
+    /// A change that nothing has woken waits for nothing, or for a branch whose rights it does not need.
+    NeedlessWait,
+    WrongRead,
+}
+
+pub fn require(holds: bool, otherwise: Broken) -> Result<(), Broken> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+/// The right to spend, and room.
+fn total(rights: impl Iterator<Item = Rights>) -> (i128, i128) {
+    rights.fold((0, 0), |sum, it| (sum.0 + i128::from(it.spend), sum.1 + i128::from(it.room)))
+}
+
+fn suffices((spend, room): (i128, i128), change: i64) -> bool {
+    change == 0 || if change < 0 { spend >= -i128::from(change) } else { room >= change.into() }
+}
+
+impl World {
+    /// A hold is open until the part that ends it has done so.
+    pub fn holds(&self) -> impl Iterator<Item = Amounts> {
+        let held = self.tasks.iter().filter_map(|task| match task {
+            Task::Held { amounts, .. } => Some(*amounts),
+            Task::Waiting { .. } => None,
+        });
+        held.chain(self.messages().filter_map(|message| match message {
+            Message::EndHold { changes, .. } => Some(amounts_of(changes)),
+            _ => None,
+        }))
+    }
+
+    pub fn check_sums(&self) -> Result<(), Broken> {
+        let home = self.parts[HOME].status.unwrap_or_default();
+        for asset in 0..ASSETS.len() {
+            let (spend, room) = self.free(asset);
+            require(spend >= 0 && room >= 0, Broken::Range)?;
+
+            let moving = self.messages().flat_map(|message| match message {
+                Message::Absorb { accounts, .. } => &accounts[..],
+                _ => &[],
+            });
+            let moving =
+                moving.filter(|(name, _)| place_of(name) == asset).map(|(_, it)| it.owned());
+            let owned = self.parts.iter().map(|part| part.accounts[asset].owned()).chain(moving);
+            let owned = i128::from(owned.fold(0, i64::wrapping_add));
+            require(owned == self.truth[asset], Broken::Ownership)?;
+
+            let at_parts = (0..=HOME).map(|part| self.rights_at(part, asset));
+            let in_mail = self.messages().map(|message| self.rights_in(message, asset));
+            require(total(at_parts.chain(in_mail)) == (spend, room), Broken::Rights)?;
+            for part in 0..=HOME {
+                let rights = self.rights_at(part, asset);
+                require(rights.spend >= 0 && rights.room >= 0, Broken::Range)?;
+                let is_known = part == HOME || self.parts[part].accounts[asset].is_borrower();
+                require(is_known || rights == Rights::default(), Broken::UnknownBorrower)?;
+            }
+        }
+        let moving = self.messages().map(|message| match message {
+            Message::Absorb { holds, .. } => holds.unwrap_or(0),
+            _ => 0,
+        });
+        let counted = self.parts.iter().map(|part| part.status.unwrap_or_default().holds);
+        require(counted.chain(moving).sum::<i64>() == self.holds().count() as i64, Broken::Holds)?;
+
+        let mut closed = self.parts[..BRANCHES].iter().filter(|part| part.status.is_none());
+        require(closed.all(|part| part.accounts == [Default::default(); 2]), Broken::LeftOver)?;
+        let has_pages = self.parts.iter().any(|part| part.pages.iter().any(Option::is_some));
+        require(!self.mail.is_empty() || !has_pages, Broken::LeftOver)?;
+        require(!self.mail.is_empty() || home.stage == Stage::Steady, Broken::LeftOver)
+    }
+
+    pub fn check_refusal(&self, refusal: &Refusal, amounts: Amounts) -> Result<(), Broken> {
+        let (Refusal::Short(asset) | Refusal::Overflow(asset)) = refusal;
+        let (free, change) = (self.free(place_of(asset)), amounts[place_of(asset)]);
+        let has_right_kind = matches!(refusal, Refusal::Short(_)) == (change < 0);
+        require(has_right_kind && !suffices(free, change), Broken::WrongRefusal)
+    }
+
+    /// Judges a change that waits for this asset, and has not been woken. Those that have been may take the rights first.
+    pub fn check_wait(&self, asset: usize, change: i64) -> Result<(), Broken> {
+        require(!self.mail.is_empty(), Broken::NeedlessWait)?;
+        let is_woken = |task: &Task| matches!(task, Task::Waiting { lacks: None, .. });
+        if self.tasks.iter().any(is_woken) {
+            return Ok(());
+        }
+        require(!self.rights_at(HOME, asset).allow(change), Broken::NeedlessWait)?;
+        for silent in 0..BRANCHES {
+            if self.mail.iter().all(|(from, to, _)| *from == silent || *to == silent) {
+                let others = (0..=HOME).filter(|it| *it != silent);
+                let rights = total(others.map(|it| self.rights_at(it, asset)));
+                require(!suffices(rights, change), Broken::NeedlessWait)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What the actor as a whole may spend and take in, counting open holds.
+    fn free(&self, asset: usize) -> (i128, i128) {
+        let needed = |it: Amounts| Rights { spend: -it[asset].min(0), room: it[asset].max(0) };
+        let (spend, room) = total(self.holds().map(needed));
+        (self.truth[asset] - spend, MAX - self.truth[asset] - room)
+    }
+
+    fn rights_at(&self, part: usize, asset: usize) -> Rights {
+        let account = self.parts[part].accounts[asset];
+        if part == HOME { account.home_rights() } else { account.branch_rights() }
+    }
+
+    fn rights_in(&self, message: &Message, asset: usize) -> Rights {
+        match message {
+            Message::Open { shares, .. } => {
+                shares.iter().find(|it| place_of(&it.0) == asset).map(|it| it.1).unwrap_or_default()
+            }
+            Message::Grant { asset: name, rights }
+            | Message::Return { asset: name, rights, .. }
+                if place_of(name) == asset =>
+            {
+                *rights
+            }
+            Message::Absorb { accounts, .. } => {
+                let account = accounts.iter().find(|(name, _)| place_of(name) == asset);
+                account.map(|(_, it)| *it).unwrap_or_default().branch_rights()
+            }
+            _ => Rights::default(),
+        }
+    }
+
+    fn messages(&self) -> impl Iterator<Item = &Message> {
+        self.mail.iter().map(|(.., message)| message)
+    }
+}

@@ -1,0 +1,108 @@
+//! All that the protocol uses of the world, so that a model check can run the same code.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::account::Account;
+use super::message::{Changes, Message};
+use super::status::Status;
+use super::sums::Page;
+
+/// An open hold.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Held {
+    /// What a commit would change.
+    pub changes: Changes,
+    /// The number of the recovery under which that is set aside.
+    pub recovery: u64,
+}
+
+/// What a branch has last heard from its home. It keeps that when it closes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Heard {
+    /// The number of a split or a recovery. The branch's timers and changes name it.
+    pub split: u64,
+    /// The home's [`Status::ended`].
+    pub ended: u64,
+}
+
+/// Names one wait at the home: its task, and that task's call.
+pub(crate) type Ticket = (u64, u32);
+
+/// The stored rows, the clock and the messages of one part of an actor.
+pub(crate) trait Store {
+    /// How many bytes of accounts one page of a merge may carry. Each counts as its name and [`Account::BYTES_MAX`].
+    const PAGE_BYTES: usize = 32 << 10;
+    /// An actor with no more assets than this hands them all out as it splits. Each is a row on every kernel.
+    const SHARES_MAX: usize = 32;
+
+    /// Its status, if it has one.
+    fn status(&self) -> Option<Status>;
+    /// Writes or removes that.
+    fn set_status(&mut self, status: Option<&Status>);
+    /// Its account of an asset, which is empty if it has none.
+    fn account(&self, asset: &str) -> Account;
+    /// Writes that. An empty account takes no row.
+    fn set_account(&mut self, asset: &str, account: &Account);
+    /// All that are not empty, in the order of their names, from this name on.
+    fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)>;
+    /// The copies that a branch keeps of the pages that it has sent.
+    fn pages(&self) -> impl Iterator<Item = Page>;
+    /// Writes or removes one.
+    fn set_page(&mut self, number: u32, page: Option<&Page>);
+    /// All that merges have ever moved of an asset: from this branch, or to this home. Each actor of this name has its own
+    /// sums, under its [`Status::ended`].
+    fn moved(&self, ended: u64, asset: &str) -> i64;
+    /// Writes that.
+    fn set_moved(&mut self, ended: u64, asset: &str, amount: i64);
+    /// Those sums, in the order of the assets' names, from this name on.
+    fn moved_from(&self, ended: u64, first: &str) -> impl Iterator<Item = (String, i64)>;
+    /// At a branch: the most that the assets which it owns, or has moved, take in the result of a read.
+    fn name_bytes(&self, ended: u64) -> u32;
+    /// Writes that.
+    fn set_name_bytes(&mut self, ended: u64, bytes: u32);
+    /// At a branch: what it has last heard.
+    fn heard(&self) -> Heard;
+    /// Writes that.
+    fn set_heard(&mut self, heard: Heard);
+    /// The open holds of its tasks and incidents, in the order of their names, from this name on. Only a recovery asks.
+    fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)>;
+    /// Has one of them count under another recovery or, with none, drops it.
+    fn renew_hold(&mut self, name: &str, recovery: Option<u64>);
+
+    /// The smallest of the changes that wait to add to an asset, or of those that wait to take from it.
+    fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)>;
+    /// Has that one try again. Says whether it was still there to do so.
+    fn wake(&mut self, asset: &str, change: i64, ticket: Ticket) -> bool;
+    /// Wakes all that wait, for whatever reason.
+    fn wake_all(&mut self);
+
+    /// Sends a one-way message to the home.
+    fn send_home(&mut self, message: &Message);
+    /// Sends one to each of these branches.
+    fn send_branches(&mut self, branches: Range<u32>, message: &Message);
+    /// Sends one to this part at a later time.
+    fn set_timer(&mut self, at_ms: u64, message: &Message);
+    /// Sees to it that the stream to a kernel has a frame that is not acknowledged, and gives that frame's number.
+    fn ping(&mut self, kernel: u32) -> u64;
+    /// The number of the last frame that a kernel has acknowledged.
+    fn acknowledged(&self, kernel: u32) -> u64;
+
+    /// The batch's time.
+    fn now_ms(&self) -> u64;
+    /// How many kernels there are.
+    fn kernels(&self) -> u32;
+    /// How many messages wait for this part's vat.
+    fn backlog(&self) -> u64;
+
+    /// Adds to what was moved of an asset, and says whether that has brought it back to zero.
+    fn add_moved(&mut self, ended: u64, asset: &str, amount: i64) -> bool {
+        if amount == 0 {
+            return false;
+        }
+        let sum = self.moved(ended, asset).wrapping_add(amount);
+        self.set_moved(ended, asset, sum);
+        sum == 0
+    }
+}

@@ -1,0 +1,80 @@
+//! The timers of an actor that has branches.
+//!
+//! A timer stays with the part that set it, and no other part can tell at once whether it has fired. So its number names
+//! that part, and to cancel it at another fails.
+//!
+//! One may fall due at a branch after the split in which it was set. The actor may have been destroyed since, and only its home knows that for certain. So such a timer runs at the home, and
+//! names its split. The home remembers the last split before a `destroy`, which holds even if the branch has lost that news.
+//!
+//! A branch remembers its last split after it has closed, since a handler may still run there. News of a `destroy` leaves it
+//! with a number of the old actor's, since no handler of a successor runs there until it is opened again.
+
+use crank_abi::{Address, Caller, Envelope, TimerId, home_id, parse_branch_id};
+
+use crate::Fault;
+use crate::actors::ActorName;
+use crate::crank::Crank;
+use crate::crank::reader::Halt;
+use crate::parts::rows::Rows;
+use crate::queue::message::{Manner, Start};
+
+impl Crank<'_> {
+    /// Takes the kernel's next number that names this part.
+    pub fn new_timer(&mut self, part: Address<'_>) -> TimerId {
+        let (step, remainder) = self.timer_numbers(part);
+        let head = &mut self.state.head;
+        head.number = head.next_number().next_multiple_of(step) + remainder;
+        TimerId(head.number)
+    }
+
+    /// Fails if another part of the actor has set the timer.
+    pub fn check_cancel(&self, part: Address<'_>, timer: TimerId) -> Result<(), Halt> {
+        let (step, remainder) = self.timer_numbers(part);
+        if timer.0 % step != remainder && self.state.has_escrow(part) {
+            return Err(Halt::violation(
+                "this timer was set at another part of a split actor, and only that part can cancel \
+                 it; set and cancel it at the home, through `ctx.actor` and not `ctx.nearest`",
+            ));
+        }
+        Ok(())
+    }
+
+    /// The step between the numbers of a part's timers, and their remainder. The branches share the odd numbers. Every
+    /// other actor has even ones, since its type may come to split.
+    fn timer_numbers(&self, part: Address<'_>) -> (u64, u64) {
+        let step = 2 * u64::from(self.state.mail.slots.kernels);
+        parse_branch_id(part.id).map_or((2, 0), |(_, at)| (step, (2 * u64::from(at) + 1) % step))
+    }
+
+    /// The last split that the running actor was a branch of, or 0 if it is no branch.
+    pub fn split_of(&self, actor: Address<'_>) -> Result<u64, Fault> {
+        if parse_branch_id(actor.id).is_none() {
+            return Ok(0);
+        }
+        Ok(Rows::new(&self.state.actors, &ActorName::new(self.vat, actor)).heard()?.split)
+    }
+
+    /// Whether an actor is a branch that is not open in the given split, or that has heard of lost batches.
+    pub fn is_former_branch(&self, actor: Address<'_>, split: u64) -> Result<bool, Fault> {
+        if parse_branch_id(actor.id).is_none() {
+            return Ok(false);
+        }
+        let status = self.state.escrow_status(actor)?;
+        Ok(status.is_none_or(|status| status.split().generation != split || status.is_recovering()))
+    }
+
+    pub fn pass_timer_home(&mut self, start: Start<'_>, split: u64) -> Result<(), Fault> {
+        let branch = start.envelope.to;
+        let to = Address { id: home_id(branch.id), ..branch };
+        let (caller, envelope) = (Caller::Actor(branch), Envelope { to, ..start.envelope });
+        let manner = Manner::BranchTimer(split);
+        let message = self.address(Start { caller, envelope, manner, ..start });
+        self.post(message)
+    }
+
+    /// At the home: whether such a timer was set before a `destroy`.
+    pub fn is_predecessors(&self, timer: &Start<'_>, split: u64) -> Result<bool, Fault> {
+        let home = self.state.escrow_status(timer.envelope.to)?;
+        Ok(home.is_some_and(|home| (1..=home.ended()).contains(&split)))
+    }
+}

@@ -1,0 +1,211 @@
+//! Where a part keeps its books: rows of its actor, in maps that no guest can name.
+//!
+//! Accounts and the status have a fixed layout, since every change reads and writes them. All else is CBOR. People and
+//! auditors are shown each of these maps under a plain name, and each value as CBOR.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+
+use crate::Fault;
+use crate::actors::{ActorName, Actors, Place, RowName, Span};
+use crate::apps::shape::bare;
+use crate::escrow::{Account, Heard, Status};
+use crate::parts::to_cbor;
+
+/// The accounts that own something, by asset. A view that reads them all pays for no other.
+pub(super) const ACCOUNTS: &str = "/a";
+/// Those that have only rights or holds. A row means nothing while the first map has the same asset.
+pub(super) const EMPTY_ACCOUNTS: &str = "/e";
+/// The status, and what a branch has last heard. Each is the only row of its map.
+pub(super) const STATUS: &str = "/s";
+pub(super) const HEARD: &str = "/heard";
+pub(super) const ONLY_KEY: &[u8] = &[0];
+/// A closing branch's pages, by number.
+pub(super) const PAGES: &str = "/pages";
+/// What merges have moved, and the size of a branch's names.
+pub(super) const MOVED: &str = "/moved";
+pub(super) const NAMES: &str = "/names";
+/// The holds whose tasks are gone.
+pub(super) const LEFT_HOLDS: &str = "/holds";
+/// What waits at the home.
+pub(super) const WAITERS: &str = "/waiters";
+
+/// Each map's name for people, and the schema of its keys.
+const SHOWN: [(&str, &str, &str); 8] = [
+    (ACCOUNTS, "escrow", TEXT),
+    (STATUS, "escrow_status", FLAG),
+    (PAGES, "escrow_pages", r#"{"type":"integer","format":"uint32","minimum":0}"#),
+    (
+        MOVED,
+        "escrow_moved",
+        r#"{"type":"array","prefixItems":[{"type":"integer","format":"uint64","minimum":0},{"type":"string"}],"minItems":2,"maxItems":2}"#,
+    ),
+    (LEFT_HOLDS, "escrow_holds", TEXT),
+    (EMPTY_ACCOUNTS, "escrow_empty", TEXT),
+    (NAMES, "escrow_names", r#"{"type":"integer","format":"uint64","minimum":0}"#),
+    (HEARD, "escrow_heard", FLAG),
+];
+const TEXT: &str = r#"{"type":"string"}"#;
+const FLAG: &str = r#"{"type":"boolean"}"#;
+
+/// How many rows a scan reads at a time.
+const SCAN_ROWS: u32 = 64;
+
+/// A row's key.
+pub(super) type Key = SmallVec<[u8; 48]>;
+
+/// The rows of one part, to read.
+#[derive(Clone, Copy)]
+pub(crate) struct Rows<'a> {
+    actors: &'a Actors,
+    name: &'a ActorName,
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(actors: &'a Actors, name: &'a ActorName) -> Self {
+        Self { actors, name }
+    }
+
+    #[inline]
+    pub fn status(self) -> Result<Option<Status>, Fault> {
+        let row = self.actors.row(self.name, STATUS, ONLY_KEY)?;
+        row.map(|row| Status::read(row).ok_or_else(damaged)).transpose()
+    }
+
+    pub fn has_status(self) -> bool {
+        !matches!(self.actors.row(self.name, STATUS, ONLY_KEY), Ok(None))
+    }
+
+    pub fn heard(self) -> Result<Heard, Fault> {
+        Ok(self.value(HEARD, ONLY_KEY)?.unwrap_or_default())
+    }
+
+    #[inline]
+    pub(super) fn account(self, asset: &str) -> Result<Account, Fault> {
+        let key = key_of(&[], asset);
+        match self.actors.row(self.name, ACCOUNTS, &key)? {
+            Some(row) => read_account(row),
+            None => {
+                let row = self.actors.row(self.name, EMPTY_ACCOUNTS, &key)?;
+                row.map_or(Ok(Account::default()), read_account)
+            }
+        }
+    }
+
+    pub(super) fn value<T: DeserializeOwned>(
+        self,
+        map: &str,
+        key: &[u8],
+    ) -> Result<Option<T>, Fault> {
+        self.actors.row(self.name, map, key)?.map(read_value).transpose()
+    }
+
+    /// The keys and values of a map's rows from one key on, while they begin with the first so many bytes of that.
+    pub(super) fn scan(
+        self,
+        map: &'static str,
+        first: &[u8],
+        prefix_bytes: usize,
+    ) -> impl Iterator<Item = Result<(&'a [u8], &'a [u8]), Fault>> + use<'a> {
+        let (prefix, mut from) = (Key::from(&first[..prefix_bytes]), Some(Key::from(first)));
+        // Many scans want only the first row.
+        let (mut page, mut limit) = (Vec::new().into_iter(), 1);
+        let rows = std::iter::from_fn(move || {
+            if page.len() == 0 {
+                let span = Span { map, from: &from.take()?, until: None, reverse: false, limit };
+                let found = match self.actors.range(self.name, &span) {
+                    Ok(found) => found,
+                    Err(fault) => return Some(Err(fault)),
+                };
+                let last = found.rows.last().filter(|_| found.more);
+                from = last.map(|(key, _)| key.iter().copied().chain([0]).collect());
+                (page, limit) = (found.rows.into_iter(), SCAN_ROWS);
+            }
+            page.next().map(Ok)
+        });
+        rows.take_while(move |row| row.as_ref().map_or(true, |(key, _)| key.starts_with(&prefix)))
+    }
+}
+
+/// The row that a part has for as long as it has a status.
+pub(crate) fn status_row() -> RowName {
+    RowName::new(STATUS, ONLY_KEY)
+}
+
+/// Whether a map is one of these. An app's maps have no such name.
+#[inline]
+pub(crate) fn is_escrows(map: &str) -> bool {
+    map.starts_with('/')
+}
+
+/// Whether `destroy` leaves this row. Both ends of a merge must keep their count of it.
+pub(crate) fn outlives_its_actor(place: &Place) -> bool {
+    matches!(place, Place::Row(row) if [MOVED, NAMES].map(str::as_bytes).contains(&row.map_and_key().0))
+}
+
+/// The maps' part of the manifest of a type that has an escrow.
+pub(crate) fn described() -> impl Iterator<Item = crank_abi::Map> {
+    SHOWN.into_iter().map(|(_, name, key_schema)| crank_abi::Map {
+        name: name.into(),
+        key_schema: key_schema.into(),
+        value_schema: "true".into(),
+    })
+}
+
+/// The name under which such a type stores a map of its manifest.
+pub(crate) fn stored_name(shown: &str) -> &str {
+    SHOWN.iter().find(|it| it.1 == shown).map_or(shown, |it| it.0)
+}
+
+/// The name under which any stored map is shown.
+pub(crate) fn shown_name(map: &str) -> Cow<'_, str> {
+    match SHOWN.iter().find(|it| it.0 == map) {
+        Some((_, shown, _)) => Cow::Borrowed(shown),
+        None if is_escrows(map) => map.replace('/', "escrow_").into(),
+        None => map.into(),
+    }
+}
+
+/// A row of any stored map, as CBOR for people to read.
+pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
+    let shown = match map {
+        ACCOUNTS | EMPTY_ACCOUNTS => Account::read(row).map(|it| to_cbor(&it)),
+        STATUS => Status::read(row).map(|it| to_cbor(&it)),
+        _ => None,
+    };
+    shown.map_or_else(|| bare(row), Bytes::from)
+}
+
+/// The key of a text, as an SDK writes it, after a prefix. A zero is followed by a one, and two zeros end it.
+#[inline]
+pub(super) fn key_of(prefix: &[u8], text: &str) -> Key {
+    let mut key = Key::from(prefix);
+    match text.as_bytes().contains(&0) {
+        true => key.extend_from_slice(text.replace('\0', "\0\u{1}").as_bytes()),
+        false => key.extend_from_slice(text.as_bytes()),
+    }
+    key.extend_from_slice(&[0, 0]);
+    key
+}
+
+pub(super) fn text_of(key: &[u8]) -> Result<String, Fault> {
+    let text = str::from_utf8(key).ok().and_then(|it| it.strip_suffix("\0\0"));
+    Ok(text.ok_or_else(damaged)?.replace("\0\u{1}", "\0"))
+}
+
+#[inline]
+pub(super) fn read_account(row: &[u8]) -> Result<Account, Fault> {
+    Account::read(row).ok_or_else(damaged)
+}
+
+pub(super) fn read_value<T: DeserializeOwned>(row: &[u8]) -> Result<T, Fault> {
+    serde_cbor_2::from_slice(row).map_err(|_| damaged())
+}
+
+#[cold]
+pub(super) fn damaged() -> Fault {
+    Fault::Damaged("a row of an escrow is malformed".into())
+}

@@ -1,0 +1,201 @@
+// `ctx.escrow`. The kernel keeps the amounts, and this file only asks it, as `crank_abi::EscrowAsk` defines.
+
+import { type Amounts, type Escrow, type Hold, Refusal } from "../escrow.ts";
+import { Failure } from "../failure.ts";
+import { fail } from "./blame.ts";
+import { types } from "./registry.ts";
+import * as state from "./state.ts";
+import { awaitCall } from "./task.ts";
+import { Ask, ask, begin, readBigVarint, readByte, readString, readVarint, seek, writeAmounts, writeByte, writeString, writeVarint } from "./wire.ts";
+
+const enum Question {
+  Change,
+  EndHold,
+  Resume,
+  Standing,
+  Deposit,
+  Split,
+  Merge,
+  Total,
+  Totals,
+}
+
+const enum ChangeKind {
+  Apply,
+  ApplyUndoable,
+  Hold,
+}
+
+const enum HoldEnd {
+  Commit,
+  CommitUndoable,
+  Release,
+}
+
+const enum Progress {
+  Done,
+  Held,
+  Wait,
+  Short,
+  Overflow,
+  Objection,
+}
+
+/** Gives a type that was just registered its escrow. */
+export function addEscrow(actorType: string): void {
+  const type = types.get(actorType)!;
+  type.escrow = escrow;
+  type.destroy = destroy;
+  type.hasHeardOfDestroy = () => standing().isDestroyed;
+}
+
+const escrow: Escrow = {
+  async apply(amounts) {
+    const stage = change(ChangeKind.Apply, amounts);
+    if (typeof stage !== "number") await stage;
+  },
+
+  async applyUndoable(amounts) {
+    const stage = change(ChangeKind.ApplyUndoable, amounts);
+    if (typeof stage !== "number") await stage;
+  },
+
+  async hold(amounts) {
+    const stage = change(ChangeKind.Hold, amounts);
+    return new OpenHold(typeof stage === "number" ? stage : await stage);
+  },
+
+  deposit(amounts) {
+    const list = checked(amounts);
+    if (list.some(([, amount]) => amount < 0n)) throw new RangeError("a deposit cannot be negative: use `apply`");
+    const start = open(Question.Deposit);
+    writeAmounts(list);
+    void put(start);
+  },
+
+  total(asset) {
+    const start = open(Question.Total);
+    writeString(asset);
+    ask(start);
+    const amount = readBigVarint();
+    seek(start);
+    return amount;
+  },
+
+  totals() {
+    const amounts: [string, bigint][] = [];
+    for (;;) {
+      const start = open(Question.Totals);
+      writeVarint(amounts.length);
+      ask(start);
+      const holds = readBigVarint(), more = readByte() === 1;
+      for (let left = readVarint(); left > 0; left--) amounts.push([readString(), readBigVarint()]);
+      seek(start);
+      if (!more) return { amounts: Object.fromEntries(amounts), holds };
+    }
+  },
+
+  get isSplit() {
+    return standing().isSplit;
+  },
+
+  split() {
+    void put(open(Question.Split));
+  },
+
+  async merge() {
+    await put(open(Question.Merge));
+  },
+};
+
+class OpenHold implements Hold {
+  constructor(private id: number | undefined) {}
+
+  commit(): Promise<void> {
+    return this.end(HoldEnd.Commit);
+  }
+
+  commitUndoable(): Promise<void> {
+    return this.end(HoldEnd.CommitUndoable);
+  }
+
+  release(): Promise<void> {
+    return this.end(HoldEnd.Release);
+  }
+
+  private async end(end: HoldEnd): Promise<void> {
+    if (this.id === undefined) throw new TypeError("the hold was already committed or released");
+    const start = open(Question.EndHold);
+    writeVarint(this.id);
+    writeByte(end);
+    this.id = undefined;
+    const stage = put(start);
+    if (typeof stage !== "number") await stage;
+  }
+}
+
+function change(kind: ChangeKind, amounts: Amounts): number | Promise<number> {
+  const list = checked(amounts), start = open(Question.Change);
+  writeByte(kind);
+  writeAmounts(list);
+  return put(start);
+}
+
+function open(question: Question): number {
+  const start = begin(Ask.Escrow);
+  writeByte(question);
+  return start;
+}
+
+/** Puts the question that began there, and throws if it is refused. Gives the id of a hold, or a promise if it must wait. */
+function put(start: number): number | Promise<number> {
+  ask(start);
+  const progress: Progress = readByte();
+  if (progress > Progress.Wait) {
+    const words = readString();
+    seek(start);
+    throw progress === Progress.Objection ? new Failure(words) : new Refusal(progress === Progress.Short ? "short" : "overflow", words);
+  }
+  const id = progress === Progress.Done ? 0 : readVarint();
+  seek(start);
+  return progress === Progress.Wait ? wait(id) : id;
+}
+
+/** No handler may catch a failure of this call, since it could not know what became of its changes. */
+function wait(call: number): Promise<number> {
+  const resume = () => {
+    const start = open(Question.Resume);
+    writeVarint(call);
+    return put(start);
+  };
+  return awaitCall(call).then(resume, (failure) => fail("error", failure.message));
+}
+
+function standing() {
+  const start = open(Question.Standing);
+  ask(start);
+  const found = { isDestroyed: readByte() === 1, isSplit: readByte() === 1, hasHolds: readByte() === 1 };
+  seek(start);
+  return found;
+}
+
+/** The kernel would refuse the same, but a handler could not catch that. */
+function destroy(): void {
+  const { isSplit, hasHolds } = standing();
+  if (isSplit) throw new TypeError("a split actor cannot be destroyed: merge it first");
+  if (hasHolds) throw new TypeError("an actor cannot be destroyed until its holds have ended");
+  state.destroy();
+}
+
+/** Everything is checked before the question begins, since a handler may catch the exception and go on. */
+function checked(amounts: Amounts): [string, bigint][] {
+  const list: [string, bigint][] = [];
+  for (const asset of Object.keys(amounts)) {
+    const given = amounts[asset], amount = Number.isSafeInteger(given) ? BigInt(given) : given;
+    if (typeof amount !== "bigint" || BigInt.asIntN(64, amount) !== amount) {
+      throw new RangeError(`the amount of \`${asset}\` is ${given}, which is not a whole number that fits an \`i64\``);
+    }
+    list.push([asset, amount]);
+  }
+  return list;
+}
