@@ -11,6 +11,7 @@ pub mod message;
 mod rests;
 pub mod rotation;
 mod saved;
+mod urgent;
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,8 @@ pub(crate) struct Queue {
     spread_backlog: u64,
     /// How many messages are here.
     len: usize,
+    /// While a turn is under way: the lanes that its vat has gained with an urgent message. They go first once it is over.
+    late_lanes: Option<Vec<Lane>>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -128,6 +131,7 @@ impl Queue {
             vat_backlog_max,
             spread_backlog: 0,
             len: 0,
+            late_lanes: None,
         }
     }
 
@@ -149,7 +153,9 @@ impl Queue {
         let (lane, weight, ticket) = (message.lane, message.weight(), self.clock.next_ticket());
         let vat = self.vat_places.get(&lane.to).copied();
         let vat = vat.unwrap_or_else(|| self.open_vat(lane.to, ticket));
-        let place = self.place_of(vat, lane).unwrap_or_else(|| self.open_lane(vat, lane, ticket));
+        let is_urgent = message.is_urgent;
+        let place = self.place_of(vat, lane);
+        let place = place.unwrap_or_else(|| self.open_lane(vat, (lane, is_urgent), ticket));
         if self.lane_rests.end(lane) {
             self.line_up_lane(lane, Turn::after);
         }
@@ -183,10 +189,12 @@ impl Queue {
         place
     }
 
-    fn open_lane(&mut self, vat: usize, lane: Lane, ticket: u64) -> usize {
+    fn open_lane(&mut self, vat: usize, (lane, is_urgent): (Lane, bool), ticket: u64) -> usize {
         let round = self.vats[vat].turn.lane_round;
         let turn = if lane.from == Sender::Kernel {
             Turn::first(round)
+        } else if is_urgent && self.may_go_first(vat, lane) {
+            Turn::urgent(round, ticket)
         } else {
             Turn::after(round, ticket)
         };
@@ -268,8 +276,18 @@ impl Queue {
             }
             self.lane_turns.remove(&(kernel, lane), self.lanes.remove(lane_place).turn);
         } else {
-            let lane_turn = lane_turn.charged(fuel, ticket);
-            vat.rotation.move_front(lane_turn);
+            let is_urgent = queue.messages.front().is_some_and(|(_, next)| next.is_urgent);
+            let lane_turn = if (is_urgent || lane_turn.is_urgent()) && lane.from != Sender::Kernel {
+                let place_of = if is_urgent { Turn::urgent } else { Turn::after };
+                let lane_turn = place_of(lane_turn.round, ticket);
+                vat.rotation.remove_front();
+                vat.rotation.join(lane_place, lane_turn);
+                lane_turn
+            } else {
+                let lane_turn = lane_turn.charged(fuel, ticket);
+                vat.rotation.move_front(lane_turn);
+                lane_turn
+            };
             self.lane_turns.replace(&(kernel, lane), &mut queue.turn, lane_turn);
         }
         if backlog == 0 {

@@ -26,6 +26,8 @@ pub(crate) struct Effects {
     pub party: Range<u32>,
     pub undos: CrankUndos,
     pub claims: CrankClaims,
+    /// Whether it delivers a message between the parts of an actor. Its reply is then as urgent as that was.
+    pub has_no_guest: bool,
     /// Whether it has sent a one-way message that could become a dead letter.
     pub has_fallible_send: bool,
     /// Whether the answer is `Undone`.
@@ -58,7 +60,7 @@ impl Effects {
         self.answer.clear();
         self.located.clear();
         (self.forwarded_to, self.is_undone, self.has_fallible_send) = (None, false, false);
-        self.claims = CrankClaims::default();
+        (self.claims, self.has_no_guest) = Default::default();
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
     }
 }

@@ -53,6 +53,7 @@ impl Crank<'_> {
             None
         };
         self.work.account = task.origin.account;
+        self.work.effects.has_no_guest = true;
         let mut writer = Writer { crank: self, task, program: &program, actor, name };
         let mut part = Part::new(&mut writer).expect("its program has an escrow");
         let ruling = part.receive(message, Try { from, first });

@@ -15,7 +15,7 @@ use crate::parts::rows::{
     damaged, key_of, read_account, read_value, text_of,
 };
 use crate::parts::{ESCROW, to_cbor};
-use crate::queue::message::{Body, Manner};
+use crate::queue::message::{Body, Manner, Sender};
 use crate::streams::parcel::Frame;
 use crate::{Fault, KernelId, Time};
 
@@ -99,8 +99,11 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
 
     fn end_wait(&mut self, key: &[u8], (task, call): Ticket) {
         self.put(WAITERS, key, None);
-        let wake = self.writer.crank.alarm(Body::Wake(TaskId(task), CallId(call)));
-        self.writer.crank.work.effects.messages.push(wake);
+        let crank = &mut *self.writer.crank;
+        let mut wake = crank.alarm(Body::Wake(TaskId(task), CallId(call)));
+        // The rights are there now. In the clock's lane it could wait behind the app's timers.
+        (wake.lane.from, wake.is_urgent) = (Sender::Vat(crank.vat), true);
+        crank.work.effects.messages.push(wake);
     }
 }
 

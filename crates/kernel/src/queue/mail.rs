@@ -245,6 +245,7 @@ impl Mail {
     pub fn next(&mut self) -> Option<Message> {
         self.forget_sends();
         let message = self.run_queue.front()?.clone();
+        self.run_queue.begin_turn();
         // News of lost batches goes before all else in its vat, and there may be more of it.
         if message.lane.from != Sender::Kernel {
             self.direct.begin_turn();
@@ -256,6 +257,7 @@ impl Mail {
     #[cold]
     pub fn hold_back(&mut self, pause: Pause) {
         self.end_direct();
+        self.run_queue.end_turn();
         self.pause(pause);
     }
 
@@ -277,6 +279,7 @@ impl Mail {
         self.end_direct();
         let lane_length = self.run_queue.front_lane_length();
         let (message, backlog) = self.run_queue.pop(fuel);
+        self.run_queue.end_turn();
         let vat = message.lane.to;
         self.settle(&message);
         let (sent, sender) = self.sent_up_to;

@@ -46,13 +46,17 @@ impl Sender {
 pub(crate) struct Message {
     pub lane: Lane,
     pub letter: Stored,
+    /// While it is the first of its lane, that lane goes before the others of its vat.
+    pub is_urgent: bool,
 }
 
 impl Message {
     pub fn new(lane: Lane, letter: &Letter<'_>, scratch: &mut Vec<u8>) -> Self {
+        // What the parts of a split actor say to each other relieves its load, or ends work that was admitted.
+        let is_urgent = matches!(&letter.body, Body::Start(start) if start.is_escrows());
         scratch.clear();
         letter.write(scratch);
-        Self { lane, letter: Stored::new(&scratch[..]) }
+        Self { lane, letter: Stored::new(&scratch[..]), is_urgent }
     }
 
     pub fn open(&self) -> Result<Letter<'_>, Fault> {

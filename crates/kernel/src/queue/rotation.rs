@@ -39,6 +39,15 @@ impl Turn {
         Self { round, ticket: 0, spent: 0 }
     }
 
+    /// The place after that one and before all others, during the given round. A member keeps it for one message.
+    pub fn urgent(round: u64, ticket: u64) -> Self {
+        Self { round, ticket: 0, spent: ticket }
+    }
+
+    pub fn is_urgent(self) -> bool {
+        self.ticket == 0 && self.spent > 0
+    }
+
     /// The place after spending some fuel. The ticket is used if that ends the turn.
     pub fn charged(self, fuel: u64, ticket: u64) -> Self {
         let spent = if self.ticket == 0 { 0 } else { self.spent + fuel };

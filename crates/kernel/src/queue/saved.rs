@@ -125,6 +125,7 @@ impl Part for Queue {
             vat_backlog_max,
             spread_backlog,
             len,
+            late_lanes,
             young: _,
             vat_turns: _,
             lane_turns: _,
@@ -159,7 +160,7 @@ impl Part for Queue {
         listing.unsaved("the lanes' backlogs", || (kernel, lane_backlogs));
         listing.unsaved("Queue::rotation", || (kernel, rotation.order(&vat_at)));
         listing.unsaved("a queue's size", || {
-            (vats.len(), lanes.len(), len, vat_backlog_max, spread_backlog)
+            (vats.len(), lanes.len(), len, vat_backlog_max, spread_backlog, late_lanes)
         });
     }
 }

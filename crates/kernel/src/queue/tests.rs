@@ -14,7 +14,7 @@ const LIMIT: u64 = 5;
 
 fn message(from: u64, to: u64, number: u32) -> Message {
     let lane = Lane { to: VatId(to), from: Sender::Vat(VatId(from)) };
-    Message { lane, letter: Stored::new(number.to_le_bytes()) }
+    Message { lane, letter: Stored::new(number.to_le_bytes()), is_urgent: false }
 }
 
 fn queue_of(lanes: &[(u64, u64, u32)]) -> Queue {
@@ -139,4 +139,25 @@ fn a_checkpoint_of_a_long_lane_holds_only_what_changed() {
     deliver(&mut queue, |_| 1);
     // The message, the lane's turn, the vat's turn and the clock.
     assert_eq!(shadow.follow(&mut queue).len(), 4);
+}
+
+#[test]
+fn urgent_lanes_pass_a_backlog_in_turn_but_pass_nothing_of_their_own() {
+    let urgent = |from, number| Message { is_urgent: true, ..message(from, 1, number) };
+    let mut queue = queue_of(&Vec::from_iter((10..1000).map(|from| (from, 1, 1))));
+    let sent = [urgent(2, 0), urgent(2, 1), urgent(3, 0), message(3, 1, 1), urgent(3, 2)];
+    sent.iter().for_each(|it| _ = queue.push(it.clone()));
+    for expected in [&sent[0], &sent[2], &sent[1], &message(10, 1, 0)] {
+        assert_eq!(deliver(&mut queue, |_| 10 * TURN_FUEL).as_ref(), Some(expected));
+    }
+
+    // One that is sent during a turn of its vat comes next.
+    let front = queue.front().unwrap().clone();
+    queue.begin_turn();
+    queue.push(urgent(4, 0));
+    assert_eq!(queue.pop(1).0, front);
+    queue.end_turn();
+    assert_eq!(deliver(&mut queue, |_| 1), Some(urgent(4, 0)));
+    let rest = Vec::from_iter(std::iter::from_fn(|| deliver(&mut queue, |_| 1)));
+    assert_eq!(rest[rest.len() - 2..], sent[3..]);
 }
