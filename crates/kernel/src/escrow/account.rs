@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::status::Status;
+
 /// The least time for which an asset stays at the home after it was lacking there, so that recalls and grants do not
 /// alternate quickly.
 const STAY_HOME_MS: u64 = 100;
@@ -30,11 +32,20 @@ pub(crate) struct Account {
     /// How much of its room against overflow it may not fill.
     #[serde(default, skip_serializing_if = "is_default")]
     incoming: i64,
-    /// At a branch: the home counts it among the borrowers. Only then may it have free rights.
     #[serde(default, skip_serializing_if = "is_default")]
-    is_borrower: bool,
+    last_heard: Word,
     #[serde(default, skip_serializing_if = "is_default")]
     loans: Loans,
+}
+
+/// What a branch has last heard of an asset.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Word {
+    #[default]
+    Nothing,
+    Grant,
+    Recall,
 }
 
 /// Where the rights to an asset are, as the home knows it. A branch uses only `awaited` and `until_ms`.
@@ -43,7 +54,7 @@ pub(crate) struct Account {
 struct Loans {
     /// The split that this is about. In any other it means nothing.
     generation: u64,
-    /// Bit `n % 64` is set if branch `n` has had a grant since the last recall.
+    /// Bit `n % 64` is set if branch `n` may have rights, and has not been asked to return them.
     borrowers: u64,
     /// How many branches have yet to answer that recall. At a branch, how often it has asked since its last grant.
     awaited: u32,
@@ -75,17 +86,11 @@ impl Account {
         Self { owned, ..Self::default() }
     }
 
-    /// The rights that are free at a home, which begins with all the room.
-    pub(super) fn home_rights(&self) -> Rights {
-        let rights = self.branch_rights();
-        Rights { room: rights.room.wrapping_add(i64::MAX), ..rights }
-    }
-
-    /// Those at a branch, which begins with none.
-    pub(super) fn branch_rights(&self) -> Rights {
+    /// The rights that are free here, at a part that began with so much room.
+    pub(super) fn rights(&self, base_room: i64) -> Rights {
         Rights {
             spend: self.owned.wrapping_sub(self.outgoing),
-            room: self.owned.wrapping_add(self.incoming).wrapping_neg(),
+            room: base_room.wrapping_sub(self.owned).wrapping_sub(self.incoming),
         }
     }
 
@@ -118,7 +123,7 @@ impl Account {
 
     /// The amounts alone.
     pub(super) fn without_loans(self) -> Self {
-        Self { is_borrower: false, loans: Loans::default(), ..self }
+        Self { last_heard: Word::Nothing, loans: Loans::default(), ..self }
     }
 
     fn give(&mut self, rights: Rights) {
@@ -136,9 +141,19 @@ impl Account {
 ///
 /// Invariant: if there is no borrower and no answer is awaited, all free rights are at the home.
 impl Account {
-    /// The account as it stands in a split or, with none, while the actor is whole.
-    pub(super) fn during(self, split: Option<u64>) -> Self {
-        if Some(self.loans.generation) == split { self } else { self.without_loans() }
+    /// The stored account, as it stands at a home with this status.
+    #[inline]
+    pub(super) fn at_home(self, status: &Status) -> Self {
+        if status.branches > 0 && self.loans.generation == status.generation {
+            return self;
+        }
+        Self { loans: Loans::at_first(status), ..self }
+    }
+
+    /// The reverse of that. An asset that nothing has happened to takes no row.
+    #[inline]
+    pub(super) fn to_store(self, status: &Status) -> Self {
+        if self.loans == Loans::at_first(status) { self.without_loans() } else { self }
     }
 
     /// Whether what the home lacks the actor lacks. This waits for no hold to end, since two actors could otherwise wait
@@ -155,6 +170,13 @@ impl Account {
 
     pub(super) fn has_lent_to(&self, branch: u32) -> bool {
         self.loans.borrowers & bit_of(branch) != 0
+    }
+
+    /// Begins a split in which the branches have room for any asset but this.
+    pub(super) fn withhold(&mut self, generation: u64, branches_room: i64) {
+        self.loans = Loans { generation, ..Loans::default() };
+        // It is as if they had been given their room, and had returned it.
+        self.receive(Rights { spend: 0, room: branches_room });
     }
 
     /// Lends each of some branches so much.
@@ -217,21 +239,22 @@ impl Account {
 
 /// # At a branch
 impl Account {
-    pub(super) fn is_borrower(&self) -> bool {
-        self.is_borrower
+    /// Whether the home counts this branch among the borrowers. Only then may it have free rights.
+    pub(super) fn is_borrower(&self, base_room: i64) -> bool {
+        self.last_heard == Word::Grant || self.last_heard == Word::Nothing && base_room > 0
     }
 
     /// Takes in a grant.
     pub(super) fn borrow(&mut self, rights: Rights) {
-        *self = Self { is_borrower: true, ..self.without_loans() };
+        *self = Self { last_heard: Word::Grant, ..self.without_loans() };
         self.receive(rights);
     }
 
     /// Gives up all free rights, and gains none until the next grant.
-    pub(super) fn give_back(&mut self) -> Rights {
-        let rights = self.branch_rights();
+    pub(super) fn give_back(&mut self, base_room: i64) -> Rights {
+        let rights = self.rights(base_room);
         self.give(rights);
-        self.is_borrower = false;
+        self.last_heard = Word::Recall;
         rights
     }
 
@@ -257,8 +280,8 @@ impl Account {
 
     #[inline]
     pub fn write<'r>(&self, row: &'r mut [u8; Self::BYTES_MAX]) -> &'r [u8] {
-        let Self { owned, outgoing, incoming, is_borrower, loans } = self;
-        row[0] = u8::from(*is_borrower) | u8::from(loans.has_waiters) << 1;
+        let Self { owned, outgoing, incoming, last_heard, loans } = self;
+        row[0] = (*last_heard as u8) << 1 | u8::from(loans.has_waiters);
         row[1..9].copy_from_slice(&owned.to_le_bytes());
         row[9..17].copy_from_slice(&outgoing.to_le_bytes());
         row[17..25].copy_from_slice(&incoming.to_le_bytes());
@@ -287,10 +310,22 @@ impl Account {
                 awaited: u32::from_le_bytes(take(&mut row)?),
                 until_ms: u64::from_le_bytes(take(&mut row)?),
                 large_change: i64::from_le_bytes(take(&mut row)?),
-                has_waiters: flags & 2 != 0,
+                has_waiters: flags & 1 != 0,
             },
         };
-        Some(Self { owned, outgoing, incoming, is_borrower: flags & 1 != 0, loans })
+        let last_heard =
+            *[Word::Nothing, Word::Grant, Word::Recall].get(usize::from(flags >> 1))?;
+        Some(Self { owned, outgoing, incoming, last_heard, loans })
+    }
+}
+
+impl Loans {
+    /// If the branches have begun with room for any asset, each may have been given some, and so have rights to spend it.
+    fn at_first(status: &Status) -> Self {
+        match status.branch_room {
+            0 => Self::default(),
+            _ => Self { generation: status.generation, borrowers: u64::MAX, ..Self::default() },
+        }
     }
 }
 
@@ -333,7 +368,9 @@ fn an_account_is_read_as_it_was_written() {
     let (generation, borrowers, awaited, until_ms) = (4, 5 << 60, 6, 7);
     let loans =
         Loans { generation, borrowers, awaited, until_ms, large_change: 8, has_waiters: true };
-    for account in [plain, Account { is_borrower: true, ..plain }, Account { loans, ..plain }] {
+    for account in
+        [plain, Account { last_heard: Word::Recall, ..plain }, Account { loans, ..plain }]
+    {
         assert_eq!(Account::read(account.write(&mut [0; _])), Some(account));
     }
 }

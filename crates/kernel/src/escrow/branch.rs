@@ -45,8 +45,12 @@ impl<'a, S: Store> Branch<'a, S> {
     pub fn attempt(self, action: Action, changes: &[Change<'_>]) -> Result<(), AskHome> {
         let mut status = self.open_status()?;
         let mut accounts: Accounts = changes.iter().map(|it| self.store.account(it.0)).collect();
-        if !changes.iter().zip(&accounts).all(|(it, account)| account.branch_rights().allow(it.1)) {
-            return Err(self.ask_for_rights(changes, &mut accounts));
+        if !changes
+            .iter()
+            .zip(&accounts)
+            .all(|(it, account)| account.rights(status.branch_room).allow(it.1))
+        {
+            return Err(self.ask_for_rights(changes, &mut accounts, status.branch_room));
         }
         for ((_, change), account) in changes.iter().zip(&mut accounts) {
             match action {
@@ -71,7 +75,9 @@ impl<'a, S: Store> Branch<'a, S> {
     ) -> Result<(), AskHome> {
         let mut status = self.open_status()?;
         let mut accounts: Accounts = changes.iter().map(|it| self.store.account(it.0)).collect();
-        if status.recovery != recovery || !accounts.iter().all(Account::is_borrower) {
+        if status.recovery != recovery
+            || !accounts.iter().all(|it| it.is_borrower(status.branch_room))
+        {
             return Err(AskHome::default());
         }
         changes.iter().zip(&mut accounts).for_each(|(it, account)| account.end_hold(it.1, commits));
@@ -99,17 +105,18 @@ impl<'a, S: Store> Branch<'a, S> {
             Message::Rebuild { recovery, step, from } => {
                 recovery::rebuild_branch(self.store, self.number, recovery, step, &from)
             }
-            Message::Open { generation, shares, recovery, ended } => {
-                let status = Status { generation, recovery, ended, ..Status::default() };
+            Message::Open { generation, shares, room, withheld, recovery, ended } => {
+                let status =
+                    Status { generation, recovery, ended, branch_room: room, ..Status::default() };
                 self.store.set_heard(Heard { split: generation, ended });
+                self.status = Some(status);
                 self.store.set_status(Some(&status));
                 shares.into_iter().for_each(|(asset, rights)| self.borrow(&asset, rights));
+                withheld.iter().for_each(|asset| _ = self.give_back(asset));
             }
             Message::Grant { asset, rights } => self.borrow(&asset, rights),
             Message::Recall { generation, asset } => {
-                let mut account = self.store.account(&asset);
-                let rights = account.give_back();
-                self.store.set_account(&asset, &account);
+                let rights = self.give_back(&asset).unwrap_or_default();
                 self.store.send_home(&Message::Return { generation, asset, rights });
             }
             Message::Count { generation } => {
@@ -129,15 +136,28 @@ impl<'a, S: Store> Branch<'a, S> {
         self.store.set_account(asset, &account);
     }
 
+    /// Takes all free rights to an asset out of this branch. One that is gone has none.
+    fn give_back(&mut self, asset: &str) -> Option<Rights> {
+        let (base_room, mut account) = (self.status?.branch_room, self.store.account(asset));
+        let rights = account.is_borrower(base_room).then(|| account.give_back(base_room))?;
+        self.store.set_account(asset, &account);
+        Some(rights)
+    }
+
     fn open_status(&self) -> Result<Status, AskHome> {
         self.status.filter(|status| status.stage == Stage::Steady).ok_or_else(AskHome::default)
     }
 
     #[inline(never)]
-    fn ask_for_rights(self, changes: &[Change<'_>], accounts: &mut [Account]) -> AskHome {
+    fn ask_for_rights(
+        self,
+        changes: &[Change<'_>],
+        accounts: &mut [Account],
+        base_room: i64,
+    ) -> AskHome {
         let (mut wants, now_ms) = (Vec::new(), self.store.now_ms());
         for (place, (&(asset, change), account)) in changes.iter().zip(accounts).enumerate() {
-            if !account.branch_rights().allow(change) && account.ask_for_rights(now_ms) {
+            if !account.rights(base_room).allow(change) && account.ask_for_rights(now_ms) {
                 self.store.set_account(asset, account);
                 wants.push(place);
             }

@@ -44,7 +44,7 @@ pub(crate) enum Decision<'a> {
     Done,
     /// The actor as a whole cannot afford them.
     Refused(Refusal<&'a str>),
-    /// Rights to this change are on their way back or, with none, a recovery is under way. The caller must add it to
+    /// Rights to this change are on their way back or, with none, a merge or a recovery is under way. The caller must add it to
     /// the store's waiters, and try again when that is woken.
     Wait(Option<Change<'a>>),
 }
@@ -67,7 +67,7 @@ impl<'a, S: Store> Home<'a, S> {
         let Request { action, changes, wants, .. } = request;
         let mut accounts: SmallVec<[_; 2]> = changes.iter().map(|it| self.account(it.0)).collect();
         let mut pairs = changes.iter().zip(&accounts);
-        if !pairs.all(|((_, change), account)| account.home_rights().allow(*change)) {
+        if !pairs.all(|((_, change), account)| self.status.home_rights(account).allow(*change)) {
             return self.refuse_or_recall(request, &mut accounts);
         }
         for (place, (&(asset, change), account)) in changes.iter().zip(&mut accounts).enumerate() {
@@ -118,7 +118,7 @@ impl<'a, S: Store> Home<'a, S> {
             let fits = match self.status.stage {
                 // Its rights mean nothing until the account is corrected.
                 Stage::Recovering => account.owned().checked_add(amount).is_some(),
-                _ => account.home_rights().allow(amount),
+                _ => self.status.home_rights(account).allow(amount),
             };
             if amount < 0 || !fits {
                 return Err(asset);
@@ -177,8 +177,7 @@ impl<'a, S: Store> Home<'a, S> {
 
     #[inline]
     fn account(&self, asset: &str) -> Account {
-        let Status { generation, branches, .. } = self.status;
-        self.store.account(asset).during((branches > 0).then_some(generation))
+        self.store.account(asset).at_home(&self.status)
     }
 
     /// Every account is written by this, so no change goes on waiting for rights that are here.
@@ -187,13 +186,13 @@ impl<'a, S: Store> Home<'a, S> {
         if account.has_waiters() {
             self.wake(asset, account);
         }
-        self.store.set_account(asset, account);
+        self.store.set_account(asset, &account.to_store(&self.status));
     }
 
     /// Wakes as many changes as the rights suffice for, or all once no more rights can come.
     #[inline(never)]
     fn wake(&mut self, asset: &str, account: &mut Account) {
-        let (mut rights, mut has_waiters) = (account.home_rights(), false);
+        let (mut rights, mut has_waiters) = (self.status.home_rights(account), false);
         for adds in [false, true] {
             while let Some((change, ticket)) = self.store.first_waiter(asset, adds) {
                 if !rights.allow(change) && !account.has_all_rights() {
@@ -215,12 +214,14 @@ impl<'a, S: Store> Home<'a, S> {
         Request { changes, waited_ms, .. }: Request<'_, 'r>,
         accounts: &mut [Account],
     ) -> Decision<'r> {
-        let Status { generation, branches, .. } = self.status;
-        let lacks = |change: i64, account: &Account| !account.home_rights().allow(change);
-        let is_certain =
-            |change, account: &Account| lacks(change, account) && account.has_all_rights();
+        let status @ Status { generation, branches, .. } = self.status;
+        let lacks = |change: i64, account: &Account| !status.home_rights(account).allow(change);
+        // The room that a closing branch began with comes with its last page, after what it has used of that.
+        let is_room_owed = status.stage == Stage::Moving && status.branch_room > 0;
         let certain = |accounts: &[Account]| {
-            changes.iter().zip(accounts).position(|(it, account)| is_certain(it.1, account))
+            changes.iter().zip(accounts).position(|(&(_, change), account)| {
+                lacks(change, account) && account.has_all_rights() && (change < 0 || !is_room_owed)
+            })
         };
         let from_ms = self.store.now_ms() + waited_ms.min(STAY_MS_MAX);
         if certain(accounts).is_none() {
@@ -237,22 +238,22 @@ impl<'a, S: Store> Home<'a, S> {
         let certain = certain(accounts);
         let first = changes.iter().zip(&*accounts).position(|(it, account)| lacks(it.1, account));
         let place = certain.or(first).expect("some right is lacking");
+        let awaits_recall = !accounts[place].has_all_rights();
         if branches > 0 {
             for (at, (&(asset, change), account)) in changes.iter().zip(accounts).enumerate() {
                 // A refusal for an asset that the actor has never had leaves no row.
-                if Some(at) == certain && *account != Account::default() {
+                if Some(at) == certain && account.to_store(&status) != Account::default() {
                     account.keep_at_home(generation, change, self.store.now_ms());
                 }
                 if account.has_waiters() {
                     self.wake(asset, account);
                 }
-                account
-                    .set_has_waiters(account.has_waiters() || (at == place && certain.is_none()));
-                self.store.set_account(asset, account);
+                account.set_has_waiters(account.has_waiters() || (at == place && awaits_recall));
+                self.store.set_account(asset, &account.to_store(&self.status));
             }
         }
         if certain.is_none() {
-            return Decision::Wait(Some(changes[place]));
+            return Decision::Wait(awaits_recall.then_some(changes[place]));
         }
         self.lifecycle().count_refusal();
         Decision::Refused(match changes[place] {
@@ -276,7 +277,7 @@ impl<'a, S: Store> Home<'a, S> {
         if branch >= branches || stage != Stage::Steady {
             return;
         }
-        let share = share_of(account, branches);
+        let share = share_of(account, &self.status);
         if !share.allow(change) || !account.may_lend(share, self.store.now_ms()) {
             return;
         }

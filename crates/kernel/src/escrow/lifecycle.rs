@@ -43,10 +43,12 @@ pub(crate) fn extra_changes(fuel: u64, split_above: u64) -> u64 {
 }
 
 /// One branch's part of the half of the home's reserve that it would lend.
-pub(super) fn share_of(account: &Account, branches: u32) -> Rights {
-    let (Rights { spend, room }, parts) = (account.home_rights(), 2 * i64::from(branches));
+pub(super) fn share_of(account: &Account, status: &Status) -> Rights {
+    let (Rights { spend, room }, branches) = (status.home_rights(account), status.branches);
+    let (lent, parts) =
+        (status.branches_room().wrapping_add(account.set_aside().room), 2 * i64::from(branches));
     // The home keeps all other room, since a deposit cannot wait for a recall.
-    let spare = BRANCHES_NET_MAX.saturating_sub(account.set_aside().room).max(0);
+    let spare = BRANCHES_NET_MAX.saturating_sub(lent).max(0);
     Rights { spend: spend / parts, room: (room.min(spare) / parts).min(branch_net_max(branches)) }
 }
 
@@ -66,7 +68,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         Ok(())
     }
 
-    /// Begins a merge, or says why not. All that wait are woken when it ends.
+    /// Begins a merge, or says why not. All that wait are woken when it ends, if not before.
     pub fn merge(mut self) -> Result<(), &'static str> {
         match self.status {
             Status { branches: 0, .. } => return Err("is not split"),
@@ -162,11 +164,14 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             self.status.pages = 0;
             self.status.holds += holds;
             self.status.branches -= 1;
+            // Its room has come with this page.
+            if self.status.branches == 0 || self.status.branch_room > 0 {
+                self.store.wake_all();
+            }
             if self.status.branches > 0 {
                 self.close_highest_branch();
             } else {
                 self.status = self.status.whole();
-                self.store.wake_all();
             }
         }
         self.save();
@@ -202,30 +207,40 @@ impl<'a, S: Store> Lifecycle<'a, S> {
 
     /// Opens a branch on every kernel. The same message brings its shares, so no branch is used without them.
     ///
-    /// An actor with few assets lends half of each, evenly. One with many lends only those of the change that made it hot,
-    /// and a branch asks for the others as it uses them. An asset stays here if a share would not pay for that change.
+    /// An actor with few assets lends half of each, evenly, and room for any that it does not own yet. One with many lends
+    /// only those of the change that made it hot, and a branch asks for the others as it uses them. An asset stays here if
+    /// a share would not pay for that change, or if it is nearly full.
     fn open_branches(&mut self, used: &Changes) {
         let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
-        self.status = Status { generation, branches, hot_ms: None, ..self.status };
         let mut accounts: Vec<_> = self.store.accounts_from("").take(S::SHARES_MAX + 1).collect();
+        let mut room = branch_net_max(branches);
         if accounts.len() > S::SHARES_MAX {
             accounts = used.iter().map(|(it, _)| (it.clone(), self.store.account(it))).collect();
+            room = 0;
         }
+        let status =
+            Status { generation, branches, branch_room: room, hot_ms: None, ..self.status };
         // Assets have different units, so only the smallest amount of a change says anything of the others.
         let least = used.iter().map(|(_, change)| change.saturating_abs()).min().unwrap_or(0);
-        let mut shares = Vec::new();
+        let (mut shares, mut withheld) = (Vec::new(), Vec::new());
         for (asset, account) in accounts {
-            let (mut account, share) = (account.without_loans(), share_of(&account, branches));
+            let (mut account, share) = (account.at_home(&status), share_of(&account, &status));
             let change = used.iter().find(|it| it.0 == asset).map_or(-least, |it| it.1);
-            if share.allow(change) && share.room > 0 {
+            let is_full = account.rights(i64::MAX).room <= status.branches_room();
+            if !is_full && (change > 0 || share.allow(change)) {
+                let share = Rights { room: if room > 0 { 0 } else { share.room }, ..share };
                 account.lend(generation, 0..branches, share);
-                self.store.set_account(&asset, &account);
-                shares.push((asset, share));
+                shares.push((asset.clone(), share));
+            } else if room > 0 {
+                account.withhold(generation, status.branches_room());
+                withheld.push(asset.clone());
             }
+            self.store.set_account(&asset, &account.to_store(&status));
         }
-        let Status { recovery, ended, .. } = self.status;
-        self.store
-            .send_branches(0..branches, &Message::Open { generation, shares, recovery, ended });
+        let Status { recovery, ended, .. } = status;
+        let open = Message::Open { generation, shares, room, withheld, recovery, ended };
+        self.store.send_branches(0..branches, &open);
+        self.status = status;
     }
 
     /// One at a time, so that the home's kernel has time for other work in between.

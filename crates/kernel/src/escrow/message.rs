@@ -80,8 +80,15 @@ pub(crate) enum Message {
     /// To the home, from itself and then from its timer: it was found hot at that time, by the changes in `used`. It splits
     /// once the kernels in `pings` have acknowledged those frames.
     Hot { hot_ms: u64, used: Changes, pings: Option<Vec<(u32, u64)>> },
-    /// To a branch: begin with these rights.
-    Open { generation: u64, shares: Vec<(String, Rights)>, recovery: u64, ended: u64 },
+    /// To a branch: begin with these rights, and with so much room for any asset but the `withheld` ones.
+    Open {
+        generation: u64,
+        shares: Vec<(String, Rights)>,
+        room: i64,
+        withheld: Vec<String>,
+        recovery: u64,
+        ended: u64,
+    },
     /// To a branch: take these rights.
     Grant { asset: String, rights: Rights },
     /// To a branch: return all rights to this asset, and gain none until the next grant.

@@ -135,9 +135,9 @@ fn planted_mistakes_are_found() {
         (THIN, Mistake::EmptyReturnIsLost, Broken::NeedlessWait),
         (THIN, Mistake::AbsorbTwice, Broken::Ownership),
         (THIN, Mistake::AbsorbDropsHolds, Broken::Holds),
-        (THIN, Mistake::HomeForgetsBorrower, Broken::WrongRefusal),
+        (WIDE, Mistake::HomeForgetsBorrower, Broken::WrongRefusal),
         (THIN, Mistake::WakeIsLost, Broken::NeedlessWait),
-        (FULL, Mistake::GrantTwice, Broken::Rights),
+        (FULL, Mistake::OpenIgnoresWithheld, Broken::Rights),
         (READ, Mistake::ReadIgnoresMoving, Broken::WrongRead),
         (READ, Mistake::ReadHomeFirst, Broken::WrongRead),
     ] {

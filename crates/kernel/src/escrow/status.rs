@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::account::{is_default, take};
+use super::account::{Account, Rights, is_default, take};
 use super::sums::Split;
 
 /// What all branches together may own or owe of one asset. It is also the most room that the home lends.
@@ -25,6 +25,9 @@ pub(crate) struct Status {
     /// How many times the actor has split. At a branch, the split that it belongs to.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) generation: u64,
+    /// The room that a branch has for an asset of which it has no account.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) branch_room: i64,
     /// At the home: the branches on the kernels below this number are not merged.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) branches: u32,
@@ -95,6 +98,17 @@ impl Status {
         Split { generation: self.generation, branches: self.branches, pages: self.pages }
     }
 
+    /// The room that all branches together began with.
+    pub(super) fn branches_room(&self) -> i64 {
+        self.branch_room.wrapping_mul(self.branches.into())
+    }
+
+    /// The rights that are free at a home.
+    #[inline]
+    pub(super) fn home_rights(&self, account: &Account) -> Rights {
+        account.rights(i64::MAX.wrapping_sub(self.branches_room()))
+    }
+
     /// The same actor once it has no branches.
     pub(super) fn whole(self) -> Self {
         let Self { holds, generation, recovery, ended, .. } = self;
@@ -106,7 +120,7 @@ impl Status {
 ///
 /// An actor that has never been hot has only the first three numbers.
 impl Status {
-    pub const BYTES_MAX: usize = 70;
+    pub const BYTES_MAX: usize = 78;
     const BYTES_MIN: usize = 24;
 
     #[inline]
@@ -125,7 +139,8 @@ impl Status {
         row[52..56].copy_from_slice(&self.pages.to_le_bytes());
         row[56..60].copy_from_slice(&self.awaited_counts.to_le_bytes());
         (row[60], row[61]) = (self.stage as u8, self.hot_ms.is_some().into());
-        row[62..].copy_from_slice(&self.hot_ms.unwrap_or(0).to_le_bytes());
+        row[62..70].copy_from_slice(&self.hot_ms.unwrap_or(0).to_le_bytes());
+        row[70..].copy_from_slice(&self.branch_room.to_le_bytes());
         row
     }
 
@@ -150,6 +165,7 @@ impl Status {
             awaited_counts: u32::from_le_bytes(take(&mut row)?),
             stage: *stages.get(usize::from(u8::from_le_bytes(take(&mut row)?)))?,
             hot_ms: (take(&mut row)? != [0]).then_some(u64::from_le_bytes(take(&mut row)?)),
+            branch_room: i64::from_le_bytes(take(&mut row)?),
             ..short
         })
     }
@@ -165,7 +181,7 @@ pub(super) fn branch_net_max(kernels: u32) -> i64 {
 fn a_status_is_read_as_it_was_written() {
     let short = Status { holds: -1, changes: 2, since_ms: 3, ..Status::default() };
     let split = Status { generation: 4, branches: 5, pages: 6, awaited_counts: 7, ..short };
-    let lost = Status { stage: Stage::Recovering, recovery: 8, ended: 9, ..split };
+    let lost = Status { stage: Stage::Recovering, recovery: 8, branch_room: 10, ended: 9, ..split };
     for status in [short, split, lost, Status { hot_ms: Some(0), ..short }] {
         assert_eq!(Status::read(status.write(&mut [0; _])), Some(status));
     }

@@ -223,7 +223,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         if call.0 >= writer.task.next_call || writer.task.find_call(call).is_some() {
             return Err(Halt::violation("that call to the escrow has not ended"));
         }
-        // A merge and the end of a hold have nothing left to do.
+        // The end of a hold has nothing left to do.
         let Some(Claim { changes, stage }) = self.claims().take(|it| it.waits_for(call)) else {
             append(answer, &Progress::Done);
             return Ok(());
@@ -231,6 +231,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         let list = changes.read()?;
         let progress = match &stage {
             Stage::Waiting { kind, since, .. } => self.change(*kind, list, Some(since.0))?,
+            Stage::Merging { generation, .. } => self.await_merge(*generation)?,
             Stage::Asked { kind, recovery, ruling: Some(ruling), .. } => match &**ruling {
                 Ruling::Done => {
                     self.own(*kind, (list, &read_changes(list)?), *recovery, Some(call))?
@@ -296,13 +297,25 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
             return Ok(());
         }
         self.store.writer().crank.work.effects.undos.note_effect();
-        let call =
-            (ask == EscrowAsk::Merge).then(|| self.wait(None, Purpose::Plain)).transpose()?;
-        append(answer, &call.map_or(Progress::Done, Progress::Wait));
+        let progress = match (ask, self.store.status()) {
+            (EscrowAsk::Merge, Some(status)) => self.await_merge(status.split().generation)?,
+            _ => Progress::Done,
+        };
+        append(answer, &progress);
         Ok(())
     }
 
-    /// Opens a call that the home ends when the change can be decided or, with none, when the actor is whole.
+    fn await_merge(&mut self, generation: u64) -> Result<Progress<'static>, Halt> {
+        let split = self.store.status().unwrap_or_default().split();
+        if split.branches == 0 || split.generation != generation {
+            return Ok(Progress::Done);
+        }
+        let call = self.wait(None, Purpose::Plain)?;
+        self.claims().add(&[], Stage::Merging { call, generation });
+        Ok(Progress::Wait(call))
+    }
+
+    /// Opens a call that the home ends when the change can be decided or, with none, when a merge or a recovery has moved on.
     pub fn wait(&mut self, change: Option<Change<'_>>, purpose: Purpose) -> Result<CallId, Halt> {
         let call = self.store.writer().open_call((Wait::Sleep, purpose), Stamp::default(), None)?;
         self.store.add_waiter(change, call);

@@ -30,6 +30,8 @@ pub(super) enum Stage {
     Held { id: HoldId, recovery: u64 },
     /// The task is at the home, which ends the call when they can be tried again.
     Waiting { call: CallId, kind: ChangeKind, since: Time },
+    /// The task waits for the end of the merge of this split. It lists no changes.
+    Merging { call: CallId, generation: u64 },
     /// The task is at a branch, which has asked the home under this recovery.
     Asked { call: CallId, kind: ChangeKind, recovery: u64, ruling: Option<Box<Ruling>> },
 }
@@ -130,7 +132,7 @@ impl Stage {
     }
 
     pub fn waits_for(&self, ended: CallId) -> bool {
-        matches!(self, Self::Waiting { call, .. } | Self::Asked { call, .. } if *call == ended)
+        matches!(self, Self::Waiting { call, .. } | Self::Merging { call, .. } | Self::Asked { call, .. } if *call == ended)
     }
 }
 

@@ -52,7 +52,7 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         self.charge(EFFECT_FUEL + BYTE_FUEL * argument.len() as u64);
     }
 
-    /// Has a call of the running task ended when the change can be decided or, with none, when the actor is whole.
+    /// Has a call of the running task ended when the change can be decided or, with none, when a merge or a recovery has moved on.
     pub fn add_waiter(&mut self, change: Option<Change<'_>>, call: CallId) {
         let key = waiter_key(change, (self.writer.task.id.0, call.0));
         self.put_value(WAITERS, &key, Some(&()));

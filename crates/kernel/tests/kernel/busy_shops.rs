@@ -104,7 +104,7 @@ fn an_actor_does_not_split_on_the_word_of_a_kernel_that_has_since_gone_down() {
 }
 
 #[test]
-fn an_actor_splits_though_the_acknowledgements_of_its_pings_were_in_lost_batches() {
+fn an_actor_splits_though_the_answers_to_its_probe_were_in_lost_batches() {
     for (mut cluster, away, _) in shops(&stock()) {
         cluster.network.cut_off = Some(KernelId(away as u32));
         trade(&mut cluster, 50);
@@ -131,7 +131,7 @@ fn changes_that_wait_for_a_kernel_that_is_down_count_as_their_actors_backlog() {
         for door in &doors {
             cluster.network.cut_off = Some(KernelId((home as u32 + 2) % 3));
             let offer = |_| {
-                let ticket = cluster.start(door, "change", &order("cash", -2 * PLENTY, 0));
+                let ticket = cluster.start(door, "change", &order("other", -1, 0));
                 steps(&mut cluster, 12);
                 ticket
             };

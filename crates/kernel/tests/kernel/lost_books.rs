@@ -80,8 +80,12 @@ fn a_merge_that_one_end_has_lost_moves_nothing_twice_and_loses_nothing() {
             // What an earlier merge has moved counts too.
             for _ in 0..2 {
                 run(&mut cluster, "split");
-                // Once it has all its shares, the branch makes these changes itself.
-                (0..20).for_each(|_| cluster.pass_time(25));
+                // Once it has all its shares, the branch makes these changes itself. The home makes the first, and takes it back.
+                for (door, change) in [(&*till, -1), (SHOP, 1)] {
+                    let mut trial = order("", 0, 0);
+                    trial["changes"] = stock.iter().map(|it| json!([it.0, change])).collect();
+                    cluster.call(door, "change", &trial).bytes();
+                }
                 for changes in changes.chunks(100) {
                     let mut sale = order("", 0, 0);
                     sale["changes"] = json!(changes);

@@ -208,10 +208,10 @@ fn nor_does_its_change_or_its_timer_reach_a_successor_that_is_open_already() {
 }
 
 #[test]
-fn a_change_that_waits_at_the_home_through_a_destroy_is_not_asked_of_a_successor() {
+fn a_change_that_has_waited_long_at_the_home_is_not_asked_of_a_successor() {
     for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
         run(&mut cluster, "split");
-        // The home recalls the rights of its own kernel's branch, and looks less and less often.
+        // The home recalls the rights of its own kernel's branch.
         let branch = format!("shop/{}", branch_id("a", 1 - away as u32));
         cluster.pull(&branch, Command::Pause);
         let sale = cluster.start(&till, "change", &order("seats", -90, 0));
@@ -220,11 +220,16 @@ fn a_change_that_waits_at_the_home_through_a_destroy_is_not_asked_of_a_successor
         cluster.pull(&branch, Command::Resume);
         cluster.start(SHOP, "merge", &());
         (0..40).for_each(|_| cluster.step());
+        assert_eq!(
+            seats(&cluster),
+            10,
+            "it is woken as the rights come, and so before any destroy"
+        );
         cluster.call(SHOP, "close", &()).bytes();
         cluster.call(SHOP, "open", &[("seats", 1000)]).bytes();
         cluster.call(SHOP, "split", &()).bytes();
         cluster.pass_time(1_000);
-        assert_eq!(cluster.wait(sale).failure().message, "the actor was destroyed");
+        cluster.wait(sale).bytes();
         assert_eq!(seats(&cluster), 1000);
     }
 }

@@ -202,7 +202,7 @@ fn a_firm_whose_opening_was_lost_can_be_opened_while_it_recovers() {
     let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
     let seller = cluster.open_firm(1, (0, 10), false);
     let survives = cluster.batch(0);
-    let id = cluster.open_firm(0, (60, 1), true);
+    let id = cluster.open_firm(0, (60, 0), true);
     let (firm, contract) = (format!("firm/{id}"), cluster.open_contract(1, &id, &seller));
     assert_eq!(cluster.trade(&contract, 1, 5), "settled");
     let branch = format!("{firm}@branch-2");
@@ -261,9 +261,6 @@ fn a_read_at_any_moment_of_a_recovery_shows_what_the_surviving_changes_add_up_to
             let loser = if loses_home { 1 - away } else { away };
             let mut survives = cluster.batch(loser);
             run(&mut cluster, "split");
-            // The branch borrows room for hats, by a change that the home makes and then takes back.
-            cluster.call(&till, "change", &order("hats", 1, 0)).bytes();
-            cluster.call(SHOP, "change", &order("hats", -1, 0)).bytes();
             for (asset, change) in [("seats", -20), ("hats", 7)] {
                 cluster.call(&till, "change", &order(asset, change, 0)).bytes();
             }

@@ -365,7 +365,7 @@ Reflect.set(BigInt, 'asIntN', (bits: number, amount: bigint) => {
     std::fs::read(module).unwrap()
 }
 
-/// Lets a paused part meet Rust's message in code that lacks the fuel for it.
+/// Lets a paused part meet Rust's message in code that would lack the fuel for it.
 fn resume_in_typescript(cluster: &mut Cluster, part: &str) {
     cluster.deploy(&slow_typescript(&part.replace('/', "-"))).unwrap();
     cluster.pull(part, Command::Resume);
@@ -373,28 +373,21 @@ fn resume_in_typescript(cluster: &mut Cluster, part: &str) {
 }
 
 #[test]
-fn a_branch_that_fails_to_open_causes_no_wrong_refusal() {
-    // The opening brings the first 50 shares.
+fn a_branch_opens_whatever_fuel_its_code_would_need() {
     let (mut cluster, _) = wide_shop(i64::MAX);
     let branch = format!("shop/{}", branch_id("a", KERNELS as u32 - 1));
     cluster.pull(&branch, Command::Pause);
     cluster.call("shop/a", "split", &()).bytes();
     cluster.drain();
     resume_in_typescript(&mut cluster, &branch);
-    // The sale needs that branch's rights, so it is turned away for now.
-    let sale = order(&[("stock", -60)]);
-    let fate = cluster.call("shop/a", "change", &sale);
-    assert!(fate.is_overloaded(), "{fate:?}");
-
-    cluster.deploy(&crank_forge::app("shops")).unwrap();
-    cluster.drain();
-    cluster.call("shop/a", "change", &sale).bytes();
+    assert!(cluster.standing(KERNELS - 1).paused.is_empty());
+    cluster.call("shop/a", "change", &order(&[("stock", -60)])).bytes();
     assert_eq!(read(&cluster, "total", &json!("stock")), 0);
     assert_nothing_lost(&cluster);
 }
 
 #[test]
-fn accounts_that_the_home_fails_to_take_over_are_not_lost() {
+fn the_home_takes_over_accounts_whatever_fuel_its_code_would_need() {
     let (mut cluster, till) = wide_shop(1 << 40);
     cluster.call("shop/a", "split", &()).bytes();
     (0..125).for_each(|_| cluster.pass_time(25));
@@ -407,10 +400,9 @@ fn accounts_that_the_home_fails_to_take_over_are_not_lost() {
     cluster.drain();
     resume_in_typescript(&mut cluster, "shop/a");
     assert_nothing_lost(&cluster);
-    assert!(cluster.fate(merge).is_open());
+    cluster.fate(merge).bytes();
 
     cluster.deploy(&crank_forge::app("shops")).unwrap();
-    cluster.wait(merge).bytes();
     assert_eq!(read(&cluster, "total", &json!("stock")), 59);
     assert_nothing_lost(&cluster);
 }

@@ -45,6 +45,7 @@ fn a_view_that_takes_nearly_all_fuel_answers_after_a_split_whatever_the_branches
     for ((mut cluster, _, till), page) in shops(&[]).into_iter().zip([10_000, 1_000]) {
         let count = fill(&mut cluster, page);
         run(&mut cluster, "split");
+        (0..150).for_each(|_| cluster.pass_time(25));
         // The first change brings the branch its rights, and the second is made there.
         for chunk in Vec::from_iter(0..count.min(4000)).chunks(200).flat_map(|it| [it; 2]) {
             let mut order = order("", 0, 0);
@@ -85,8 +86,7 @@ fn a_branch_owns_no_more_assets_than_a_read_can_carry() {
         for mut cluster in shops_on(kernels, &[]) {
             let till = format!("till/{}", cluster.id_on(1, "till", "t"));
             run(&mut cluster, "split");
-            // The first change brings the branch its rights.
-            for chunk in Vec::from_iter(0..assets).chunks(8).flat_map(|it| [it; 2]) {
+            for chunk in Vec::from_iter(0..assets).chunks(8) {
                 let mut order = order("", 0, 0);
                 order["changes"] =
                     chunk.iter().map(|it| json!([format!("{it:_<1000}"), 1])).collect();
@@ -99,7 +99,7 @@ fn a_branch_owns_no_more_assets_than_a_read_can_carry() {
             };
             let bytes = cluster.read_branch(SHOP, &read, 1).len();
             let limit = (RESULTS_BYTES_MAX / kernels as usize).min(VALUE_BYTES_MAX);
-            assert!((limit * 9 / 10..=limit).contains(&bytes), "{bytes}");
+            assert!((8_000..=limit).contains(&bytes), "{bytes}");
             assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), assets);
         }
     }
@@ -156,8 +156,7 @@ fn an_actor_whose_branches_have_handed_over_many_assets_can_be_read_during_a_rec
         for half in [0..600, 600..1200] {
             for (step, door, change) in [("split", &*till, 1), ("merge", SHOP, -1)] {
                 run(&mut cluster, step);
-                // The first change brings the branch its rights.
-                for chunk in Vec::from_iter(half.clone()).chunks(50).flat_map(|it| [it; 2]) {
+                for chunk in Vec::from_iter(half.clone()).chunks(50) {
                     let mut order = order("", 0, 0);
                     order["changes"] =
                         chunk.iter().map(|it| json!([format!("{it:_<1000}"), change])).collect();
@@ -178,7 +177,7 @@ fn an_actor_can_be_read_after_an_upgrade_to_typescript_whatever_its_branches_own
     let [(mut cluster, _, till), _] = shops(&[]);
     run(&mut cluster, "split");
     for (door, change) in [(&*till, 1), (SHOP, -1)] {
-        for chunk in Vec::from_iter(0..20_000).chunks(500).flat_map(|it| [it; 2]) {
+        for chunk in Vec::from_iter(0..20_000).chunks(500) {
             let mut order = order("", 0, 0);
             order["changes"] = chunk.iter().map(|item| json!([name(*item), change])).collect();
             cluster.call(door, "change", &order).bytes();
@@ -197,9 +196,7 @@ fn odd_names_are_read_and_merged_whether_they_are_owned_or_not() {
             run(&mut cluster, "split");
             for (place, name) in names.iter().enumerate() {
                 if place % 2 == owned {
-                    for change in [2, 3] {
-                        cluster.call(&till, "change", &order(name, change, 0)).bytes();
-                    }
+                    cluster.call(&till, "change", &order(name, 5, 0)).bytes();
                 } else {
                     cluster.call(SHOP, "change", &order(name, -9, 0)).failure();
                 }

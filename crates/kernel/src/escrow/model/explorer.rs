@@ -234,7 +234,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         match self.at_home(world, |home| home.attempt(request)) {
             Decision::Done => world.accept(part, action, amounts),
             Decision::Wait(change) => {
-                let (asset, change) = change.expect("no batch is lost here");
+                let (asset, change) = change.unwrap_or_default();
                 let lacks = Some((place_of(asset), change));
                 self.note(Reached::RecallOfOne, world.mail.len() == mail + 1);
                 world.tasks.push(Task::Waiting { part, action, amounts, wants, lacks });
@@ -288,13 +288,15 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 self.end_hold(world, HOME, changes.clone(), *commits);
                 return Ok(());
             }
-            Message::Open { generation, .. } => self.note(Reached::Resplit, *generation > 1),
-            Message::Grant { rights, .. } => {
+            Message::Open { generation, withheld, .. } => {
+                self.note(Reached::Resplit, *generation > 1);
+                withheld.retain(|_| !self.makes(Mistake::OpenIgnoresWithheld));
+            }
+            Message::Grant { .. } => {
                 self.note(
                     if world.has_recalled { Reached::RecallEnded } else { Reached::Grant },
                     true,
                 );
-                rights.room *= 1 + i64::from(self.makes(Mistake::GrantTwice));
             }
             Message::Recall { .. } => world.has_recalled = self.size.ticks > 0,
             Message::Return { rights, .. }
@@ -385,7 +387,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         }
         for account in &mut store.rows.accounts {
             if part != HOME
-                && store.rows.status.is_some()
+                && *account != Default::default()
                 && self.makes(Mistake::BranchStaysBorrower)
             {
                 account.borrow(Default::default());

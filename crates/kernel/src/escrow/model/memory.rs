@@ -110,7 +110,8 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     fn renew_hold(&mut self, _: &str, _: Option<u64>) {}
 
     fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)> {
-        let is_its = |it: &&(usize, i64, Ticket)| it.0 == place_of(asset) && (it.1 > 0) == adds;
+        let is_its =
+            |it: &&(usize, i64, Ticket)| it.0 == place_of(asset) && it.1 != 0 && (it.1 > 0) == adds;
         let first = self.waiters.iter().filter(is_its).min_by_key(|it| it.1.unsigned_abs());
         first.map(|&(_, change, ticket)| (change, ticket))
     }

@@ -79,8 +79,12 @@ impl World {
             require(total(at_parts.chain(in_mail)) == (spend, room), Broken::Rights)?;
             for part in 0..=HOME {
                 let rights = self.rights_at(part, asset);
-                require(rights.spend >= 0 && rights.room >= 0, Broken::Range)?;
-                let is_known = part == HOME || self.parts[part].accounts[asset].is_borrower();
+                // A closing branch's first room comes with its last page, after what it has used of that.
+                let is_owed = part == HOME && home.stage == Stage::Moving;
+                let owed = if is_owed { home.branch_room } else { 0 };
+                require(rights.spend >= 0 && rights.room >= -owed, Broken::Range)?;
+                let room = self.parts[part].status.unwrap_or_default().branch_room;
+                let is_known = part == HOME || self.parts[part].accounts[asset].is_borrower(room);
                 require(is_known || rights == Rights::default(), Broken::UnknownBorrower)?;
             }
         }
@@ -105,11 +109,11 @@ impl World {
         require(has_right_kind && !suffices(free, change), Broken::WrongRefusal)
     }
 
-    /// Judges a change that waits for this asset, and has not been woken. Those that have been may take the rights first.
+    /// Judges a change that waits for this asset or, with a size of 0, for a merge, and has not been woken. Those that have been may take the rights first.
     pub fn check_wait(&self, asset: usize, change: i64) -> Result<(), Broken> {
         require(!self.mail.is_empty(), Broken::NeedlessWait)?;
         let is_woken = |task: &Task| matches!(task, Task::Waiting { lacks: None, .. });
-        if self.tasks.iter().any(is_woken) {
+        if change == 0 || self.tasks.iter().any(is_woken) {
             return Ok(());
         }
         require(!self.rights_at(HOME, asset).allow(change), Broken::NeedlessWait)?;
@@ -131,14 +135,23 @@ impl World {
     }
 
     fn rights_at(&self, part: usize, asset: usize) -> Rights {
-        let account = self.parts[part].accounts[asset];
-        if part == HOME { account.home_rights() } else { account.branch_rights() }
+        let (status, account) =
+            (self.parts[part].status.unwrap_or_default(), self.parts[part].accounts[asset]);
+        if part == HOME { status.home_rights(&account) } else { account.rights(status.branch_room) }
     }
 
     fn rights_in(&self, message: &Message, asset: usize) -> Rights {
         match message {
-            Message::Open { shares, .. } => {
-                shares.iter().find(|it| place_of(&it.0) == asset).map(|it| it.1).unwrap_or_default()
+            Message::Open { withheld, .. } if withheld.iter().any(|it| place_of(it) == asset) => {
+                Rights::default()
+            }
+            Message::Open { shares, room, .. } => {
+                let share = shares
+                    .iter()
+                    .find(|it| place_of(&it.0) == asset)
+                    .map(|it| it.1)
+                    .unwrap_or_default();
+                Rights { room: share.room + room, ..share }
             }
             Message::Grant { asset: name, rights }
             | Message::Return { asset: name, rights, .. }
@@ -146,9 +159,10 @@ impl World {
             {
                 *rights
             }
-            Message::Absorb { accounts, .. } => {
+            Message::Absorb { accounts, holds } => {
+                let room = holds.and(self.parts[HOME].status).map_or(0, |it| it.branch_room);
                 let account = accounts.iter().find(|(name, _)| place_of(name) == asset);
-                account.map(|(_, it)| *it).unwrap_or_default().branch_rights()
+                account.map(|(_, it)| *it).unwrap_or_default().rights(room)
             }
             _ => Rights::default(),
         }

@@ -35,7 +35,7 @@ pub enum Mistake {
     EmptyReturnIsLost,
     AbsorbTwice,
     AbsorbDropsHolds,
-    GrantTwice,
+    OpenIgnoresWithheld,
     ReadIgnoresMoving,
     ReadHomeFirst,
 }
