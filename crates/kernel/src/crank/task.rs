@@ -198,12 +198,18 @@ impl Task {
         let undos =
             crank.undos.list().iter().map(|undo| ALARM_ENTRY_BYTES + undo.message.len() as u64);
         let added = image_bytes as u64 + ALARM_ENTRY_BYTES * crank.calls.len() as u64;
-        self.weight() - self.image_bytes() as u64 + added + crank.claims.growth(&self.claims) + undos.sum::<u64>()
+        self.weight() - self.image_bytes() as u64
+            + added
+            + crank.claims.growth(&self.claims)
+            + undos.sum::<u64>()
     }
 
     /// Whether a crank that leaves such an image makes it larger. The call that resumed it leaves room for one more.
     pub fn grows_to(&self, image_bytes: usize, crank: &Effects) -> bool {
-        image_bytes > self.image_bytes() || crank.calls.len() > 1 || !crank.undos.list().is_empty() || crank.claims.growth(&self.claims) > 0
+        image_bytes > self.image_bytes()
+            || crank.calls.len() > 1
+            || !crank.undos.list().is_empty()
+            || crank.claims.growth(&self.claims) > 0
     }
 
     /// Whether it waits in an instance, and has no image.

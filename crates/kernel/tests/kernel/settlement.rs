@@ -61,7 +61,7 @@ fn settle_across_three_kernels(app: &str, deliveries: u64) {
         let outcome = cluster.call(&contract, "settle", &json!({"qty": 2, "price": 10}));
         assert_eq!(outcome.result::<Value>(), json!({"status": "settled"}));
         for (firm, cash, shares) in [(&buyer, 80, 2), (&seller, 20, 3)] {
-            let balance: Value = cluster.view(firm, "balance", &());
+            let balance: Value = cluster.combined(firm, "balance");
             let right = balance["cash"] == cash && balance["holdings"]["ACME"] == shares;
             assert!(right && balance["open_holds"] == 0, "{balance}");
         }

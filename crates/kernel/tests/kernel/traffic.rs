@@ -95,7 +95,7 @@ impl Market {
     /// At any moment, no firm owns less than nothing.
     pub fn check_solvency(cluster: &Cluster) {
         for firm in 0..FIRMS {
-            let balance: Value = cluster.view(&format!("firm/f{firm}"), "balance", &());
+            let balance: Value = cluster.combined(&format!("firm/f{firm}"), "balance");
             let holdings = balance["holdings"].as_object().unwrap().values();
             let solvent = holdings.chain([&balance["cash"]]).all(|owned| owned.as_i64() >= Some(0));
             assert!(solvent, "f{firm}: {balance}");
@@ -147,7 +147,7 @@ impl Market {
                 "cash": cash[firm], "holdings": shares[firm], "open_holds": 0,
                 "notices": notices[firm], "notices_out_of_order": 0,
             });
-            assert_eq!(cluster.view::<Value>(&format!("firm/f{firm}"), "balance", &()), expected);
+            assert_eq!(cluster.combined::<Value>(&format!("firm/f{firm}"), "balance"), expected);
         }
         for (contract, (count, qty)) in settled.into_iter().enumerate() {
             let summary: Value = cluster.view(&format!("contract/c{contract}"), "summary", &());
