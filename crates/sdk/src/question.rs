@@ -10,10 +10,8 @@ use std::cell::Cell;
 use std::mem::ManuallyDrop;
 
 use crank_abi::{Address, Envelope};
-use serde::Serialize;
 
 use crate::bytes::append;
-use crate::encoding::encode_onto;
 use crate::told::Told;
 use crate::{WriteKey, host};
 
@@ -115,12 +113,6 @@ impl Question {
         self.bytes(address.id);
     }
 
-    /// Adds a value's CBOR.
-    #[inline(always)]
-    pub fn value<T: Serialize + ?Sized>(&mut self, value: &T) {
-        self.measured(|bytes| encode_onto(bytes, value));
-    }
-
     /// Adds bytes whose length is known only once they are written.
     #[inline(always)]
     pub fn measured(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
@@ -187,16 +179,6 @@ impl Question {
         question.measured(|bytes| key.write_key(bytes));
         question
     }
-
-    #[inline(always)]
-    fn of_put<T: Serialize>(map: &str, key: &(impl WriteKey + ?Sized), value: Option<&T>) -> Self {
-        let mut question = Self::of_row(Tag::Put, map, key);
-        question.flag(value.is_some());
-        if let Some(value) = value {
-            question.value(value);
-        }
-        question
-    }
 }
 
 #[inline(never)]
@@ -209,22 +191,6 @@ fn free(buffer: ManuallyDrop<Vec<u8>>) {
     ManuallyDrop::into_inner(buffer);
 }
 
-/// Reads a row of one of the running actor's maps.
-#[inline(always)]
-pub fn get<T>(
-    map: &str,
-    key: &(impl WriteKey + ?Sized),
-    decode: impl FnOnce(&[u8]) -> T,
-) -> Option<T> {
-    Question::of_row(Tag::Get, map, key).ask(|answer| answer.optional().map(decode))
-}
-
-/// Writes one or, with no value, removes it.
-#[inline(always)]
-pub fn put<T: Serialize>(map: &str, key: &(impl WriteKey + ?Sized), value: Option<&T>) {
-    Question::of_put(map, key, value).tell();
-}
-
 /// Frees the spare buffer, so that a waiting task does not keep what was last in it.
 pub fn free_spare() {
     ManuallyDrop::into_inner(SPARE.take());
@@ -235,12 +201,19 @@ mod tests {
     use crank_abi::Ask;
 
     use super::*;
-    use crate::encoding::encode;
+    use crate::encoding::{encode, encode_onto};
     use crate::key;
 
     fn written(tag: Tag, write: impl FnOnce(&mut Question)) -> Question {
         let mut question = Question::new(tag);
         write(&mut question);
+        question
+    }
+
+    fn put(map: &str, key: &str, value: Option<&str>) -> Question {
+        let mut question = Question::of_row(Tag::Put, map, key);
+        question.flag(value.is_some());
+        value.inspect(|value| question.measured(|bytes| encode_onto(bytes, value)));
         question
     }
 
@@ -256,7 +229,7 @@ mod tests {
             let envelope = |question: &mut Question| {
                 question.address(to);
                 question.bytes(name);
-                question.value(long);
+                question.measured(|bytes| encode_onto(bytes, long));
             };
             let call = |question: &mut Question| {
                 envelope(question);
@@ -273,14 +246,8 @@ mod tests {
                 (written(Tag::SetRoot, |it| it.bytes(value)), Ask::SetRoot(value)),
                 (Question::of_row(Tag::Get, name, name), Ask::Get { map: name, key }),
                 (Question::of_row(Tag::Get, name, long), Ask::Get { map: name, key: long_key }),
-                (
-                    Question::of_put::<()>(name, long, None),
-                    Ask::Put { map: name, key: long_key, value: None },
-                ),
-                (
-                    Question::of_put(name, name, Some(&long)),
-                    Ask::Put { map: name, key, value: Some(value) },
-                ),
+                (put(name, long, None), Ask::Put { map: name, key: long_key, value: None }),
+                (put(name, name, Some(long)), Ask::Put { map: name, key, value: Some(value) }),
                 (written(Tag::Send, envelope), Ask::Send(message)),
                 (written(Tag::Call, call), Ask::Call { message, timeout_ms }),
                 (written(Tag::Call, plain_call), Ask::Call { message, timeout_ms: None }),
@@ -289,7 +256,10 @@ mod tests {
                 (Question::new(Tag::Step), Ask::Step),
                 (written(Tag::Waive, |it| it.flag(true)), Ask::Waive(true)),
                 (Question::new(Tag::Random), Ask::Random),
-                (written(Tag::Return, |it| it.value(long)), Ask::Return(value)),
+                (
+                    written(Tag::Return, |it| it.measured(|bytes| encode_onto(bytes, long))),
+                    Ask::Return(value),
+                ),
                 (written(Tag::Forward, envelope), Ask::Forward(message)),
                 (written(Tag::Together, |it| it.number(2)), Ask::Together(2)),
                 (written(Tag::Together, |it| it.number(300)), Ask::Together(300)),

@@ -33,10 +33,6 @@ struct Unread {
 }
 
 impl<K: Key, V: Data> Scan<'_, K, V> {
-    pub(crate) fn new(map: &'static str, from: Option<Vec<u8>>, until: Option<Vec<u8>>) -> Self {
-        Self::of(map, from, until, |row| crate::encoding::decode_stored(row, "escrow"))
-    }
-
     /// With no `from`, the range starts beyond every key; with no `until`, it ends there.
     pub(crate) fn of(
         map: &'static str,

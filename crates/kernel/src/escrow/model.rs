@@ -132,7 +132,7 @@ fn planted_mistakes_are_found() {
     for (size, mistake, broken) in [
         (THIN, Mistake::BranchStaysBorrower, Broken::WrongRefusal),
         (THIN, Mistake::ReturnOvertakes, Broken::WrongRefusal),
-        (THIN, Mistake::EmptyReturnIsLost, Broken::NeedlessWait),
+        (THIN, Mistake::ReturnIsNotCounted, Broken::NeedlessWait),
         (THIN, Mistake::AbsorbTwice, Broken::Ownership),
         (THIN, Mistake::AbsorbDropsHolds, Broken::Holds),
         (WIDE, Mistake::HomeForgetsBorrower, Broken::WrongRefusal),

@@ -299,10 +299,8 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 );
             }
             Message::Recall { .. } => world.has_recalled = self.size.ticks > 0,
-            Message::Return { rights, .. }
-                if self.makes(Mistake::EmptyReturnIsLost) && *rights == Default::default() =>
-            {
-                return Ok(());
+            Message::Return { generation, .. } if self.makes(Mistake::ReturnIsNotCounted) => {
+                *generation = 0;
             }
             Message::Return { rights, .. } => self.note(Reached::RoomReturned, rights.room > 0),
             Message::Close => self.note(Reached::CoolMerge, world.commands == 0),

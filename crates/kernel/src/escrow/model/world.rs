@@ -32,7 +32,7 @@ pub enum Mistake {
     HomeForgetsBorrower,
     WakeIsLost,
     ReturnOvertakes,
-    EmptyReturnIsLost,
+    ReturnIsNotCounted,
     AbsorbTwice,
     AbsorbDropsHolds,
     OpenIgnoresWithheld,
