@@ -132,7 +132,7 @@ function describeClass(checker, node, complaints) {
         `or write a constructor: \`@method static open(..): ${node.name.text}\``,
     );
   }
-  const taken = splitAbove === undefined ? undefined : tables.find((it) => ESCROW_NAMES.includes(it.name));
+  const taken = splitAbove === undefined ? undefined : [...methods, ...tables].find((it) => ESCROW_NAMES.includes(it.name));
   if (taken) throw new Mistake(`the escrow of a type that splits uses the name \`${taken.name}\`: choose another`);
 
   const state = schemaOfFields(checker, fields);
