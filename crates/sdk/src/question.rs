@@ -74,7 +74,13 @@ impl Question {
         self.0.push(is_set.into());
     }
 
-    pub fn number(&mut self, mut number: u64) {
+    #[inline(always)]
+    pub fn number(&mut self, number: u64) {
+        if number < SHORT as u64 { self.0.push(number as u8) } else { self.long_number(number) }
+    }
+
+    #[inline(never)]
+    fn long_number(&mut self, mut number: u64) {
         while number >= SHORT as u64 {
             self.0.push(number as u8 | 0x80);
             number >>= 7;

@@ -35,14 +35,15 @@ impl<'a> Told<'a> {
         if self.byte() != DELIVER {
             return None;
         }
-        let scene = Scene { actor: self.address(), now_ms: self.number(), root: self.optional() };
+        let scene = Scene { actor: self.address(), now_ms: self.time(), root: self.optional() };
         let cause = match self.byte() {
             0 => {
-                let before = self.0;
+                let start = self.0.as_ptr();
                 self.caller();
-                // SAFETY: what is left is the end of what was.
-                let caller =
-                    unsafe { before.get_unchecked(..before.len().wrapping_sub(self.0.len())) };
+                // SAFETY: those bytes were just passed over.
+                let caller = unsafe {
+                    std::slice::from_raw_parts(start, self.0.as_ptr().offset_from_unsigned(start))
+                };
                 Cause::Start { caller, method: self.text(), argument: self.bytes() }
             }
             1 => Cause::Resume { replies: 1 },
@@ -119,6 +120,18 @@ impl<'a> Told<'a> {
         number
     }
 
+    /// The same for a number that has six bytes, as every time from 1971 to 2109 does.
+    #[inline(always)]
+    fn time(&mut self) -> u64 {
+        let word = self.0.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        if word & 0x8080_8080_8080 != 0x0080_8080_8080 {
+            return self.number();
+        }
+        self.take(6);
+        let pairs = (word & 0x007f_007f_007f) | ((word & 0x7f00_7f00_7f00) >> 1);
+        (pairs & 0x3fff) | ((pairs & 0x3fff_0000) >> 2) | ((pairs & 0x3fff_0000_0000) >> 4)
+    }
+
     #[inline(always)]
     fn byte(&mut self) -> u8 {
         self.take(1)[0]
@@ -152,6 +165,17 @@ mod tests {
             [Location::Here, Location::Absent, Location::Elsewhere, Location::Branch(300)]
         {
             assert_eq!(Told(&postcard::to_allocvec(&location).unwrap()).location(), location);
+        }
+    }
+
+    #[test]
+    fn a_time_is_read_as_postcard_wrote_it() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..10_000 {
+            let (time, rest) = (rng.u64(..) >> rng.u8(..64), rng.u16(..).to_le_bytes());
+            let bytes = postcard::to_allocvec(&(time, rest)).unwrap();
+            let mut told = Told(&bytes);
+            assert_eq!((told.time(), told.0), (time, &rest[..]));
         }
     }
 

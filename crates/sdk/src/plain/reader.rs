@@ -43,7 +43,7 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     pub fn takes<const N: usize>(&mut self, expected: &[u8; N]) -> bool {
         let mut ahead = *self;
-        let is_next = ahead.array().is_some_and(|found| difference(found, expected) == 0);
+        let is_next = ahead.expect(expected).is_some();
         if is_next {
             self.at = ahead.at;
         }
@@ -53,7 +53,7 @@ impl<'a> Reader<'a> {
     /// The same, or gives up.
     #[inline(always)]
     pub fn expect<const N: usize>(&mut self, expected: &[u8; N]) -> Option<()> {
-        (difference(self.array()?, expected) == 0).then_some(())
+        equal(self.array()?, expected).then_some(())
     }
 
     /// Reads the head of a map.
@@ -136,27 +136,30 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Zero if they are equal. With a constant this becomes a few loads, and no branch.
+/// With a constant this becomes a few loads, and one branch.
 #[inline(always)]
-fn difference<const N: usize>(left: &[u8; N], right: &[u8; N]) -> u64 {
-    #[inline(always)]
-    fn by_words<const W: usize>(left: &[u8], right: &[u8], join: fn([u8; W]) -> u64) -> u64 {
-        let differ = |at: usize| {
-            let word = |bytes: &[u8]| bytes[at..].first_chunk().copied().map_or(0, join);
-            word(left) ^ word(right)
-        };
-        // Not an iterator, which the compiler would leave as a call. The last word may overlap the one before.
-        let (mut all, mut at) = (differ(left.len().saturating_sub(W)), 0);
-        while at + W < left.len() {
-            (all, at) = (all | differ(at), at + W);
-        }
-        all
+fn equal<const N: usize>(left: &[u8; N], right: &[u8; N]) -> bool {
+    // No closure or iterator, since the compiler leaves those as calls here. The last word may overlap the one before.
+    macro_rules! by {
+        ($word:ty) => {{
+            let (mut all, mut next) = (0, 0);
+            while next < N {
+                let at = if N - next < size_of::<$word>() { N - size_of::<$word>() } else { next };
+                // SAFETY: a word from there lies within both.
+                all |= unsafe {
+                    left.as_ptr().add(at).cast::<$word>().read_unaligned()
+                        ^ right.as_ptr().add(at).cast::<$word>().read_unaligned()
+                };
+                next += size_of::<$word>();
+            }
+            all == 0
+        }};
     }
     match N {
-        0..2 => by_words(left, right, |[byte]| byte.into()),
-        2..4 => by_words(left, right, |bytes| u16::from_le_bytes(bytes).into()),
-        4..8 => by_words(left, right, |bytes| u32::from_le_bytes(bytes).into()),
-        _ => by_words(left, right, u64::from_le_bytes),
+        0..2 => by!(u8),
+        2..4 => by!(u16),
+        4..8 => by!(u32),
+        _ => by!(u64),
     }
 }
 

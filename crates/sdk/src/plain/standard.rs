@@ -6,6 +6,7 @@
 #![allow(unsafe_code, reason = "a value is written with one check for room")]
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::MaybeUninit;
 
 use super::{Place, Plain, Reader, Writer};
 use crate::cbor::{major, marker};
@@ -223,13 +224,25 @@ unsafe fn write_elements<'a, T: Plain + 'a>(
 #[inline]
 fn read_elements<T: Plain>(from: &mut Reader<'_>) -> Option<Vec<T>> {
     let length = from.length(major::ARRAY)?;
-    let mut all = Vec::with_capacity(length.min(RESERVED_BYTES_MAX / size_of::<T>().max(1)));
-    from.with_copy(|from| {
-        for _ in 0..length {
-            all.push(T::read(from)?);
+    let mut all = Vec::<T>::new();
+    while all.len() < length {
+        let count = (length - all.len()).min(RESERVED_BYTES_MAX.div_ceil(size_of::<T>().max(1)));
+        all.reserve(count);
+        // With `push`, each element would load and store the vector too.
+        let (room, mut own, mut filled) = (all.spare_capacity_mut().as_mut_ptr(), *from, 0);
+        while filled < count
+            && let Some(element) = T::read(&mut own)
+        {
+            // SAFETY: there is room for `count`.
+            unsafe { room.add(filled).write(MaybeUninit::new(element)) };
+            filled += 1;
         }
-        Some(all)
-    })
+        // SAFETY: that many were written.
+        unsafe { all.set_len(all.len() + filled) };
+        *from = own;
+        (filled == count).then_some(())?;
+    }
+    Some(all)
 }
 
 fn read_set<K: Plain + Ord>(from: &mut Reader<'_>) -> Option<BTreeSet<K>> {
