@@ -19,6 +19,10 @@ fn is_refused(limits: &[&str], named: &str) {
     let app = crank_forge::app_path("counter");
     let mut cluster =
         setup(1, 1).shape(1, 1, 1).without_app().app(app).flags(limits).start().unwrap();
+    // A new kernel logs its first placement by itself, a moment after it has begun. The call comes after that batch.
+    let is_placed = |log: String| log.contains("kernel 0: takes up a new placement").then_some(());
+    cluster.wait_for("the first placement", |cluster| is_placed(cluster.log(1).ok()?)).unwrap();
+    crank(&cluster, &["call", "counter/earlier", "add", "1"]);
     let before = cluster.wait_until_serving().unwrap().kernels[0].replicas[0].committed;
     let response = cluster.http(1, (Method::POST, "/v1/apps"), &[], bomb()).unwrap();
     let problem = problem(&response, 400, Outcome::Refused);
