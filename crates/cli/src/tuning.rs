@@ -81,7 +81,7 @@ pub struct Tuning {
     /// Threads for kernels
     #[arg(long, env = "CRANK_RUN_THREADS", value_name = "N")]
     run_threads: Option<NonZeroUsize>,
-    /// Threads for checkpoints and history
+    /// How many checkpoints are sealed or written at once
     #[arg(long, env = "CRANK_ARCHIVE_THREADS", value_name = "N")]
     archive_threads: Option<NonZeroUsize>,
 }
