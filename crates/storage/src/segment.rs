@@ -92,10 +92,28 @@ impl Segment {
 
     /// A segment of the batches that follow a summary, or none of none. Moves the summary to their end.
     pub fn new(kernel: KernelId, summary: &mut Summary, batches: &[Recorded]) -> Option<Self> {
+        Self::packed(kernel, summary, batches, Effort::Some)
+    }
+
+    /// The same, but made sooner and larger, since it will soon be replaced.
+    pub(crate) fn interim(
+        kernel: KernelId,
+        summary: &mut Summary,
+        batches: &[Recorded],
+    ) -> Option<Self> {
+        Self::packed(kernel, summary, batches, Effort::Least)
+    }
+
+    fn packed(
+        kernel: KernelId,
+        summary: &mut Summary,
+        batches: &[Recorded],
+        effort: Effort,
+    ) -> Option<Self> {
         let span = Span { first: summary.batch.next(), last: batches.last()?.index };
         assert!(batches.iter().map(|batch| batch.index.0).eq(span.first.0..=span.last.0));
         let before = summary.clone();
-        let mut packer = Packer::new(unpacked_bytes(batches), Effort::Some);
+        let mut packer = Packer::new(unpacked_bytes(batches), effort);
         let room = &mut [0; 64];
         packer.push(postcard::to_slice(&batches.len(), room).expect("a number fits"));
         for recorded in batches {

@@ -16,8 +16,9 @@ use crate::{Store, StoreError, Summary, reader};
 /// Every so many turns the slots are read again. Only then may a follower write.
 const TURNS_BETWEEN_CHECKS: u64 = 3;
 
-/// A part is merged with all that follows it once that is so many times as large.
-const MERGE_RATIO: usize = 3;
+/// A part is merged with all that follows it once that is so many times as large. A busy kernel takes its next
+/// checkpoint first, and so never merges.
+const MERGE_RATIO: usize = 7;
 
 /// One replica's writer of one kernel's tail.
 pub(super) struct TailWriter {
@@ -129,8 +130,11 @@ impl TailWriter {
             start.after(&batches[count_through(batches, start.batch)..held])
         });
         let mut end = start.clone();
-        let part =
-            Segment::new(self.kernel, &mut end, &batches[count_through(batches, start.batch)..]);
+        let part = Segment::interim(
+            self.kernel,
+            &mut end,
+            &batches[count_through(batches, start.batch)..],
+        );
         let part = part.expect("it has the last batch");
 
         // A blank slot above it makes its loss show as a gap.
