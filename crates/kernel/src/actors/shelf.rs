@@ -195,8 +195,10 @@ impl Copies {
             }
         }
         pages.sort_unstable_by(|one, other| {
-            let first = |page: &Page<'_>| page.entries().next().map(|entry| entry.path.place());
-            one.actor.cmp(other.actor).then_with(|| first(one).cmp(&first(other)))
+            one.actor.cmp(other.actor).then_with(|| {
+                let [one, other] = [one, other].map(|page| page.entries().next().map(|it| it.path));
+                one.cmp(&other)
+            })
         });
         let entries =
             pages.into_iter().flat_map(|page| page.entries().map(move |it| (page.actor, it)));

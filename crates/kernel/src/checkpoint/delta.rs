@@ -19,23 +19,35 @@ pub struct Delta {
 
 type SealSection = Box<dyn FnOnce(&mut Sealer<'_>) + Send>;
 
-/// Records in the order of their keys. All share one buffer, which costs less than an allocation for each.
+/// A value that is larger is not copied until its turn comes. The kernel shares it, so a checkpoint of
+/// a hundred megabytes of tasks or results does not take as much again.
+const COPIED_BYTES_MAX: usize = 256;
+
+/// Records in the order of their keys. Most share one buffer, which costs less than an allocation for each.
 #[derive(Default)]
 pub struct Records {
     bytes: Vec<u8>,
     spans: Vec<Span>,
 }
 
-/// Where a key is, and where the value that follows it ends.
 struct Span {
     key: Range<usize>,
-    value_end: Option<usize>,
+    value: Option<Value>,
 }
+
+enum Value {
+    /// It follows its key, and ends here.
+    Copied(usize),
+    Shared(Encode),
+}
+
+/// Writes a value at the end of a buffer.
+type Encode = Box<dyn Fn(&mut Vec<u8>)>;
 
 /// Turns changes into records, and counts them into the root.
 pub(crate) struct Sealer<'a> {
     sum: &'a mut RootSum,
-    progress: &'a mut dyn FnMut(),
+    progress: &'a mut dyn FnMut(usize),
     records: Records,
     scratch: Vec<u8>,
 }
@@ -51,31 +63,32 @@ impl Delta {
     }
 
     /// Encodes the changes, and moves `sum` from the last checkpoint's records to this one's. It calls
-    /// `progress` after each, so that the caller can spread the work over time.
-    pub fn encode(self, sum: &mut RootSum, progress: &mut dyn FnMut()) -> Records {
+    /// `progress` with the size of each, so that the caller can spread the work over time.
+    pub fn encode(self, sum: &mut RootSum, progress: &mut dyn FnMut(usize)) -> Records {
         let Records { bytes, mut spans } = self.unsorted(sum, progress);
         let key = |span: &Span| &bytes[span.key.clone()];
         // A key that was removed and then written again has two changes, and the write stands.
-        spans.sort_by(|a, b| key(a).cmp(key(b)).then(b.value_end.cmp(&a.value_end)));
+        spans.sort_by(|a, b| key(a).cmp(key(b)).then(a.value.is_none().cmp(&b.value.is_none())));
         spans.dedup_by(|later, earlier| key(later) == key(earlier));
         Records { bytes, spans }
     }
 
     /// The same, for one who wants to keep single records.
     pub fn seal(self, sum: &mut RootSum) -> Vec<Record> {
-        let record = |(key, value): (&[u8], Option<&[u8]>)| Record {
-            key: Bytes::copy_from_slice(key),
-            value: value.map(Bytes::copy_from_slice),
-        };
-        self.encode(sum, &mut || {}).iter().map(record).collect()
+        let mut records = Vec::new();
+        self.encode(sum, &mut |_| {}).for_each(|key, value| {
+            let copy = Bytes::copy_from_slice;
+            records.push(Record { key: copy(key), value: value.map(copy) });
+        });
+        records
     }
 
     /// Only moves `sum`, for one who wants the root and not the records.
     pub fn add_to(self, sum: &mut RootSum) {
-        self.unsorted(sum, &mut || {});
+        self.unsorted(sum, &mut |_| {});
     }
 
-    fn unsorted(self, sum: &mut RootSum, progress: &mut dyn FnMut()) -> Records {
+    fn unsorted(self, sum: &mut RootSum, progress: &mut dyn FnMut(usize)) -> Records {
         let mut sealer = Sealer { sum, progress, records: Records::default(), scratch: Vec::new() };
         self.sections.into_iter().for_each(|seal_section| seal_section(&mut sealer));
         sealer.records
@@ -87,7 +100,12 @@ impl Delta {
         changes: impl Iterator<Item = Change<K, V>> + Send + 'static,
     ) {
         self.push_with(move |sealer| {
-            changes.for_each(|it| sealer.change(section, &it.key, it.before, it.after));
+            for Change { key, before, after } in changes {
+                let bytes = sealer.change(section, &key, before.as_ref(), after.as_ref());
+                if let Some(value) = after.filter(|_| bytes > COPIED_BYTES_MAX) {
+                    sealer.share_last(Box::new(move |buffer| append(buffer, &value)));
+                }
+            }
         });
     }
 
@@ -104,22 +122,32 @@ impl fmt::Debug for Delta {
 }
 
 impl Records {
-    /// Each key with its value, or with none if it was removed.
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        self.spans.iter().map(|Span { key, value_end }| {
-            (&self.bytes[key.clone()], value_end.map(|end| &self.bytes[key.end..end]))
-        })
+    /// Visits each key with its value, or with none if it was removed.
+    pub fn for_each(self, mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
+        let mut scratch = Vec::new();
+        for Span { key, value } in self.spans {
+            let value = value.map(|value| match value {
+                Value::Copied(end) => &self.bytes[key.end..end],
+                Value::Shared(encode) => {
+                    scratch.clear();
+                    encode(&mut scratch);
+                    &scratch
+                }
+            });
+            visit(&self.bytes[key], value);
+        }
     }
 }
 
 impl Sealer<'_> {
+    /// Returns the size of the value that it has added, if any.
     pub fn change<V: Serialize>(
         &mut self,
         section: Section,
         key: &impl Serialize,
         before: Option<V>,
         after: Option<V>,
-    ) {
+    ) -> usize {
         let Self { sum, progress, records: Records { bytes, spans }, scratch } = self;
         let start = bytes.len();
         append(bytes, &(section as u8, key));
@@ -128,11 +156,21 @@ impl Sealer<'_> {
         let (key, value) = bytes[start..].split_at(middle - start);
         let (before, after) = (before.map(|it| encode(scratch, &it)), after.map(|_| value));
         if before == after {
-            return bytes.truncate(start);
+            bytes.truncate(start);
+            return 0;
         }
         before.inspect(|value| sum.remove(key, value));
         after.inspect(|value| sum.add(key, value));
-        spans.push(Span { key: start..middle, value_end: after.map(|_| bytes.len()) });
-        progress();
+        spans.push(Span { key: start..middle, value: after.map(|_| Value::Copied(bytes.len())) });
+        progress(bytes.len() - start);
+        bytes.len() - middle
+    }
+
+    /// Gives up the copy of the last value.
+    fn share_last(&mut self, encode: Encode) {
+        let Records { bytes, spans } = &mut self.records;
+        let span = spans.last_mut().expect("a value was added");
+        bytes.truncate(span.key.end);
+        span.value = Some(Value::Shared(encode));
     }
 }

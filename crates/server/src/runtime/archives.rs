@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crank_kernel::{KernelId, Sandbox};
+use crank_kernel::{KernelId, Memory, Sandbox};
 use crank_node::archive::{Order, Report};
 use crank_node::sizes::{INPUT_BYTES_MAX, PACKET_INPUT_BYTES_MAX};
 use crank_node::{Event, Limits, Placement};
@@ -167,12 +167,14 @@ impl Turn {
         matches!(self.order, Order::Seal { .. } | Order::Keep(_))
     }
 
-    fn take(self, pool: &Pool<Self>, queue: &Arc<Queue>, inbox: &Inbox, metrics: &Metrics) {
+    fn take(self, pool: &Pool<Self>, queue: &Arc<Queue>, inbox: &Inbox, metrics: &Arc<Metrics>) {
         let was_queued = self.is_for_checkpoint();
         let Self { kernel, mut archive, order, seat } = self;
         let time = if was_queued { queue.lock().time_for(kernel) } else { Duration::ZERO };
-        let (own, all) = (Arc::clone(&seat), Arc::clone(queue));
-        let is_awaited = move || own.lock().is_awaited() || all.lock().is_crowded();
+        let (own, all, node) = (Arc::clone(&seat), Arc::clone(queue), Arc::clone(metrics));
+        // A checkpoint holds memory until it is written.
+        let is_short = move || node.memory.lock().0 != Memory::Enough;
+        let is_awaited = move || own.lock().is_awaited() || all.lock().is_crowded() || is_short();
         let handle = || pacer::spread(time, is_awaited, || archive.handle(order));
         let handled = match catch_panic(handle) {
             Ok(Ok(handled)) => handled,
@@ -264,7 +266,7 @@ mod tests {
         let load = || {
             let archive = seat.lock().idle.take().expect("the archive came back");
             let (order, seat) = (Order::Load { at_least: BatchIndex(0) }, Arc::clone(&seat));
-            Turn { kernel, archive, order, seat }.take(&pool, &queue, &inbox, &Metrics::default());
+            Turn { kernel, archive, order, seat }.take(&pool, &queue, &inbox, &Arc::default());
             let mut letters = VecDeque::new();
             mail[0].take(std::time::Duration::ZERO, false, &mut letters);
             match letters.pop_back() {

@@ -88,9 +88,10 @@ impl Archive {
         if !Segment::fits(&batches, self.config.tuning.segment_bytes) {
             return self.give_up(format!("the batches up to {batch} are too large for a segment"));
         }
-        let records = delta.encode(&mut keeping.sum, &mut || pace::progress(pace::RECORD_BYTES));
-        let (layer, files) = Layer::draft(records.iter(), self.config.tuning.piece_bytes);
-        drop(records);
+        let records =
+            delta.encode(&mut keeping.sum, &mut |bytes| pace::progress(pace::RECORD_BYTES + bytes));
+        let (layer, files) =
+            Layer::draft(|add| records.for_each(add), self.config.tuning.piece_bytes);
         let segment = Segment::new(self.config.kernel, &mut keeping.summary, &batches);
         let (segment, summary) = (segment.map(|it| it.encode()), keeping.summary.clone());
         keeping.history = summary.fingerprint();

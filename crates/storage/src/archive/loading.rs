@@ -247,8 +247,10 @@ impl Archive {
             }
         }
 
-        let records = records.iter().map(|(key, value)| (&key[..], Some(&value[..])));
-        let (layer, files) = Layer::draft(records, self.config.tuning.piece_bytes);
+        let (layer, files) = Layer::draft(
+            |add| records.iter().for_each(|(key, value)| add(key, Some(value))),
+            self.config.tuning.piece_bytes,
+        );
         for (id, file) in files {
             if !self.put(&id.name(), file)? {
                 return Ok(());

@@ -27,13 +27,14 @@ pub(super) struct Writer {
 }
 
 impl Layer {
-    /// A layer and its files, in memory.
-    pub fn draft<'a>(
-        rows: impl Iterator<Item = Row<'a>>,
+    /// A layer and its files, in memory, of the keys and values that `fill` gives in order.
+    pub fn draft(
+        fill: impl FnOnce(&mut dyn FnMut(&[u8], Option<&[u8]>)),
         piece_bytes: usize,
     ) -> (Self, Vec<(PieceId, Bytes)>) {
         let mut writer = Writer::new(piece_bytes);
-        let mut files: Vec<_> = rows.filter_map(|row| writer.push(row)).collect();
+        let mut files = Vec::new();
+        fill(&mut |key, value| files.extend(writer.push((key, value))));
         files.extend(writer.cut());
         (writer.finish(), files)
     }

@@ -103,8 +103,10 @@ mod tests {
 
     fn write(changes: &Changes, store: &MemoryStore) -> Layer {
         let records = records(changes);
-        let rows = records.iter().map(|it| (&it.key[..], it.value.as_deref()));
-        let (layer, files) = Layer::draft(rows, PIECE_BYTES);
+        let (layer, files) = Layer::draft(
+            |add| records.iter().for_each(|it| add(&it.key, it.value.as_deref())),
+            PIECE_BYTES,
+        );
         files.into_iter().for_each(|(id, file)| store.put(&id.name(), file).unwrap());
         layer
     }
