@@ -25,6 +25,9 @@ use crate::{Settings, StartError, privacy};
 
 const ROUND: Duration = Duration::from_secs(1);
 
+/// Over how long a round may spread the packing of a large part of a tail. The next rounds wait for it.
+const PACKING_TIME: Duration = Duration::from_secs(3);
+
 /// How long a node whose map names no store waits for a later map, before it uses the place that it was given.
 const MAP_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -228,7 +231,7 @@ fn go_round(
     let tail = api.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
     let tail = || Handle::current().block_on(tail);
     let is_awaited = || TRIPS.available_permits() == 0;
-    let round = |()| pacer::spread(ROUND, is_awaited, || uploader.round(leads, tail));
+    let round = |()| pacer::spread(PACKING_TIME, is_awaited, || uploader.round(leads, tail));
     let result = prepared.map_err(Into::into).and_then(round);
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
