@@ -17,7 +17,7 @@ use wasmparser::Operator;
 use crate::Error;
 use crate::outline::Outline;
 
-const GLUE: &str = include_str!("glue.wat");
+const GLUE: &str = concat!("(module\n", include_str!("glue.wat"), include_str!("plain.wat"), ")");
 const EXPORT_BOOT: &str = "crank_boot";
 
 const PAGE_BYTES: usize = 64 << 10;

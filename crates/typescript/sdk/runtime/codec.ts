@@ -1,11 +1,13 @@
 // Between values and CBOR, as a JSON Schema says.
 //
 // The schemas are the manifest's own, so what an app publishes is exactly what it enforces, on the way in
-// and on the way out. Each becomes a tree of closures when the app is built.
+// and on the way out. Each becomes a tree of closures when the app is built. Those say what is right,
+// but a plain value is first offered to the engine, which is far quicker (`layout.ts`).
 
 import * as cbor from "./cbor.ts";
 import { Major, Marker, Misfit } from "./cbor.ts";
-import { bytes } from "./engine.ts";
+import { bytes, readPlain, writePlain } from "./engine.ts";
+import { layoutOf } from "./layout.ts";
 import { scene } from "./scene.ts";
 import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MAX, writeByte } from "./wire.ts";
 
@@ -35,7 +37,11 @@ export interface Codec {
   write(value: any, depth: number): void;
   /** What a member of this type becomes when it is left out, if not `undefined`. */
   absent?: null;
+  /** Where the engine has the type's layout, if it is plain. */
+  layout?: number;
 }
+
+const UNUSUAL = Symbol();
 
 /** It binds the writer too, or an actor could store a state that it can never read. */
 const DEPTH_MAX = 64;
@@ -43,7 +49,9 @@ const DEPTH_MAX = 64;
 /** Reads a value that has its length before it. */
 export function readValue(codec: Codec, into?: object): any {
   const end = readVarint() + at;
-  const value = codec.read(0, into);
+  let value = codec.layout ? readPlain(codec.layout, at, end, into, UNUSUAL) : UNUSUAL;
+  if (value !== UNUSUAL) return seek(end), value;
+  value = codec.read(0, into);
   if (at !== end) throw new Misfit("the encoding is malformed");
   return value;
 }
@@ -59,6 +67,8 @@ export function readStored(codec: Codec, what: string, into?: object): any {
 
 /** Writes a value with its length before it. */
 export function writeValue(codec: Codec, value: unknown, what: string): void {
+  const end = codec.layout && writePlain(codec.layout, value, at);
+  if (end) return seek(end);
   const start = openLength();
   try {
     codec.write(value, 0);
@@ -95,7 +105,7 @@ export function compile(root: Schema): Codec {
     return schema.type === "string" ? STRING : schema.type === "number" ? NUMBER : BOOLEAN;
   };
   for (const [name, schema] of definitions) Object.assign(named.get(`#/$defs/${name}`)!, build(schema));
-  return build(root);
+  return { ...build(root), layout: layoutOf(root) };
 }
 
 function unfit(value: unknown, expected: string): Misfit {

@@ -8,6 +8,9 @@ declare const __engine: [
   same: (start: number, other: number, length: number) => boolean,
   drain: () => void,
   hasChanged: (value: object | undefined) => boolean,
+  layout: (...words: (number | string)[]) => number,
+  readPlain: (layout: number, start: number, end: number, into: object | undefined, otherwise: symbol) => any,
+  writePlain: (layout: number, value: unknown, start: number) => number,
 ];
 
 /** For each line of the script, `column:place` for each part of it that is the app's own, with tabs between. */
@@ -30,5 +33,11 @@ export const drain = __engine[5];
  * does. The engine compares them itself, for a small part of the fuel that encoding takes. `undefined` frees its copy.
  */
 export const hasChanged = __engine[6];
+/** Keeps a layout for good, and returns where. See `layout.ts`. */
+export const layout = __engine[7];
+/** Decodes the value that fills these bytes, or gives up and returns `otherwise`. */
+export const readPlain = __engine[8];
+/** Encodes a value with its length before it, and returns where it ends, or gives up and returns 0. */
+export const writePlain = __engine[9];
 
 export const sourceLines = __sourceLines();

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::actor::Actor;
+use crate::rig::encode;
 
 /// Types with no parameter, each with the sources of some values.
 const LEAVES: &[(&str, &[&str])] = &[
@@ -28,6 +29,9 @@ const LEAVES: &[(&str, &[&str])] = &[
     ("boolean", &["true", "false"]),
     ("null", &["null"]),
     ("'a' | 'b' | 5 | true", &["'b'", "5", "true"]),
+    ("'a' | 'b'", &["'a'", "'b'"]),
+    ("{ kind: 'a'; a: string } | { kind: 'b'; a: u32 } | null", &["{ kind: 'b', a: 5 }", "null"]),
+    ("{ a?: string | null; b?: i64 }[]", &["[{ a: 'x', b: -5n }, { a: null }]"]),
     ("Colour", &["Colour.Red", "Colour.Blue"]),
     ("number | bigint", &["5", "5n", "-5n", "2 ** 40", "2n ** 40n", "2n ** 60n"]),
     ("(string | null | undefined)[]", &["['a', null, undefined]"]),
@@ -70,11 +74,49 @@ const WRAPPERS: &[(&str, &[&str])] = &[
     ("{ a: [T]; b: u64 } | { a: [T]; b: u32 }", &["{ a: [V], b: 5n }", "{ a: [V], b: 5 }"]),
 ];
 
+/// Values at the edges of what the engine writes by itself.
+const ODDITIES: &[&str] = &[
+    "undefined",
+    "null",
+    "true",
+    "-0",
+    "-1",
+    "256",
+    "0.5",
+    "NaN",
+    "2 ** 31",
+    "2 ** 32",
+    "2 ** 53",
+    "1 - 2 ** 53",
+    "2 ** 63",
+    "-1n",
+    "2n ** 31n",
+    "2n ** 63n - 1n",
+    "2n ** 63n",
+    "2n ** 64n + 5n",
+    "-(2n ** 63n) - 1n",
+    "'b'",
+    r"'\ud800'",
+    "'한'",
+    "'x'.repeat(9000) + 'y'.repeat(9000)",
+    "new String('b')",
+    "[, 5]",
+    "['a', 5n]",
+    "new Proxy([], {})",
+    "{ a: 'a', b: undefined, kind: 'a' }",
+    "{ a: 5, kind: 'b', extra: 1 }",
+    "{ get a() { return 5; }, kind: 'b', limit: null }",
+    "Object.create({ limit: 5n, b: 'x' })",
+    "new (class { get limit() { return 5n; } })()",
+    "new Proxy({}, { get: (_, name) => (name === 'limit' ? 5n : undefined) })",
+];
+
 const PRELUDE: &str = r#"
 import { actor, type i32, type i64, method, Table, type u16, type u32, type u64, type u8 } from "crankworks";
 type Id = string & { readonly brand: "id" };
 enum Colour { Red, Blue = "blue" }
 interface Tree { size: number | bigint; parts: Record<u32, Tree> }
+type Slow = { never?: unknown };
 function show(it: any): string {
   if (typeof it !== "object" || it === null) return `${typeof it} ${it}`;
   return Array.isArray(it) ? `[${it.map(show)}]` : `{${Object.keys(it).sort().map((name) => `${name}: ${show(it[name])}`)}}`;
@@ -132,7 +174,7 @@ fn kinds(rng: &mut StdRng) -> Vec<Kind> {
 }
 
 fn build(kinds: &[Kind]) -> Module {
-    let mut source = PRELUDE.to_owned();
+    let mut source = format!("{PRELUDE} const oddities: any[] = [{}];", ODDITIES.join(", "));
     for (n, Kind(name, values)) in kinds.iter().enumerate() {
         let values = values.join(", ");
         let class = format!(
@@ -145,6 +187,10 @@ fn build(kinds: &[Kind]) -> Module {
                 this.rows.set('row', this.field = values{n}[at]);
                 return this.field;
               }}
+              @method static plain(given: {{ v: T{n} }}): {{ v: T{n}; shown: string }} {{ return {{ ...given, shown: show(given) }}; }}
+              @method static slow(given: {{ v: T{n} }} & Slow): {{ v: T{n}; shown: string }} & Slow {{ return {{ ...given, shown: show(given) }}; }}
+              @method static plainOddity(at: u32): {{ v: T{n} }} {{ return {{ v: oddities[at] }}; }}
+              @method static slowOddity(at: u32): {{ v: T{n} }} & Slow {{ return {{ v: oddities[at] }}; }}
               @method expected(at: u32): string {{ return show(values{n}[at]); }}
               @method found(given: T{n}): string[] {{ return [this.field, this.rows.get('row'), given].map(show); }}
             }}"
@@ -160,6 +206,44 @@ fn build(kinds: &[Kind]) -> Module {
         .unwrap()
         .load(&std::fs::read(module).unwrap())
         .unwrap()
+}
+
+/// `Slow` leaves a type's values as they are, but keeps the engine from reading or writing them by itself.
+fn assert_plain_types_agree_with_the_interpreter(kinds: &[Kind], module: &Module) {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut cheaper = 0;
+    for (number, Kind(name, values)) in kinds.iter().enumerate() {
+        let actor_type = format!("k{number}");
+        let mut actor = Actor::new(module, &actor_type);
+        let mut arguments = Vec::new();
+        for at in 0..values.len() {
+            let put = actor.call("put", &json!(at));
+            let Ok(Ask::Return(value)) = postcard::from_bytes(put.asks.last().unwrap()) else {
+                panic!("{name} gave no result")
+            };
+            let whole = [b"\xa1\x61v", value].concat();
+            for _ in 0..20 {
+                let (mut damaged, place) = (whole.clone(), rng.random_range(0..whole.len()));
+                match rng.random_range(0..4) {
+                    0 => damaged[place] = rng.random(),
+                    1 => damaged[place] ^= 1 << rng.random_range(0..8),
+                    2 => damaged.truncate(place),
+                    _ => damaged.insert(place, rng.random()),
+                }
+                arguments.push(damaged);
+            }
+            arguments.push(whole);
+        }
+        let echoes = arguments.into_iter().map(|argument| (["plain", "slow"], argument));
+        let oddities =
+            (0..ODDITIES.len()).map(|at| (["plainOddity", "slowOddity"], encode(&json!(at))));
+        for (methods, argument) in echoes.chain(oddities) {
+            let [plain, slow] = methods.map(|method| actor.call_encoded(method, &argument));
+            assert_eq!(plain.asks, slow.asks, "{name}: {methods:?} of {argument:x?}");
+            cheaper += usize::from(3 * plain.run.fuel_used < 2 * slow.run.fuel_used);
+        }
+    }
+    assert!(cheaper > 100, "the engine took only {cheaper} values");
 }
 
 #[test]
@@ -182,6 +266,8 @@ fn values_of_every_kind_of_type_come_back_as_they_were() {
         }
     }
     assert!(changed.is_empty(), "{}", changed.join("\n"));
+
+    assert_plain_types_agree_with_the_interpreter(&kinds, &module);
 
     let mut loose = Actor::new(&module, "loose");
     loose.call("set", &Value::Null).result().unwrap();
