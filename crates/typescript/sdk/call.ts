@@ -72,7 +72,7 @@ export class Undone extends Ending {
  */
 export class Call<T> implements PromiseLike<T> {
   /** Encoded at once, so that a later change to the value does not reach it. Gone once it is sent. */
-  private argument: Uint8Array | undefined;
+  private argument: ArrayBuffer | undefined;
   private timeoutMs: number | undefined;
   private reply: Promise<T> | undefined;
 

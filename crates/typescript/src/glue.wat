@@ -31,6 +31,8 @@
 (import "engine" "JS_WriteObject" (func $JS_WriteObject (param i32 i32 i64 i32) (result i32)))
 (import "engine" "js_free" (func $js_free (param i32 i32)))
 (import "engine" "JS_FreeCString" (func $JS_FreeCString (param i32 i32)))
+(import "engine" "JS_NewArrayBufferCopy" (func $JS_NewArrayBufferCopy (param i32 i32 i32) (result i64)))
+(import "engine" "JS_GetArrayBuffer" (func $JS_GetArrayBuffer (param i32 i32 i64) (result i32)))
 (import "engine" "memchr" (func $memchr (param i32 i32 i32) (result i32)))
 (import "engine" "JS_DupValue" (func $JS_DupValue (param i32 i64) (result i64)))
 (import "engine" "JS_ValueToAtom" (func $JS_ValueToAtom (param i32 i64) (result i32)))
@@ -86,14 +88,15 @@
 (global $BIG_TAG i64 (i64.const 0xfffffff700000000)) ;; the lowest tag, that of a `bigint` on the heap
 
 ;; C's function pointers. They follow the engine's own.
-(table 1039 funcref)
+(table 1041 funcref)
 (elem (i32.const 1024) $calloc $malloc $free $realloc $usable_size)
-(elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_has_changed $js_layout $js_read_plain $js_write_plain)
-(elem (i32.const 1038) $on_rejection)
+(elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_has_changed $js_layout $js_read_plain $js_write_plain
+  $js_copy_out $js_copy_in)
+(elem (i32.const 1040) $on_rejection)
 (global $ALLOCATOR i32 (i32.const 1024))
 (global $NATIVES i32 (i32.const 1029))
-(global $NATIVES_COUNT i32 (i32.const 9))
-(global $TRACKER i32 (i32.const 1038))
+(global $NATIVES_COUNT i32 (i32.const 11))
+(global $TRACKER i32 (i32.const 1040))
 
 ;; ---- Entry points ----
 
@@ -215,16 +218,29 @@
     (i32.add (global.get $WIRE) (i32.load (local.get $arguments))) (i32.load offset=8 (local.get $arguments))))
 
 (func $js_write_text (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
-  (local $text i32) (local $bytes i32) (local $start i32)
+  (local $text i32) (local $bytes i32)
   (local.set $text (call $JS_ToCStringLen2 (local.get $context) (global.get $SCRATCH)
     (i64.load offset=8 (local.get $arguments)) (i32.const 0)))
   (if (i32.eqz (local.get $text)) (then (return (global.get $EXCEPTION))))
   (local.set $bytes (i32.load (global.get $SCRATCH)))
-  (local.set $start (i32.add (global.get $WIRE) (i32.load (local.get $arguments))))
-  (if (i32.le_u (i32.add (local.get $start) (local.get $bytes)) (global.get $HEAP)) (then
-    (memory.copy (local.get $start) (local.get $text) (local.get $bytes))))
+  (call $put (i32.load (local.get $arguments)) (local.get $text) (local.get $bytes))
   (call $JS_FreeCString (local.get $context) (local.get $text))
   (i64.extend_i32_u (local.get $bytes)))
+
+(func $js_copy_out (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
+  (call $JS_NewArrayBufferCopy (local.get $context)
+    (i32.add (global.get $WIRE) (i32.load (local.get $arguments))) (i32.load offset=8 (local.get $arguments))))
+
+(func $js_copy_in (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
+  (call $put (i32.load (local.get $arguments))
+    (call $JS_GetArrayBuffer (local.get $context) (global.get $SCRATCH) (i64.load offset=8 (local.get $arguments)))
+    (i32.load (global.get $SCRATCH)))
+  (i64.load32_u (global.get $SCRATCH)))
+
+;; Copies bytes to a place in the wire, if there is room.
+(func $put (param $place i32) (param $from i32) (param $bytes i32)
+  (if (i32.le_u (i32.add (local.get $place) (local.get $bytes)) (global.get $WIRE_BYTES)) (then
+    (memory.copy (i32.add (global.get $WIRE) (local.get $place)) (local.get $from) (local.get $bytes)))))
 
 (func $js_same (param i32 i64 i32) (param $arguments i32) (result i64)
   (i64.or (global.get $FALSE) (i64.extend_i32_u (i32.eqz (call $memcmp

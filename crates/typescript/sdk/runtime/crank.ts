@@ -35,7 +35,7 @@ let result: unknown;
 
 /** A result that waits for the handler's other work. It is encoded at once, so that this work cannot change it. */
 class Held extends Ending {
-  private readonly encoded: Uint8Array;
+  private readonly encoded: ArrayBuffer;
 
   constructor(value: unknown) {
     super();

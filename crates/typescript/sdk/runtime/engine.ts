@@ -11,6 +11,8 @@ declare const __engine: [
   layout: (...words: (number | string)[]) => number,
   readPlain: (layout: number, start: number, end: number, into: object | undefined, otherwise: symbol) => any,
   writePlain: (layout: number, value: unknown, start: number) => number,
+  copyOut: (start: number, length: number) => ArrayBuffer,
+  copyIn: (start: number, copy: ArrayBuffer) => number,
 ];
 
 /** For each line of the script, `column:place` for each part of it that is the app's own, with tabs between. */
@@ -39,5 +41,9 @@ export const layout = __engine[7];
 export const readPlain = __engine[8];
 /** Encodes a value with its length before it, and returns where it ends, or gives up and returns 0. */
 export const writePlain = __engine[9];
+/** Copies bytes out of the wire. */
+export const copyOut = __engine[10];
+/** Copies them in if there is room, and returns their length in any case. */
+export const copyIn = __engine[11];
 
 export const sourceLines = __sourceLines();

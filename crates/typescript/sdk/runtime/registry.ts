@@ -34,10 +34,11 @@ export interface ActorType {
   /** The same for whether a branch knows that its actor is gone. */
   hasHeardOfDestroy?: () => boolean;
   readonly state: Codec;
-  readonly fields: Set<string>;
+  readonly fields: string[];
+  /** True for each of those, and false for each table. */
+  readonly isField: Record<string, boolean | undefined>;
   /** What a stored actor is read into. It is made when the app is built, so that it takes no room in a task. */
   readonly blank: Watched;
-  readonly tables: string[];
   readonly methods: Map<string, Method>;
   readonly migrations: { migration: Migration<unknown, unknown>; before: Codec; after: Codec }[];
   /** Whether one of those is of its fields. */
@@ -88,15 +89,16 @@ export function register(actorClass: Class, description: Description): void {
     }
     Object.defineProperty(prototype, name, { get: () => table, set });
   }
+  const fields = Object.keys(state.properties ?? {});
   types.set(name, {
     name,
     class: actorClass,
     isConstructed: description.methods.some((method) => method.use === "creates"),
     escrow: undefined,
     state: compile(state),
-    fields: new Set(Object.keys(state.properties ?? {})),
+    fields,
+    isField: Object.setPrototypeOf(Object.fromEntries([...fields.map((it) => [it, true]), ...tables.map((it) => [it.name, false])]), null),
     blank: watched(Object.create(prototype)),
-    tables: tables.map((table) => table.name),
     methods,
     migrations: description.migrations.map(({ table, step, before, after }) => ({
       migration: declared.get(prototype)!.get(table)![step],

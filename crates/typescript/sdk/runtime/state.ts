@@ -208,7 +208,7 @@ export function checkAlive(): void {
 
 /** Stands between a handler and its fields. */
 const WATCH: ProxyHandler<any> = {
-  get: (target, name: string, receiver) => (use(name), Reflect.get(target, name, receiver)),
+  get: (target, name: string, receiver) => (use(name) ? target[name] : Reflect.get(target, name, receiver)),
   has: (target, name: string) => (use(name), name in target),
   getOwnPropertyDescriptor: (target, name: string) => (use(name), Reflect.getOwnPropertyDescriptor(target, name)),
   set(target, name: string, value, receiver) {
@@ -240,11 +240,11 @@ function share(value: unknown): void {
  * absent begins anew, if it can, only once a field or a table is used.
  */
 function use(name: string): boolean {
-  const { type } = scene, isField = type.fields.has(name);
-  if (!isField && !type.tables.includes(name)) return false;
+  const isField = scene.type.isField[name];
+  if (isField === undefined) return false;
   noteRead();
   if (standing === Standing.Absent) beginIfAbsent();
-  if (isField) share(fields[name]);
+  if (isField && !isShared && typeof fields[name] === "object") share(fields[name]);
   return isField;
 }
 

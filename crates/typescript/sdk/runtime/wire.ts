@@ -5,7 +5,7 @@
 // One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
 // so a getter that asks while a value is being written does no harm.
 
-import { askHost, bytes, readText, writeText } from "./engine.ts";
+import { askHost, bytes, copyIn, copyOut, readText, writeText } from "./engine.ts";
 
 /** In the order of `crank_abi::Ask`. */
 export const enum Ask {
@@ -44,6 +44,8 @@ export const enum Ask {
 export const TIME_READ = 8;
 export const ENTRY = 16;
 export const VALUE_BYTES_MAX = 1 << 20;
+
+const WIRE_BYTES = bytes.length;
 
 export const view = new DataView(bytes.buffer);
 
@@ -109,7 +111,7 @@ export function writeBigVarint(value: bigint): void {
 }
 
 export function readString(): string {
-  const length = readVarint();
+  const length = bytes[at] < 0x80 ? bytes[at++] : readVarint();
   at += length;
   return readText(at - length, length);
 }
@@ -144,7 +146,7 @@ export function openLength(): number {
 
 /** Bytes that found no room were dropped, so what was written since `start` must not be used. */
 function checkRoom(start: number): void {
-  if (at <= bytes.length) return;
+  if (at <= WIRE_BYTES) return;
   seek(start);
   throw new RangeError("there is no room for this much beside the actor's fields and its message");
 }
@@ -174,15 +176,15 @@ export function writeAmounts(list: [string, bigint][]): void {
 }
 
 /** Takes a copy of what was written since `start`, and goes back there. */
-export function cut(start: number): Uint8Array {
+export function cut(start: number): ArrayBuffer {
   checkRoom(start);
-  const copy = bytes.slice(start, at);
+  const copy = copyOut(start, at - start);
   seek(start);
   return copy;
 }
 
-export function paste(copy: Uint8Array): void {
-  bytes.set(copy, skip(copy.length));
+export function paste(copy: ArrayBuffer): void {
+  at += copyIn(at, copy);
 }
 
 /** Starts to write an ask, or with none something that will be cut, and returns where. */

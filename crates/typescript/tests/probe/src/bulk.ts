@@ -60,6 +60,8 @@ export class Pad {
 export class Depot {
   catalog: string[] = [];
   sales = 0;
+  /** Makes the fields no plain type, so that to encode them is dear. */
+  note?: unknown;
 
   @method stock(): void {
     for (let item = 0; item < 1000; item++) this.catalog.push(`item ${item}`);
@@ -77,5 +79,18 @@ export class Depot {
 
   @method @overlapping async order(lines: number): Promise<void> {
     for (let line = 0; line < lines; line++) await ctx.escrow.applyUndoable({ stock: -this.catalog[line].length });
+  }
+}
+
+@actor
+export class Payroll {
+  paid = 0;
+
+  @method pay(): number {
+    return ++this.paid;
+  }
+
+  @method @overlapping async run(size: number): Promise<number> {
+    return (await Promise.all(Array.from({ length: size }, (_, payee) => ctx.actor(Payroll, `${ctx.id}-${payee}`).pay()))).length;
   }
 }

@@ -1,0 +1,48 @@
+//! The TypeScript programs whose cost is measured.
+
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::network::Weather::Calm;
+use crate::typescript::build_project;
+
+#[test]
+fn tidewater_settles_and_rejects_the_same_in_both_languages() {
+    let modules =
+        [crank_forge::app("tidewater"), build_project("../../../apps/tidewater/typescript")];
+    let [rust, typescript] = modules.map(|module| {
+        let (mut cluster, mut seen) = (Cluster::new(2, &[], Calm, 0), Vec::<Value>::new());
+        cluster.deploy(&module).unwrap();
+        for firm in ["firm/a", "firm/b"] {
+            cluster.call(firm, "open", &json!({"cash": 100, "holdings": {"S": 10}})).bytes();
+        }
+        for (contract, seller) in [("contract/b", "b"), ("contract/a", "a"), ("contract/c", "c")] {
+            let terms = json!({"buyer": "a", "seller": seller, "symbol": "S"});
+            cluster.call(contract, "open", &terms).bytes();
+            for (qty, price) in [(2, 10), (0, 1), (1, 1000), (11, 1), (2, i64::MAX)] {
+                let trade = json!({"qty": qty, "price": price});
+                seen.push(
+                    cluster.call(contract, "settle", &trade).result::<Value>()["status"].take(),
+                );
+            }
+            seen.push(cluster.view(contract, "summary", &()));
+        }
+        seen.extend(["firm/a", "firm/b"].map(|firm| cluster.view(firm, "balance", &())));
+        seen
+    });
+    assert_eq!(rust, typescript);
+    assert_eq!(rust.last().unwrap()["cash"], 120);
+}
+
+#[test]
+fn the_fuel_of_calls_that_are_awaited_together_grows_with_their_number() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let [few, many] = [200, 2000].map(|size| {
+        let spent = |cluster: &Cluster| cluster.outputs().map(|it| it.fuel_used).sum::<u64>();
+        let before = spent(&cluster);
+        assert_eq!(cluster.call(&format!("payroll/{size}"), "run", &size).result::<u64>(), size);
+        (spent(&cluster) - before) / size
+    });
+    assert!(many < 2 * few, "a call took {few} fuel among 200, and {many} among 2,000");
+}
