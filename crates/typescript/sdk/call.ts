@@ -115,6 +115,12 @@ export class Call<T> implements PromiseLike<T> {
       return value;
     }
     Object.defineProperty(this.prototype, "then", { get });
+
+    // `Promise.all` and its like pass each item through this. To wrap a reply in a second promise would double the task.
+    const wrap: Function = Promise.resolve;
+    Promise.resolve = function (this: PromiseConstructor, item?: unknown) {
+      return item instanceof Call && this === Promise ? Call.sendIfCall(item).reply : wrap.call(this, item);
+    };
   }
 
   /** Sends it, and handles its failure. */
