@@ -11,6 +11,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [The guest's allocator](guest-allocator.md): what it costs each crank, and leaves in each task.
 - [Encoding](encoding.md): why values are CBOR, and why the SDK has its own codec.
 - [TypeScript](typescript.md): QuickJS as just another module, types as schemas, and `this` across an await.
+- [What a settlement costs in TypeScript](typescript-costs.md): a native codec for plain values, and many calls at once.
 - [Awaits](awaits.md): a mark on each method and a counter in the kernel, in place of a flow analysis.
 - [Projects](projects.md): carrying the SDKs, reproducible builds, and reload.
 - [The sandbox's accounts](sandbox-accounts.md): where fuel, depth and the marks of writes are kept.

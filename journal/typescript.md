@@ -77,6 +77,8 @@ A copied number that is written back after an await still loses an update, as it
 
 ## A second escrow library
 
+This library is gone: the escrow is now the kernel's. [Later figures](typescript-costs.md).
+
 The escrow protocol is written again in TypeScript, and bundled only if a type splits. Linking the Rust library into the module would
 leave one copy, but `crank build` would then need a Rust compiler or a binary in the repository; that was not tried. The manifest's
 entries do come from the Rust SDK, so an upgrade between the languages compares equal schemas.

@@ -1,0 +1,55 @@
+# What a settlement costs in TypeScript
+
+**The problem.** No settlement had been written in TypeScript, so its cost was unknown. `apps/tidewater/typescript` now has Tidewater's firms and contracts, with
+the same five deliveries. At `c45a34cd` (less the marks that it lacks) one took 6.1 million fuel, forty times Rust's. And a `Promise.all` of 2,000 calls ran out of fuel.
+
+## The floor
+
+The engine is an interpreter inside a metered sandbox, and its memory is large enough that each load costs 10 fuel. From loops of 100 turns:
+
+| One | Fuel |
+|---|---|
+| Bytecode | about 100 to 250 |
+| Call of a function, in JavaScript or native | 660 |
+| `Map.get` | 1,500 |
+| Object of two members | 3,400 |
+| `slice` of 19 bytes | 7,600 |
+| `new Promise`; `await` | 14,500; 16,000 |
+
+So allocations are dear, and calls are not. The app's own code, with its promises, is what cannot be removed. A crank that does nothing still takes 85,000 to 140,000.
+
+## What each change gained
+
+`bench-kernel small`, fuel a delivery. Each row includes those above it.
+
+| Change | Fuel | By itself |
+|---|---|---|
+| `c45a34cd` | 1,225,000 | |
+| Plain values are read and written in WebAssembly (`plain.wat`). The exact rules for undo and awaits lie between these two rows | 698,000 | In `benches/deliveries.rs`, adding to a field went from 278,000 to 160,000, and 200 strings from 5,200,000 to 1,100,000 |
+| Arguments are copied by two natives, and the proxy around the fields does less | 674,000 | 3% |
+| The escrow is the kernel's, and a local caller stays live | 343,000 | Not measured apart |
+
+In three alternating runs on eight busy cores, a settlement took 1,829, 1,989 and 2,397 µs before, and 360, 325 and 401 after.
+
+## The native codec
+
+The interpreter's closures still define what is right, and give every error. The native code runs none of the app's code: it gives up at a getter, a proxy, a hole, a fraction, an
+unknown member or a misfit, and the closures do the whole value again. A test gives both the same damaged bytes and odd values, for 100 generated types, and compares all that they ask.
+
+| Option | |
+|---|---|
+| Generate JavaScript for each type | Not built. It saves the closures' calls, but the table above shows that those are cheap, and each byte would still be a bytecode |
+| Write the codec in Rust or C | `crank build` would need a compiler, or the repository a binary |
+| Records, tuples and untagged unions | Left to the closures. One such part makes the whole value slow |
+
+## Many calls
+
+`Promise.all` wrapped each call's reply in a second promise. It now gets the reply itself: 147,000 fuel a call fell to 117,000, and the task by a fifth. Each reply
+then still restored and saved the whole task, so a call cost 572,000 fuel among 200 and 1,558,000 among 2,000. That ended when a task with many open calls stayed live for its batch.
+
+To have the kernel gather the replies, as it does for Rust's `join`, was rejected: a rejection, or a second listener to one of the calls, must not wait for the others.
+
+## Wrong guesses
+
+- That the fixed cost of a crank lay in its many small calls. Inlining some of them gained 6%.
+- A test of the id's length before the search for a branch's mark. It would have helped only the benchmark's short ids, so it was taken out.
