@@ -100,7 +100,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Chaos](chaos.md): judging a real cluster from outside, and the long runs.
 - [Checking the promises again](checking-the-promises.md): the requests and faults that the independent check had left out, and its runs.
 - [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
-- [The time that the tests take](test-time.md): running side by side, and why compiling modules is what remains.
+- [The time that the tests take](test-time.md): running side by side, and compiling each module once.
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
 - [The escrow's model](escrow-model.md): every order of events for a small split actor.
 - [A split actor after lost batches](escrow-recovery.md): one merge that trusts no record.

@@ -43,4 +43,4 @@ One at a time they took 0.7 to 2.1 s each. The first to stop then has a few hund
 ## Why a restart takes seconds of CPU
 
 With Tidewater deployed and no actors, one node of `c45a34cd` used 5.4 s of CPU until it was ready, on a very busy machine. `perf` found 97% of it on the four compiler threads: Cranelift compiles the 1.6 MB module again at every start, once for each node.
-Register allocation alone is 29%. Keeping the machine code on disk, under the hashes of the module and the build, would remove nearly all of it. That was not done. It would let whoever can write to a data folder, or to its backup, run native code.
+Register allocation alone is 29%. Keeping the machine code on disk, under the hashes of the module and the build, would remove nearly all of it. In the data folder that would let whoever can write to it, or to its backup, run native code. So [the cache](code-cache.md) lies elsewhere.

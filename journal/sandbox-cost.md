@@ -46,6 +46,9 @@ Depth could be left out in functions that cannot recurse. But anything that can 
 | Resumes from an image of 1 MiB | 1,010,000 | 294,000 |
 | The same, on its own instance | | 82 |
 
+At `861b692b` the kernel keeps local callers live, and the SDK asks less. The sandbox's own share is then 8,100 of 112,000 instructions, and the guest's 25,500.
+What is left is about 1,100 for each of five runs, and 2,300 for all host calls.
+
 The compiler's own vectorising was tried first. It took 35 instructions for a line's mask and 71 for 64 marks.
 
 ## Who decides that a task stays live

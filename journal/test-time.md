@@ -2,8 +2,8 @@
 
 ## The problem
 
-`cargo xtask test` took 33 minutes on 32 cores at `c45a34cd`. It now takes 23 with most dependencies and the apps already built, so an estimated 27 to 30 from nothing.
-The aim is 20, and **it is missed**. All figures here are single runs on a shared machine, most of them beside other builds.
+`cargo xtask test` took 33 minutes on 32 cores at `c45a34cd`. Before [the last changes below](#compiling-modules) it took 23 with most dependencies and the apps already built, so an estimated 27 to 30 from nothing.
+The aim is 20. All figures here are single runs on a shared machine, most of them beside other builds.
 
 ## What was tried
 
@@ -16,12 +16,16 @@ The aim is 20, and **it is missed**. All figures here are single runs on a share
 | Ten clusters at once, and 32 other tests | Undone. The host took back a third of the cores, and a request for history ran out of time |
 | Cranelift and its register allocator without their assertions | Undone, since [that checks less](replaced-tests.md#a-successor-a-deadline-and-a-faster-test-run). All tests took 20 minutes after the build both with and without it, though the run with it shared the machine for a while |
 
-## What remains
+## Compiling modules
 
-In two samples of the whole machine, `perf` found 62% and 65% of the CPU on the threads that compile modules. Every node of every test compiles Tidewater again at each start, for about 6 s of CPU.
-So does every test of the kernel, since each is a process. The sandbox's optimiser adds to that.
+In two samples of the whole machine, `perf` found 62% and 65% of the CPU on the threads that compile modules. Every node of every test compiled Tidewater again at each start, for about 6 s of CPU.
+So did every test of the kernel, since each is a process. No arrangement of the tests could remove that work.
 
-No arrangement of the tests removes this work. Two things could, and neither has been tried:
+| Change | Result |
+|---|---|
+| [A cache of machine code](code-cache.md) | Each program of tests compiles a module once. The trial of a new module still compiles at every deploy |
+| Apps are described when they are built | The kernel's slowest test, in `lost_batches`, took over 360 s, two thirds of it in guests that described themselves at each restore. It now takes about 9 s |
+| The apps start before the console, and the other builds give way to them | Not timed. An app builds on one core, six to a folder, and had to share that core with two builds of 32 jobs each |
+| The tutorial and the testing guide start before the other clusters | Not timed. They build projects from nothing, and by their names came last |
 
-- A cache of machine code. It would also make [a restart](restarts-and-builds.md#why-a-restart-takes-seconds-of-cpu) quick. It must not lie in the data folder, and the trial of a new module must not use it.
-- Smaller modules. Tidewater has 1.6 MB, and even the counter has 0.55 MB.
+A quicker start also showed a race in one test: a first deploy can now end before its kernel has logged its first placement.
