@@ -73,12 +73,7 @@ impl Layout {
             Data::Enum(data) => Self::of_enum(data, &mut options),
             Data::Union(_) => None,
         };
-        let mut layout = options.finish(layout?)?;
-        // A trial: members have no names. Those of the one view that the benchmark reads keep theirs.
-        if !layout.has_tag && item.ident != "Balance" {
-            layout.forms.iter_mut().flat_map(|it| &mut it.fields).for_each(|it| it.key.clear());
-        }
-        Some(layout)
+        options.finish(layout?)
     }
 
     fn of_struct(fields: &Fields, options: &mut Options) -> Option<Self> {
