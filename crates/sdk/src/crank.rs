@@ -48,9 +48,8 @@ impl Crank {
         self.stamped_caller().into()
     }
 
-    /// The caller exactly as the kernel named it.
     #[inline(always)]
-    pub fn stamped_caller(&self) -> crank_abi::Caller<'_> {
+    fn stamped_caller(&self) -> crank_abi::Caller<'_> {
         assert!(!self.caller.is_empty(), "every handler was started by someone");
         Told(&self.caller).caller()
     }

@@ -257,12 +257,12 @@ impl Stage {
 /// The list is made first, since the app's iterator may ask questions of its own.
 #[inline(always)]
 fn change<N: Into<String>>(kind: ChangeKind, changes: impl IntoIterator<Item = (N, i64)>) -> Stage {
-    let mut list = Vec::with_capacity(64);
-    changes.into_iter().for_each(|(asset, change)| write_amount(&mut list, &asset.into(), change));
     let mut question = Question::new(Tag::Escrow);
     question.number(CHANGE);
     question.number(kind as u64);
-    question.bytes(list);
+    question.measured(|list| {
+        changes.into_iter().for_each(|(asset, change)| write_amount(list, &asset.into(), change));
+    });
     question.ask(Stage::read)
 }
 

@@ -101,7 +101,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
             Bound::Excluded(beyond) => Some(key::encode(beyond)),
             Bound::Unbounded => None,
         };
-        Scan::of(N::NAME, from, until, Self::decode)
+        Scan::new(N::NAME, from, until, Self::decode)
     }
 
     #[inline]
@@ -126,7 +126,7 @@ impl<A: Key, B: Key, V: Data, N: MapName> Map<(A, B), V, N> {
         A: Borrow<Q>,
     {
         let prefix = key::encode(first);
-        Scan::of(N::NAME, Some(prefix.clone()), key::after(prefix), Self::decode)
+        Scan::new(N::NAME, Some(prefix.clone()), key::after(prefix), Self::decode)
     }
 }
 

@@ -34,7 +34,7 @@ struct Unread {
 
 impl<K: Key, V: Data> Scan<'_, K, V> {
     /// With no `from`, the range starts beyond every key; with no `until`, it ends there.
-    pub(crate) fn of(
+    pub(crate) fn new(
         map: &'static str,
         from: Option<Vec<u8>>,
         until: Option<Vec<u8>>,

@@ -130,6 +130,10 @@ impl Reply {
         SLOTS.with_borrow_mut(|slots| {
             let is_next = slots.all.last().is_none_or(|(last, _)| *last < call);
             assert!(is_next, "the host numbers a task's calls in order");
+            if slots.all.capacity() == 0 {
+                // Growing from nothing would take two calls more.
+                slots.all = Vec::with_capacity(2);
+            }
             slots.all.push((call, Slot::Waiting(None)));
         });
         Self(Some(call))
@@ -169,4 +173,42 @@ impl Drop for Reply {
 fn abandon(call: CallId) {
     // The slot is dropped outside the borrow, since a waker may own other replies.
     let _slot = SLOTS.with_borrow_mut(|slots| slots.remove(call));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_reply_reaches_its_own_future_in_whatever_order_they_come_or_are_dropped() {
+        let (mut rng, mut next) = (fastrand::Rng::with_seed(1), 0_u32);
+        let mut context = Context::from_waker(Waker::noop());
+        // Each with its id, and whether it has been answered.
+        let mut open: Vec<(Reply, u32, bool)> = Vec::new();
+        for step in 0..20_000 {
+            if open.is_empty() || rng.u8(..10) < [1, 5][step / 1000 % 2] {
+                next += rng.u32(1..3);
+                open.push((Reply::expect(CallId(next)), next, false));
+                continue;
+            }
+            let (mut reply, id, is_answered) = open.swap_remove(rng.usize(..open.len()));
+            let answer = id.to_le_bytes();
+            match (rng.u8(..4), Pin::new(&mut reply).poll(&mut context)) {
+                (_, Poll::Ready(found)) => assert!(is_answered && found == Ok(answer.into())),
+                (_, Poll::Pending) if is_answered => panic!("the reply to {id} was lost"),
+                (0, Poll::Pending) => {
+                    drop(reply);
+                    deliver(CallId(id), Ok(&answer));
+                }
+                (_, Poll::Pending) => {
+                    deliver(CallId(id), Ok(&answer));
+                    open.push((reply, id, true));
+                }
+            }
+            SLOTS.with_borrow(|slots| {
+                assert_eq!(slots.all.len() - slots.gaps, open.len());
+                assert!(slots.gaps <= open.len());
+            });
+        }
+    }
 }
