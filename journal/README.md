@@ -38,6 +38,8 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
+- [Plain codecs](plain-codecs.md): the same bytes without serde, why not a positional layout, and what a call costs in the guest.
+- [What filled the modules](module-size.md): schemas that are now derived when an app is built.
 
 ## Replicas
 
