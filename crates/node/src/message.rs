@@ -199,6 +199,8 @@ pub(crate) struct Verdict {
     pub is_demoted: bool,
     /// The last [revocation](crate::revocations) that every door must know of.
     pub revocation: u64,
+    /// The gate does not wait for this follower, so it may run its batches later.
+    pub is_standby: bool,
     /// The leader wants a testimony, even one with no news.
     pub roll_call: bool,
 }

@@ -417,6 +417,18 @@ impl Consensus {
         self.raw.advance_apply_to(log.committed.min(log.persisted));
     }
 
+    /// Whether all that waits to be sent is one acknowledgement of entries, or none. A later one replaces an earlier.
+    pub fn has_only_acks(&mut self) -> bool {
+        self.outgoing.dedup_by(|(to, later), (earlier_to, earlier)| {
+            let replaces = to == earlier_to && later.acknowledges_more_than(earlier);
+            if replaces {
+                std::mem::swap(later, earlier);
+            }
+            replaces
+        });
+        matches!(self.outgoing[..], [] | [(_, RaftMessage { verb: Verb::Appended { .. }, .. })])
+    }
+
     pub fn take_outgoing(&mut self) -> Vec<(NodeId, RaftMessage)> {
         std::mem::take(&mut self.outgoing)
     }

@@ -157,6 +157,13 @@ impl RaftMessage {
         if let Verb::Append { entries, .. } = &self.verb { entries } else { &[] }
     }
 
+    /// Whether both acknowledge entries, and this one makes the other needless.
+    pub fn acknowledges_more_than(&self, other: &Self) -> bool {
+        let both = (&self.verb, &other.verb);
+        matches!(both, (Verb::Appended { through: more }, Verb::Appended { through }) if more >= through)
+            && self.term == other.term
+    }
+
     /// Whether only a leader says this.
     pub fn is_from_leader(&self) -> bool {
         matches!(self.verb, Verb::Append { .. } | Verb::SkipTo(_) | Verb::Heartbeat { .. })

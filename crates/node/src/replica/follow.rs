@@ -29,6 +29,7 @@ impl Replica {
         }
         if self.consensus.leader() == Some(from) {
             self.called |= verdict.roll_call;
+            self.pace.set(verdict.is_standby);
             self.archived = verdict.archived;
             self.blocked = verdict.blocked;
             self.is_unheard = verdict.is_unheard;
@@ -74,7 +75,8 @@ impl Replica {
         };
         let (called, vote) = (std::mem::take(&mut self.called), self.vote());
         self.owes_testimony |= std::mem::replace(&mut self.told_vote, vote) != vote;
-        if !(called || (self.owes_testimony && (has_spoken || self.consensus.is_synced()))) {
+        let is_timely = has_spoken || self.consensus.is_synced() || self.is_on_standby();
+        if !(called || (self.owes_testimony && is_timely)) {
             return;
         }
         self.owes_testimony = false;
@@ -108,6 +110,18 @@ impl Replica {
             hears: self.peers.iter().copied().filter(is_heard).collect(),
         };
         self.say(cx, leader, Speech::Testimony(Box::new(testimony)));
+    }
+
+    /// Whether its leader has put it on [standby](super::standby), and nothing else wants its kernel or its word.
+    pub(super) fn is_on_standby(&self) -> bool {
+        self.pace.is_standby()
+            && self.lead.is_none()
+            && self.consensus.leader().is_some()
+            && self.executor.has_kernel()
+            && self.executor.queries() == 0
+            && self.stops_after.is_none()
+            && !self.keeper.is_backed_up()
+            && !self.is_behind()
     }
 
     /// Whether its kernel has much to run before it has run all that is committed.

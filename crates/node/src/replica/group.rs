@@ -214,7 +214,10 @@ impl Replica {
             self.office.heard(cx, from);
             self.rejoin.led();
             self.sources.led();
-            self.owes_testimony |= leader != Some(from) || before.term != after.term;
+            if leader != Some(from) || before.term != after.term {
+                self.owes_testimony = true;
+                self.pace.set(false);
+            }
         } else if after.vote.is_some() && (after.term, after.vote) != (before.term, before.vote) {
             // A vote was cast, for a peer or for ourselves: give that election time to end.
             let timing = cx.config.timing;
@@ -360,6 +363,13 @@ impl Replica {
             });
         }
         let mut spoken_to = Vec::new();
+        if !self.called
+            && !self.owes_testimony
+            && self.is_on_standby()
+            && self.consensus.has_only_acks()
+        {
+            return spoken_to;
+        }
         for (to, message) in self.consensus.take_outgoing() {
             if message.entries().iter().all(|entry| self.damage.passes(entry)) {
                 spoken_to.push(to);

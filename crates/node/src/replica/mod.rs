@@ -34,6 +34,7 @@ mod restart;
 mod retirement;
 mod serve;
 mod sources;
+mod standby;
 mod steps;
 mod stopwatch;
 mod streams;
@@ -63,6 +64,7 @@ use self::office::Office;
 pub use self::outbound::Outbound;
 use self::serve::Register;
 use self::sources::Sources;
+use self::standby::Pace;
 use self::steps::Steps;
 use self::votes::Votes;
 use crate::consensus::Consensus;
@@ -74,10 +76,10 @@ use crate::{
     ReplicaStatus, SavedLog,
 };
 
-/// The most batches in one run. The first one's outputs wait for the last, so it is few, unless the
-/// replica is so far behind that nobody waits for it.
-const BATCHES_A_RUN: usize = 2;
-const BATCHES_A_RUN_WHEN_BEHIND: usize = 32;
+/// The most batches in one run. The first one's outputs wait for the last, so it is few for a leader.
+/// A follower that has more is on standby or behind, and what is awaited is its last.
+const BATCHES_A_LEADERS_RUN: usize = 2;
+const BATCHES_A_FOLLOWERS_RUN: usize = 32;
 
 pub struct Replica {
     id: KernelId,
@@ -132,6 +134,7 @@ pub struct Replica {
 
     /// There is one exactly while Raft says that this replica leads.
     lead: Option<Lead>,
+    pace: Pace,
     register: Register,
     reluctance: Reluctance,
     /// How far the leader's gate was when it last said.
@@ -201,6 +204,7 @@ impl Replica {
             keeper: Keeper::default(),
             archived: BatchIndex::default(),
             lead: None,
+            pace: Pace::default(),
             register: Register::default(),
             reluctance: Reluctance::default(),
             leader_released: None,
@@ -264,7 +268,7 @@ impl Replica {
         let own = match &self.lead {
             Some(lead) => lead.deadline(),
             None if self.is_retired() => Instant(std::time::Duration::MAX),
-            None => self.office.campaign_at(),
+            None => self.pace.deadline().into_iter().fold(self.office.campaign_at(), Ord::min),
         };
         self.executor.deadline().map_or(own, |rested| own.min(rested))
     }
@@ -464,13 +468,17 @@ impl Replica {
             }
         }
         self.executor.end_rests(cx.now.steady);
-        if !self.executor.is_idle() {
+        let unrun = self.consensus.last().index.0.saturating_sub(self.gate.ran().0);
+        let may_wait = self.executor.is_idle() && self.is_on_standby();
+        let waits =
+            self.pace.defers(if may_wait { unrun } else { 0 }, cx.now.steady, &cx.config.timing);
+        if waits || !self.executor.is_idle() {
             return;
         }
         let most = match self.keeper.is_backed_up() {
             true => 0,
-            false if self.is_behind() => BATCHES_A_RUN_WHEN_BEHIND,
-            false => BATCHES_A_RUN,
+            false if self.lead.is_some() && !self.is_behind() => BATCHES_A_LEADERS_RUN,
+            false => BATCHES_A_FOLLOWERS_RUN,
         };
         // A log that ends in the current term is a stretch of the leader's, and will almost surely be
         // committed as it stands. Any other may end in entries that are about to be replaced.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, LazyLock};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crank_kernel::{Code, KernelId, Problem, Time};
 use crank_node::{
@@ -19,15 +19,15 @@ use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::{Channel, Peers};
 use crate::runtime::archives::Archives;
-use crate::runtime::inbox::{Errand, Inbox, Mail, ReplyTo};
+use crate::runtime::inbox::{Allowance, Errand, Inbox, Mail, ReplyTo};
 use crate::runtime::log_writer::LogWriter;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::pool::PATIENCE;
 use crate::runtime::runs::Runs;
 use crate::runtime::usage::UsageMeter;
 
-/// Mail that keeps coming must not keep the node from ever being polled.
-const MAIL_PER_ROUND_MAX: usize = 4096;
+/// Clients can send far more than a node can take. The rest waits, so that peers, the log and the kernels are still heard.
+const ERRANDS_PER_ROUND: usize = 1024;
 /// The node bounds how many operations are in progress. This bounds their size.
 const OPERATION_BYTES_MAX: usize = 128 << 20;
 const _: () = assert!(2 * crank_node::sizes::INPUT_BYTES_MAX <= OPERATION_BYTES_MAX);
@@ -52,6 +52,8 @@ pub struct Driver {
     me: NodeId,
     hands: Arc<Hands>,
     metrics: Arc<Metrics>,
+    /// Clients' operations that have yet to begin, with when they came.
+    errands: VecDeque<(Vec<Errand>, std::time::Instant, Allowance)>,
     /// The operations in progress. Tickets are ours, so no client can choose their hashes.
     waiting: FxHashMap<Ticket, Waiting>,
     waiting_bytes: usize,
@@ -85,6 +87,7 @@ impl Driver {
                 node: Node::new(config, logs, now()),
                 hands,
                 metrics,
+                errands: VecDeque::new(),
                 waiting: FxHashMap::default(),
                 waiting_bytes: 0,
                 next_ticket: 0,
@@ -100,28 +103,38 @@ impl Driver {
     fn run(mut self, mail: &Mailbox<Mail>) {
         let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
         let mut meter = UsageMeter::new();
+        let gap = Duration::from_micros(std::env::var("GAP").map_or(0, |it| it.parse().unwrap()));
         loop {
-            if letters.is_empty() {
-                let sleep = self.node.deadline() - Instant(STARTED.elapsed());
-                let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
-                mail.take(sleep, self.node.awaits_beat(), &mut letters);
-            }
+            let sleep = self.node.deadline() - Instant(STARTED.elapsed());
+            let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
+            let sleep = if self.errands.is_empty() { sleep } else { Duration::ZERO };
+            mail.take(sleep, self.node.awaits_beat(), &mut letters);
             let now = now();
             if let Some(usage) = meter.read(*STARTED + now.steady.0) {
                 self.node.handle(now, Event::Usage(usage));
             }
-            for letter in letters.drain(..letters.len().min(MAIL_PER_ROUND_MAX)) {
-                self.open(now, letter);
-            }
+            letters.drain(..).for_each(|letter| self.open(now, letter));
+            self.begin_errands(now, ERRANDS_PER_ROUND);
             self.node.poll(now, &mut effects);
             self.carry_out(&mut effects);
             self.metrics.rounds.add(1);
+            if self.node.awaits_beat() && self.errands.is_empty() {
+                let rest =
+                    (now.steady + gap).min(self.node.deadline()) - Instant(STARTED.elapsed());
+                if !rest.is_zero() {
+                    std::thread::sleep(rest);
+                }
+            }
         }
     }
 
     fn open(&mut self, now: Now, letter: Mail) {
         match letter {
             Mail::Event(event) => {
+                // Their tokens were checked before the revocation, and the door must not say otherwise.
+                if matches!(event, Event::Revoked(_)) {
+                    self.begin_errands(now, usize::MAX);
+                }
                 self.runs_out -= usize::from(matches!(event, Event::Ran(_)));
                 self.node.handle(now, event);
             }
@@ -130,15 +143,23 @@ impl Driver {
                     self.node.handle(now, Event::Message(from, message));
                 }
             }
-            Mail::Errands(errands, came, _allowance) => {
-                let waited = (*STARTED + now.steady.0).saturating_duration_since(came);
-                self.metrics.door.count(waited, errands.len() as u64);
-                errands.into_iter().for_each(|errand| self.begin(now, errand));
+            Mail::Errands(errands, came, allowance) => {
+                self.errands.push_back((errands, came, allowance))
             }
             Mail::Inspect(look, _allowance) => {
                 self.node.set_time(now);
                 look(&self.node)
             }
+        }
+    }
+
+    /// Stops once it has begun about so many.
+    fn begin_errands(&mut self, now: Now, mut most: usize) {
+        while let Some((errands, came, _allowance)) = self.errands.pop_front_if(|_| most > 0) {
+            let waited = (*STARTED + now.steady.0).saturating_duration_since(came);
+            self.metrics.door.count(waited, errands.len() as u64);
+            most = most.saturating_sub(errands.len());
+            errands.into_iter().for_each(|errand| self.begin(now, errand));
         }
     }
 

@@ -43,6 +43,9 @@ pub struct Juror {
     voted_through: BatchIndex,
     /// The verdicts sent to it so far reach up to here.
     told_through: BatchIndex,
+    /// Whether it is to be on standby, and whether it was last told so.
+    is_standby: bool,
+    told_standby: bool,
 }
 
 /// What the count of hashes comes to.
@@ -88,6 +91,34 @@ impl Jury {
     /// A follower is there, though a large message keeps it from testifying.
     pub fn excuse(&mut self, node: NodeId, now: Instant) {
         self.jurors.entry(node).and_modify(|juror| juror.heard = juror.heard.and(Some(now)));
+    }
+
+    /// Puts on standby those that a majority does not need, unless some are already. Those that are furthest stay.
+    pub fn stand_by(&mut self) {
+        if self.jurors.values().any(|juror| juror.is_standby) {
+            return;
+        }
+        let mut ranked = Vec::from_iter(self.members.all().filter(|&node| node != self.me));
+        ranked.sort_by_key(|node| Reverse(self.jurors[node].voted_through));
+        let suffice = |&count: &usize| {
+            self.members.is_quorum(|node| node == self.me || ranked[..count].contains(&node))
+        };
+        let needed = (0..ranked.len()).find(suffice).unwrap_or(ranked.len());
+        for node in &ranked[needed..] {
+            self.jurors.entry(*node).and_modify(|juror| juror.is_standby = juror.said.fit);
+        }
+    }
+
+    /// Ends every follower's standby.
+    pub fn recall(&mut self) {
+        self.jurors.values_mut().for_each(|juror| juror.is_standby = false);
+    }
+
+    /// Whether a follower is on standby, which it is about to be told.
+    pub fn tell_standby(&mut self, node: NodeId) -> bool {
+        let juror = self.jurors.get_mut(&node).expect("a follower");
+        juror.told_standby = juror.is_standby;
+        juror.is_standby
     }
 
     /// Forgets what a follower said before it restarted.
@@ -189,6 +220,15 @@ impl Jury {
 }
 
 impl Juror {
+    /// Whether its standby has ended, and it has yet to hear of that.
+    pub fn is_recalled(&self) -> bool {
+        self.told_standby && !self.is_standby
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.is_standby
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.said.stops_after.is_some()
     }

@@ -24,6 +24,7 @@ use crate::replica::listeners::Listeners;
 use crate::replica::progress::Standstill;
 use crate::replica::reads::Reads;
 use crate::replica::serve::Register;
+use crate::replica::standby::{Patience, Release};
 use crate::replica::stopwatch::{Progress, Stopwatch};
 use crate::replica::streams::Streams;
 use crate::routes::Leader;
@@ -49,6 +50,7 @@ pub struct Lead {
     pub streams: Streams,
     pub transfer: Transfer,
     pub stopwatch: Stopwatch,
+    patience: Patience,
     /// When to send heartbeats and call the roll.
     pub next_heartbeat: Instant,
     /// When the gate last released a batch, or had none to release.
@@ -70,7 +72,9 @@ pub struct Lead {
 
 impl Lead {
     pub fn deadline(&self) -> Instant {
-        [self.wake, self.streams.deadline(), self.fences.deadline()]
+        let late =
+            self.patience.deadline().filter(|_| self.jury.jurors().any(|it| it.1.is_standby()));
+        [self.wake, late, self.streams.deadline(), self.fences.deadline()]
             .into_iter()
             .flatten()
             .fold(self.next_heartbeat, Ord::min)
@@ -116,6 +120,7 @@ impl Replica {
             streams: Streams::new(self.id, term),
             transfer: Transfer::default(),
             stopwatch: Stopwatch::default(),
+            patience: Patience::default(),
             next_heartbeat: now,
             progressed: now,
             standstill: Standstill::default(),
@@ -208,13 +213,20 @@ impl Replica {
         let agreed = match lead.jury.count(&self.gate, vote, proven) {
             Finding::Agreed(batch) => batch.min(committed),
             Finding::Outvoted(batch) if batch <= committed => return self.outvoted(cx, batch),
-            Finding::Outvoted(_) => return,
+            Finding::Outvoted(_) => return lead.jury.recall(),
         };
         if agreed > self.gate.released() || self.gate.released() >= self.consensus.last().index {
             lead.progressed = cx.now.steady;
         }
         self.gate.release(agreed.min(self.gate.ran()));
         let (ran, released) = (self.gate.ran(), self.gate.released());
+        let is_busy = cx.beat.deadline(cx.now.steady).is_some() && *crate::config::STANDBY;
+        match lead.patience.note(ran, released, cx.now.steady) {
+            _ if lead.transfer.is_under_way() => lead.jury.recall(),
+            Release::Late => lead.jury.recall(),
+            Release::InTime if is_busy => lead.jury.stand_by(),
+            Release::InTime | Release::Pending => {}
+        }
         let progress = Progress { saved: committed, ran, released };
         lead.stopwatch.note(progress, cx.now.steady, &mut cx.tally, &mut cx.beat);
         lead.intake.credits().released(released, lead.stopwatch.last_waits().kernels);
@@ -369,6 +381,9 @@ impl Replica {
             return false;
         }
         lead.next_heartbeat = cx.next_tick();
+        if cx.since(lead.stirred) > timing.heartbeat {
+            lead.jury.recall();
+        }
         let calls = !is_resting || cx.is_resting_heartbeat();
         if calls {
             self.consensus.heartbeat();
@@ -436,7 +451,7 @@ impl Replica {
             let through = self.gate.released().min(lead.fences.limit());
             let juror = lead.jury.juror(peer);
             let welcome = juror.said.eager || spoken_to.contains(&peer);
-            if !(roll_call || (welcome && juror.awaits_verdict(through))) {
+            if !(roll_call || juror.is_recalled() || (welcome && juror.awaits_verdict(through))) {
                 continue;
             }
             let silence = cx.since(juror.heard.unwrap_or(lead.elected));
@@ -444,6 +459,7 @@ impl Replica {
                 is_unheard: silence > cx.config.timing.election * OUT_OF_TOUCH_AFTER,
                 checkpoint: lead.jury.agreed_among(&juror.said.sealed),
                 hashes: lead.jury.hashes_for(peer, &self.gate, through),
+                is_standby: lead.jury.tell_standby(peer),
                 is_demoted: self.is_demoted(peer),
                 leading: self.leading(),
                 released: self.gate.released(),

@@ -1,0 +1,99 @@
+//! Followers that the gate does not wait for.
+//!
+//! A majority's hashes release a batch, so the other followers need not hurry. A busy leader puts them on *standby*. They
+//! still save each batch at once, but run several in a row and answer once for all of them. That saves them most of what a
+//! batch costs apart from its inputs, and the leader most of their messages.
+//!
+//! If a release is late, the leader calls every follower back, and then keeps those that answer first. So a follower that
+//! stalls or dies costs one such delay. `journal/standby-followers.md` has the measurements.
+
+use std::time::Duration;
+
+use crank_kernel::BatchIndex;
+
+use crate::{Instant, Timing};
+
+/// A follower on standby lets so many batches gather. It is well below what a leader sends without an acknowledgement.
+const BATCHES_GATHERED: u64 = 8;
+
+/// No release is called late before this, since the threads that would have to hurry take about as long to wake.
+const PATIENCE_MIN: Duration = Duration::from_millis(1);
+
+/// A follower's side: whether its batches can wait.
+#[derive(Default)]
+pub enum Pace {
+    #[default]
+    Prompt,
+    /// With the moment by which it runs those that have gathered, if any have.
+    Standby(Option<Instant>),
+}
+
+/// A leader's side: times how long its batches wait for followers, as TCP times its acknowledgements.
+#[derive(Default)]
+pub struct Patience {
+    /// A batch that the leader has run and not released, and since when.
+    awaited: Option<(BatchIndex, Instant)>,
+    is_late: bool,
+    mean: Duration,
+    deviation: Duration,
+}
+
+/// What has become of the awaited batch.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Release {
+    Pending,
+    Late,
+    /// It is released, and nobody was called back for it.
+    InTime,
+}
+
+impl Pace {
+    pub fn set(&mut self, is_standby: bool) {
+        if is_standby != self.is_standby() {
+            *self = if is_standby { Self::Standby(None) } else { Self::Prompt };
+        }
+    }
+
+    pub fn is_standby(&self) -> bool {
+        matches!(self, Self::Standby(_))
+    }
+
+    /// Whether to leave these batches for later, given that there are so many.
+    pub fn defers(&mut self, unrun: u64, now: Instant, timing: &Timing) -> bool {
+        let Self::Standby(due) = self else { return false };
+        let at = due.unwrap_or(now + timing.heartbeat / 2);
+        *due = Some(at).filter(|&at| (1..BATCHES_GATHERED).contains(&unrun) && now < at);
+        due.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        if let Self::Standby(due) = self { *due } else { None }
+    }
+}
+
+impl Patience {
+    /// Notes how far the leader has run and released.
+    pub fn note(&mut self, ran: BatchIndex, released: BatchIndex, now: Instant) -> Release {
+        let mut progress = Release::Pending;
+        if let Some((_, since)) = self.awaited.take_if(|(batch, _)| *batch <= released) {
+            let waited = now - since;
+            self.deviation = (self.deviation * 3 + waited.abs_diff(self.mean)) / 4;
+            self.mean = (self.mean * 7 + waited) / 8;
+            if !std::mem::take(&mut self.is_late) {
+                progress = Release::InTime;
+            }
+        } else if self.deadline().is_some_and(|deadline| now >= deadline) {
+            (self.is_late, progress) = (true, Release::Late);
+        }
+        if ran > released {
+            self.awaited.get_or_insert((ran, now));
+        }
+        progress
+    }
+
+    /// When the awaited batch will be late.
+    pub fn deadline(&self) -> Option<Instant> {
+        let (_, since) = self.awaited.filter(|_| !self.is_late)?;
+        Some(since + self.mean + (self.deviation * 4).max(PATIENCE_MIN))
+    }
+}
