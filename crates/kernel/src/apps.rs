@@ -10,6 +10,7 @@
 //! that may be in flight, or may be about to be released.
 //! Time alone never ends that last reason: the release may have been made while this kernel was away.
 
+mod file;
 mod fit;
 pub mod old_writes;
 mod pending;
@@ -28,6 +29,7 @@ use crank_abi::Manifest;
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
+use self::file::ModuleFile;
 pub(crate) use self::program::Program;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
@@ -36,7 +38,6 @@ use self::route::StandIns;
 use crate::admin::obey::{Objection, require};
 use crate::api::rules::OFFER_MS;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::stored::Stored;
 use crate::collections::table::Table;
 use crate::crank::tasks::Tasks;
 use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Time};
@@ -105,7 +106,7 @@ struct Kept {
 /// Invariant: `modules`, `careers` and `kept` have the same hashes.
 pub(crate) struct Apps {
     sandbox: Sandbox,
-    modules: Table<Hash, Stored>,
+    modules: Table<Hash, ModuleFile>,
     careers: Table<Hash, Career>,
     /// By app: a release that is later than the active one, and that this kernel could not yet take.
     pending: Table<String, Release>,
@@ -121,7 +122,7 @@ pub(crate) struct Apps {
 
 impl Apps {
     pub fn restore(sandbox: Sandbox, saved: &mut Saved) -> Result<Self, Fault> {
-        let modules = Table::<Hash, Stored>::restore(Section::Modules, saved)?;
+        let modules = Table::<Hash, ModuleFile>::restore(Section::Modules, saved)?;
         let careers = Table::<Hash, Career>::restore(Section::Careers, saved)?;
         if !modules.range(..).map(|(hash, _)| hash).eq(careers.range(..).map(|(hash, _)| hash)) {
             return Err(Fault::Damaged("the records of the modules do not fit together".into()));
@@ -162,7 +163,7 @@ impl Apps {
             let program = program.map_err(|why| Problem::new(Code::BadModule, why))?;
             self.check_fit(&program)?;
             self.check_room(&program)?;
-            self.modules.insert(hash, Stored::new(wasm));
+            self.modules.insert(hash, ModuleFile::new(wasm));
             self.kept.push(Kept::new(program));
         }
         self.careers.insert(hash, Career { offered: Some(now), ..career });
@@ -205,7 +206,7 @@ impl Apps {
 
     /// The file of a module that is kept.
     pub fn file(&self, module: Hash) -> Result<Option<&[u8]>, Fault> {
-        self.modules.get(&module).map(|file| Ok(&file.read()?[..])).transpose()
+        self.modules.get(&module).map(ModuleFile::read).transpose()
     }
 
     /// A module's app, if that has more than one module to choose from.
@@ -297,7 +298,7 @@ impl Apps {
     }
 
     pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
-        self.modules.scrub(budget, Stored::check)
+        self.modules.scrub(budget, ModuleFile::check)
     }
 
     fn find(&self, hash: Hash) -> Result<&Kept, Problem> {

@@ -11,6 +11,9 @@ use crate::{
     Remedy, Revision, Time, Vat,
 };
 
+/// Most batches are encoded in less.
+const ENCODING_BYTES_USUAL: usize = 8 << 10;
+
 /// One entry of a kernel's log.
 ///
 /// The default batch, which stands for the entries that consensus writes for itself, has no inputs
@@ -291,10 +294,12 @@ impl Batch {
     /// They end in a checksum, which goes with them from the leader's memory to the last export. The chain hash
     /// cannot do its work: it leaves a field out, and says nothing of the bytes once they have been run.
     pub fn encode(&self) -> Bytes {
-        let mut bytes = vec![FORMAT];
+        let mut bytes = Vec::with_capacity(ENCODING_BYTES_USUAL);
+        bytes.push(FORMAT);
         append(&mut bytes, self);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        bytes.into()
+        // The log keeps it for long, so it must have no spare room.
+        Bytes::copy_from_slice(&bytes)
     }
 
     /// Whether an encoded batch is still as it was encoded.

@@ -10,12 +10,14 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
 use crate::api::rules::{RECENT_BYTES_MAX, RECENT_ENTRY_BYTES};
 use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::collections::per_kernel::PerKernel;
 use crate::queue::message::Message;
 use crate::streams::parcel::{Frame, Parcel};
 use crate::{Fault, KernelId, Time};
@@ -65,27 +67,38 @@ struct Marks {
 }
 
 pub(crate) struct Recent {
-    /// By the peer's number and the way. Each has its own room, so that other traffic pushes out nothing of a peer that is down.
-    tails: Vec<[Tail; 2]>,
+    /// By the peer and the way. Each has its own room, so that other traffic pushes out nothing of a peer that is down.
+    tails: PerKernel<[Tail; 2]>,
     /// There are few enough to stay young until a checkpoint.
     parcels: Changes<(KernelId, Way, u64), Parcel>,
 }
 
+impl Tail {
+    fn new(key: (KernelId, Way), saved: Option<Marks>) -> Self {
+        let marks = Register::new(Section::RecentMarks, key, saved);
+        Self { parcels: VecDeque::new(), bytes: 0, marks }
+    }
+
+    fn of(tails: &mut PerKernel<[Self; 2]>, peer: KernelId, way: Way) -> &mut Self {
+        let both = || [Way::Out, Way::In].map(|way| Self::new((peer, way), None));
+        &mut tails.get_or_insert_with(peer, both)[way as usize]
+    }
+}
+
 impl Recent {
     pub fn restore(kernels: u32, saved: &mut Saved) -> Result<Self, Fault> {
-        let mut marks = saved.take::<(KernelId, Way), Marks>(Section::RecentMarks)?;
-        let mut tail = |key| Tail {
-            parcels: VecDeque::new(),
-            bytes: 0,
-            marks: Register::new(Section::RecentMarks, key, marks.remove(&key)),
+        let mut tails = PerKernel::new(kernels);
+        let check = |peer: KernelId| match peer.0 < kernels {
+            true => Ok(peer),
+            false => Err(Fault::Damaged("a recent parcel is of no kernel".into())),
         };
-        let both = |peer| [Way::Out, Way::In].map(|way| tail((KernelId(peer), way)));
-        let mut tails: Vec<_> = (0..kernels).map(both).collect();
+        for ((peer, way), marks) in saved.take::<(KernelId, Way), Marks>(Section::RecentMarks)? {
+            *Tail::of(&mut tails, check(peer)?, way) = Tail::new((peer, way), Some(marks));
+        }
         for ((peer, way, _), parcel) in
             saved.take::<(KernelId, Way, u64), Parcel>(Section::Recent)?
         {
-            let damaged = || Fault::Damaged("a recent parcel is of no kernel".into());
-            let tail = &mut tails.get_mut(peer.0 as usize).ok_or_else(damaged)?[way as usize];
+            let tail = Tail::of(&mut tails, check(peer)?, way);
             tail.bytes += weight(&parcel);
             tail.parcels.push_back(Tracked::saved(parcel));
         }
@@ -95,7 +108,7 @@ impl Recent {
     /// Keeps the next parcel of a stream, in place of the oldest. Those are spared if they are about to be searched.
     pub fn keep(&mut self, peer: KernelId, way: Way, parcel: Parcel, tells_of_loss: bool) {
         let room = if tells_of_loss { u64::MAX } else { self.room() };
-        let tail = &mut self.tails[peer.0 as usize][way as usize];
+        let tail = Tail::of(&mut self.tails, peer, way);
         tail.bytes += weight(&parcel);
         while let Some(oldest) = tail.parcels.pop_front_if(|_| tail.bytes > room) {
             (tail.bytes, tail.marks.forgotten) = (tail.bytes - weight(&oldest), oldest.last);
@@ -113,50 +126,56 @@ impl Recent {
         // That is no less than they weigh there, however they are wrapped. The other half of the room is for frames of other kinds.
         let bytes: u64 = frames.map(|frame| 2 * RECENT_ENTRY_BYTES + frame.len()).sum();
         let room = self.room() / 2;
-        let untold = &mut self.tails[peer.0 as usize][Way::Out as usize].marks.untold_bytes;
+        let untold = &mut Tail::of(&mut self.tails, peer, Way::Out).marks.untold_bytes;
         let is_due = *untold + bytes > room;
         *untold = if is_due { 0 } else { *untold + bytes };
         is_due
     }
 
     pub fn hear_progress(&mut self, peer: KernelId, progress: Progress) {
-        self.tails[peer.0 as usize][Way::In as usize].marks.progress = progress;
+        Tail::of(&mut self.tails, peer, Way::In).marks.progress = progress;
     }
 
     /// Notes that a peer's frames up to this number will never come.
     pub fn skip(&mut self, peer: KernelId, last: u64) {
-        self.tails[peer.0 as usize][Way::In as usize].marks.skipped = last;
+        Tail::of(&mut self.tails, peer, Way::In).marks.skipped = last;
     }
 
     pub fn last_forgotten(&self, peer: KernelId, way: Way) -> u64 {
-        self.tails[peer.0 as usize][way as usize].marks.forgotten
+        self.marks(peer, way).forgotten
     }
 
     pub fn last_skipped(&self, peer: KernelId) -> u64 {
-        self.tails[peer.0 as usize][Way::In as usize].marks.skipped
+        self.marks(peer, Way::In).skipped
     }
 
     /// How far a peer had come at most, when it sent the last frame that is forgotten.
     pub fn progress_of(&self, peer: KernelId) -> &Progress {
-        &self.tails[peer.0 as usize][Way::In as usize].marks.progress
+        &self.marks(peer, Way::In).progress
     }
 
     /// The number of a peer's last frame that is not here, and a time by which that had left.
     pub fn missing_from(&self, peer: KernelId) -> (u64, Time) {
-        let marks = &self.tails[peer.0 as usize][Way::In as usize].marks;
+        let marks = self.marks(peer, Way::In);
         match marks.skipped > marks.forgotten {
             true => (marks.skipped, Time(u64::MAX)),
             false => (marks.forgotten, marks.progress.time),
         }
     }
 
+    fn marks(&self, peer: KernelId, way: Way) -> &Marks {
+        static UNUSED: LazyLock<Marks> = LazyLock::new(Marks::default);
+        self.tails.get(peer).map_or(&UNUSED, |both| &both[way as usize].marks)
+    }
+
     fn room(&self) -> u64 {
-        RECENT_BYTES_MAX / (2 * self.tails.len() as u64)
+        RECENT_BYTES_MAX / (2 * self.tails.kernels() as u64)
     }
 
     /// The frames after the given number that are still kept, oldest first.
     pub fn frames(&self, peer: KernelId, way: Way, after: u64) -> Result<Vec<(u64, Frame)>, Fault> {
-        frames_after(self.tails[peer.0 as usize][way as usize].parcels.iter(), after)
+        let tail = self.tails.get(peer).map(|both| &both[way as usize]);
+        frames_after(tail.into_iter().flat_map(|tail| &tail.parcels), after)
     }
 
     /// Gives the messages with these numbers, but for those that an earlier loss has had listed.
@@ -167,7 +186,7 @@ impl Recent {
         numbers: Range<u64>,
     ) -> Result<Stretch, Fault> {
         let frames = self.frames(peer, way, numbers.start.saturating_sub(1))?;
-        let marks = &mut *self.tails[peer.0 as usize][way as usize].marks;
+        let marks = &mut *Tail::of(&mut self.tails, peer, way).marks;
         let is_new = |at| numbers.contains(at) && !marks.listed.iter().any(|it| it.contains(at));
         let frames = frames.iter().filter(|(number, _)| is_new(number));
         let messages = frames.filter_map(|(_, frame)| frame.message().cloned()).collect();
@@ -196,7 +215,7 @@ fn weight(parcel: &Parcel) -> u64 {
 
 impl Part for Recent {
     fn checkpoint(&mut self, delta: &mut Delta) {
-        for (peer, tails) in (0..).map(KernelId).zip(&mut self.tails) {
+        for (peer, tails) in self.tails.iter_mut() {
             for (way, tail) in [Way::Out, Way::In].into_iter().zip(tails) {
                 tail.marks.checkpoint(delta);
                 for parcel in tail.parcels.iter_mut().filter(|parcel| parcel.is_young()) {
@@ -210,14 +229,17 @@ impl Part for Recent {
     fn list(&self, listing: &mut Listing) {
         // `parcels` is the list of changes.
         let Self { tails, parcels: _ } = self;
-        for (peer, tails) in (0..).map(KernelId).zip(tails) {
+        for (peer, tails) in tails.iter() {
             for (way, tail) in [Way::Out, Way::In].into_iter().zip(tails) {
                 let Tail { parcels, bytes, marks } = tail;
                 marks.list(listing);
                 for parcel in parcels {
                     listing.push(Section::Recent, &(peer, way, parcel.last), &**parcel);
                 }
-                listing.unsaved("Tail::bytes", || (peer, way, bytes));
+                // A tail that was never used has no records, and must be like none.
+                if *bytes > 0 {
+                    listing.unsaved("Tail::bytes", || (peer, way, bytes));
+                }
             }
         }
     }

@@ -19,6 +19,7 @@ use crate::api::slots::Slots;
 use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::{encode, take};
+use crate::collections::per_kernel::PerKernel;
 use crate::collections::prefetch::prefetch;
 use crate::collections::stored::Stored;
 use crate::crank::lookahead::Needs;
@@ -60,8 +61,7 @@ struct Stream {
 pub(crate) struct Streams {
     id: KernelId,
     slots: Slots,
-    /// By the peer's number.
-    streams: Vec<Stream>,
+    streams: PerKernel<Stream>,
     /// A window bounds the parcels, so they can stay young until a checkpoint.
     parcels: Changes<(KernelId, u64), Parcel>,
     /// The peers to which the batch under way owes something, and the frames that it has numbered.
@@ -72,22 +72,26 @@ pub(crate) struct Streams {
     pub recent: Recent,
 }
 
+impl Stream {
+    fn new(peer: KernelId, saved: Option<Position>) -> Self {
+        let position = Register::new(Section::Streams, peer, saved);
+        Self { position, parcels: VecDeque::new(), owed: None }
+    }
+}
+
 impl Streams {
     pub fn restore(id: KernelId, slots: Slots, saved: &mut Saved) -> Result<Self, Fault> {
         let damaged = || Fault::Damaged("a stream leads to no kernel of this cluster".into());
-        let mut positions = saved.take::<KernelId, Position>(Section::Streams)?;
+        let positions = saved.take::<KernelId, Position>(Section::Streams)?;
         let unacknowledged = positions.values().map(|at| at.sent.saturating_sub(at.acked)).sum();
-        let stream = |peer| Stream {
-            position: Register::new(Section::Streams, peer, positions.remove(&peer)),
-            parcels: VecDeque::new(),
-            owed: None,
-        };
-        let mut streams: Vec<_> = (0..slots.kernels).map(KernelId).map(stream).collect();
-        if !positions.is_empty() {
-            return Err(damaged());
+        let mut streams = PerKernel::new(slots.kernels);
+        for (peer, position) in positions {
+            streams.is_kernel(peer).then_some(()).ok_or_else(damaged)?;
+            streams.get_or_insert_with(peer, || Stream::new(peer, Some(position)));
         }
         for ((peer, _), parcel) in saved.take::<(KernelId, u64), Parcel>(Section::Unacknowledged)? {
-            let stream = streams.get_mut(peer.0 as usize).ok_or_else(damaged)?;
+            streams.is_kernel(peer).then_some(()).ok_or_else(damaged)?;
+            let stream = streams.get_or_insert_with(peer, || Stream::new(peer, None));
             stream.parcels.push_back(Tracked::saved(parcel));
         }
         let (parcels, creditors, outgoing) =
@@ -98,16 +102,16 @@ impl Streams {
 
     /// Fetches the streams that these packets came on. A batch of many messages will send on most others.
     pub fn prefetch<'a>(&self, packets: impl Iterator<Item = &'a Packet>, messages: usize) {
-        if self.streams.len() <= 4 * messages {
-            return self.streams.iter().for_each(prefetch);
+        if self.streams.kernels() <= 4 * messages {
+            return self.streams.iter().for_each(|(_, stream)| prefetch(stream));
         }
-        packets.filter_map(|packet| self.streams.get(packet.from.0 as usize)).for_each(prefetch);
+        packets.filter_map(|packet| self.streams.get(packet.from)).for_each(prefetch);
     }
 
     /// Then the first few of the parcels that their acks will drop.
     pub fn prefetch_acknowledged<'a>(&self, packets: impl Iterator<Item = &'a Packet> + Clone) {
         let parcels = |packet: &Packet| {
-            let stream = self.streams.get(packet.from.0 as usize);
+            let stream = self.streams.get(packet.from);
             let acked = stream.map_or(0, |it| packet.ack.saturating_sub(it.position.acked).min(3));
             stream.into_iter().flat_map(|it| &it.parcels).take(acked as usize)
         };
@@ -124,7 +128,7 @@ impl Streams {
 
     /// Numbers a frame. It leaves at the end of the batch.
     pub fn send(&mut self, peer: KernelId, frame: Frame) {
-        let position = &mut self.streams[peer.0 as usize].position;
+        let position = &mut self.stream(peer).position;
         position.sent += 1;
         position.unacknowledged_bytes += frame.len();
         self.unacknowledged += 1;
@@ -139,11 +143,11 @@ impl Streams {
     /// kernel of this cluster could have written is ignored, as if it had been lost.
     pub fn receive(&mut self, packet: &Packet, needs: &mut Needs) -> Option<Frames> {
         let peer = packet.from;
-        let stream = self.streams.get(peer.0 as usize)?;
-        let Position { sent, received, .. } = *stream.position;
-        let addressed = packet.to == self.id && peer != self.id;
+        let Position { sent, received, .. } = self.position(peer);
+        let addressed = packet.to == self.id && peer != self.id && self.streams.is_kernel(peer);
         let last = packet.first.checked_add(packet.count.into())?.saturating_sub(1);
-        let has_left = sent - stream.owed.as_ref().map_or(0, |owed| owed.frames);
+        let owed = self.streams.get(peer).and_then(|stream| stream.owed.as_ref());
+        let has_left = sent - owed.map_or(0, |owed| owed.frames);
         if !addressed || packet.ack > has_left || (packet.first == 0 && packet.count > 0) {
             return None;
         }
@@ -153,7 +157,7 @@ impl Streams {
             let (count, letter_bytes) = (frames.len() as u32, frames.iter().map(Frame::len).sum());
             let parcel = Parcel { last, count, letter_bytes, frames: Stored::new(bytes) };
             self.recent.keep(peer, Way::In, parcel, frames.iter().any(Frame::is_loss));
-            self.streams[peer.0 as usize].position.received = last;
+            self.stream(peer).position.received = last;
         }
         self.acknowledge(peer, packet.ack);
         let owed = self.owed(peer);
@@ -164,7 +168,7 @@ impl Streams {
 
     /// The number of the last frame taken in from a peer, if there is such a kernel.
     pub fn received(&self, peer: KernelId) -> Option<u64> {
-        Some(self.streams.get(peer.0 as usize)?.position.received)
+        self.streams.is_kernel(peer).then(|| self.position(peer).received)
     }
 
     /// Has the batch end with a packet on every stream that was ever used, to say where it stands.
@@ -182,7 +186,7 @@ impl Streams {
         creditors.sort_unstable();
         let (mut frames, mut packets) = (&outgoing[..], Vec::with_capacity(creditors.len()));
         for peer in creditors {
-            let stream = &mut self.streams[peer.0 as usize];
+            let stream = self.stream(peer);
             let (owed, position) =
                 (stream.owed.take().expect("it is a creditor"), *stream.position);
             let gap = owed.heard_of > position.received;
@@ -195,7 +199,7 @@ impl Streams {
                 let next = position.sent + 1 - due.len() as u64;
                 let parcel = Parcel::wrap(next, &mut due, scratch)?;
                 packets.push(self.packet_of(peer, &[&parcel], scratch)?);
-                self.streams[peer.0 as usize].parcels.push_back(Tracked::young(parcel));
+                self.stream(peer).parcels.push_back(Tracked::young(parcel));
             }
             if gap {
                 packets[first].resend = true;
@@ -206,8 +210,8 @@ impl Streams {
 
     /// The unacknowledged frames after the given number, in as few packets as will hold them.
     pub fn pack(&self, peer: KernelId, after: u64) -> Result<Vec<Packet>, Fault> {
-        let parcels = self.streams.get(peer.0 as usize).into_iter().flat_map(|it| &it.parcels);
-        let mut parcels = parcels.map(|parcel| &**parcel).filter(|it| it.last > after).peekable();
+        let mut parcels =
+            self.parcels_to(peer).map(|parcel| &**parcel).filter(|it| it.last > after).peekable();
         let mut packets = Vec::new();
         while let Some(first) = parcels.next() {
             let (mut load, mut bytes) = (vec![first], first.frames.len());
@@ -222,12 +226,12 @@ impl Streams {
     }
 
     pub fn positions(&self) -> Vec<StreamPosition> {
-        let positions = (0..self.slots.kernels).map(|peer| self.position_with(KernelId(peer)));
+        let positions = self.streams.iter().map(|(peer, _)| self.position_with(peer));
         positions.filter(|position| position.sent > 0 || position.received > 0).collect()
     }
 
     pub fn position_with(&self, peer: KernelId) -> StreamPosition {
-        let Position { sent, acked, received, .. } = *self.position(peer);
+        let Position { sent, acked, received, .. } = self.position(peer);
         StreamPosition { peer, sent, acked, received }
     }
 
@@ -240,12 +244,21 @@ impl Streams {
         position.sent - position.acked
     }
 
-    fn position(&self, peer: KernelId) -> &Position {
-        &self.streams[peer.0 as usize].position
+    fn position(&self, peer: KernelId) -> Position {
+        self.streams.get(peer).map(|stream| *stream.position).unwrap_or_default()
+    }
+
+    fn parcels_to(&self, peer: KernelId) -> impl Iterator<Item = &Tracked<Parcel>> {
+        self.streams.get(peer).into_iter().flat_map(|stream| &stream.parcels)
+    }
+
+    fn stream(&mut self, peer: KernelId) -> &mut Stream {
+        self.streams.get_or_insert_with(peer, || Stream::new(peer, None))
     }
 
     fn owed(&mut self, peer: KernelId) -> &mut Owed {
-        self.streams[peer.0 as usize].owed.get_or_insert_with(|| {
+        let stream = self.streams.get_or_insert_with(peer, || Stream::new(peer, None));
+        stream.owed.get_or_insert_with(|| {
             self.creditors.reserve(if self.creditors.is_empty() { 64 } else { 1 });
             self.creditors.push(peer);
             Owed::default()
@@ -253,7 +266,8 @@ impl Streams {
     }
 
     fn acknowledge(&mut self, peer: KernelId, ack: u64) {
-        let Stream { position, parcels, .. } = &mut self.streams[peer.0 as usize];
+        let Stream { position, parcels, .. } =
+            self.streams.get_or_insert_with(peer, || Stream::new(peer, None));
         if ack <= position.acked {
             return;
         }
@@ -316,7 +330,7 @@ impl Streams {
             Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
             Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) | Frame::Jam(..) => return true,
             Frame::Ping => return true,
-            Frame::Taken(progress) => return progress.taken.len() == self.streams.len(),
+            Frame::Taken(progress) => return progress.taken.len() == self.streams.kernels(),
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
@@ -342,7 +356,7 @@ impl Streams {
 
 impl Part for Streams {
     fn checkpoint(&mut self, delta: &mut Delta) {
-        for (peer, stream) in (0..).map(KernelId).zip(&mut self.streams) {
+        for (peer, stream) in self.streams.iter_mut() {
             stream.position.checkpoint(delta);
             for parcel in stream.parcels.iter_mut().rev().take_while(|parcel| parcel.is_young()) {
                 self.parcels.adopt((peer, parcel.last), parcel);
@@ -365,12 +379,15 @@ impl Part for Streams {
             recent,
         } = self;
         recent.list(listing);
-        for (peer, Stream { position, parcels, owed }) in (0..).map(KernelId).zip(streams) {
+        for (peer, Stream { position, parcels, owed }) in streams.iter() {
             position.list(listing);
             for parcel in parcels {
                 listing.push(Section::Unacknowledged, &(peer, parcel.last), &**parcel);
             }
-            listing.unsaved("Stream::owed", || (peer, owed.is_some()));
+            // A stream that was never used has no records, and must be like none.
+            if owed.is_some() {
+                listing.unsaved("Stream::owed", || peer);
+            }
         }
         listing.unsaved("Streams::outgoing", || (creditors, outgoing));
         listing.unsaved("Streams::unacknowledged", || unacknowledged);

@@ -15,7 +15,7 @@ impl Streams {
     /// The messages to a peer after the given number that are still at hand, acknowledged or not.
     pub fn sent_to(&self, peer: KernelId, after: u64) -> Result<Vec<Message>, Fault> {
         let mut frames = self.recent.frames(peer, Way::Out, after)?;
-        frames.extend(frames_after(self.streams[peer.0 as usize].parcels.iter(), after)?);
+        frames.extend(frames_after(self.parcels_to(peer), after)?);
         let mut messages = Vec::from_iter(frames.iter().filter_map(|it| it.1.message().cloned()));
         messages.extend(self.outgoing.iter().filter_map(|outgoing| match outgoing {
             (to, Frame::Message(message)) if *to == peer => Some(message.clone()),
@@ -33,8 +33,8 @@ impl Streams {
         theirs: Tally,
         evidence: &mut Evidence,
     ) -> Result<(Gap, Loss, Vec<Message>), Fault> {
-        let Position { sent, acked, received, .. } = *self.position(peer);
-        let mut ours = frames_after(self.streams[peer.0 as usize].parcels.iter(), acked)?;
+        let Position { sent, acked, received, .. } = self.position(peer);
+        let mut ours = frames_after(self.parcels_to(peer), acked)?;
         ours.retain(|(number, _)| *number <= theirs.received);
         let checksums = &theirs.testimony.checksums;
         let (kept, displaced) = ours.split_at(agreed(&ours, checksums));
@@ -60,7 +60,7 @@ impl Streams {
             // These never left. Should the peer lose batches later, they must not be listed again, as if it had had them.
             self.recent.list_once(peer, Way::Out, fork..theirs.received.min(sent) + 1)?;
         }
-        let position = &mut self.streams[peer.0 as usize].position;
+        let position = &mut self.stream(peer).position;
         (position.sent, position.acked) = (sent.max(theirs.received), acked.max(theirs.received));
         position.received += lost;
         let in_doubt = theirs.sent.saturating_sub(position.received);
@@ -90,7 +90,9 @@ impl Streams {
         let due = by_peer.filter(|all| self.recent.must_tell(all[0].0, all.iter().map(|it| &it.1)));
         for peer in Vec::from_iter(due.map(|all| all[0].0)) {
             let place = self.outgoing.partition_point(|(to, _)| *to < peer);
-            let taken = self.streams.iter().map(|it| it.position.received).collect();
+            let taken = (0..self.slots.kernels)
+                .map(|from| self.position(KernelId(from)).received)
+                .collect();
             self.send(peer, Frame::Taken(Box::new(Progress { time, taken })));
             self.outgoing[place..].rotate_right(1);
         }
