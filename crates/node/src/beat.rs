@@ -81,6 +81,10 @@ impl Beat {
         if now == self.last { Ok(()) } else { Err(self.next) }
     }
 
+    pub fn period(&self) -> Duration {
+        self.period
+    }
+
     /// The next beat, unless an input that came now would wait for none.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         Some(self.next).filter(|&next| next > now)

@@ -189,7 +189,7 @@ pub(crate) struct Verdict {
     pub checkpoint: Option<Checkpoint>,
     /// A majority's history holds every batch up to here that is not lost, and the leader a checkpoint no older.
     pub archived: BatchIndex,
-    /// The group's time, if the leader knows it.
+    /// With a roll call: the group's time, if the leader knows it.
     pub time: Option<Time>,
     /// Why the leader can take no operation, if it cannot.
     pub blocked: Option<Obstacle>,

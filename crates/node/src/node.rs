@@ -177,6 +177,11 @@ impl Node {
         self.cx.beat.deadline(self.cx.now.steady).is_some()
     }
 
+    /// For how long its driver should let events gather after a poll. That is nothing unless it is busy.
+    pub fn pause(&self) -> Duration {
+        self.cx.beat.period()
+    }
+
     /// How each replica here is doing. One that its group has dismissed is no longer here.
     pub fn status(&self) -> Vec<ReplicaStatus> {
         let status = |replica: &Replica| {
@@ -335,7 +340,13 @@ impl Node {
             Body::Forward(forward) => {
                 self.cx.routes.note_way_back((from, forward.slip.shard), kernel, back);
                 if let Some(forward) = self.door.combine(&mut self.cx, (from, kernel), forward) {
-                    self.with(kernel, |replica, cx| replica.take_forward(cx, from, forward))
+                    let only_queues = matches!(
+                        *forward.operation,
+                        Operation::Call(..) | Operation::Read(_, Freshness::Linearizable)
+                    );
+                    self.with_input(kernel, only_queues, |replica, cx| {
+                        replica.take_forward(cx, from, forward)
+                    })
                 }
             }
             Body::Inquiry { slip, term } => {
@@ -388,7 +399,7 @@ impl Node {
                     return;
                 }
                 self.cx.routes.heard(packet.from, Leader { node: from, term }, back, now);
-                self.with(kernel, |replica, cx| match replica.leading() {
+                self.with_input(kernel, !packet.resend, |replica, cx| match replica.leading() {
                     Some(_) => replica.take_packet(cx, packet),
                     None => {
                         cx.send_by(back, from, kernel, Body::NotLeading { term: receiver_term })
@@ -403,6 +414,21 @@ impl Node {
         if let Some(replica) = self.replicas.get_mut(&kernel) {
             act(replica, &mut self.cx);
             self.stirred.insert(kernel);
+        }
+    }
+
+    /// The same for what may only have to wait for the next batch.
+    fn with_input(
+        &mut self,
+        kernel: KernelId,
+        only_queues: bool,
+        act: impl FnOnce(&mut Replica, &mut Context),
+    ) {
+        if let Some(replica) = self.replicas.get_mut(&kernel) {
+            if !(only_queues && replica.has_inputs_waiting()) {
+                self.stirred.insert(kernel);
+            }
+            act(replica, &mut self.cx);
         }
     }
 

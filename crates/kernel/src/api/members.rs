@@ -26,6 +26,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{BatchIndex, NodeId};
 
@@ -64,7 +65,8 @@ impl Members {
 
     /// Whether the wanted have the seats, and no change is under way.
     pub fn is_settled(&self) -> bool {
-        !self.is_joint() && self.seats().len() == self.wanted.len() && self.learners().count() == 0
+        let seats = self.voters.len() + self.seated_without_vote().as_slice().len();
+        !self.is_joint() && seats == self.wanted.len() && self.learners().count() == 0
     }
 
     /// Whether there are two sets of voters.
@@ -130,7 +132,7 @@ impl Members {
     /// The furthest point that a majority of each set of voters has reached.
     pub fn reached<T: Ord>(&self, progress: impl Fn(NodeId) -> T) -> Option<T> {
         let by_half = self.halves().map(|half| {
-            let mut points: Vec<T> = half.iter().map(|&node| progress(node)).collect();
+            let mut points: SmallVec<[T; 5]> = half.iter().map(|&node| progress(node)).collect();
             points.sort_unstable();
             points.into_iter().nth(half.len().saturating_sub(1) / 2)
         });

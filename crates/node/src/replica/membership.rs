@@ -107,9 +107,13 @@ impl Replica {
     }
 
     /// Takes the next step towards the wanted members, if there is one and it is safe.
-    pub(super) fn change_members(&mut self, cx: &mut Context) {
+    pub(super) fn change_members(&mut self, cx: &mut Context, is_tick: bool) {
         let (Some(lead), members) = (&self.lead, &self.members) else { return };
         let wanted = cx.config.placement.wanted(self.id).filter(|it| it.epoch > members.epoch);
+        // A voter is missed only after many heartbeats, so there is no need to look in between.
+        if !is_tick && wanted.is_none() && members.demoted.is_none() && members.is_settled() {
+            return;
+        }
         // Until then an earlier leader's change, which this one has never seen, could yet be committed.
         let is_free = self.consensus.committed() >= lead.first.max(members.since);
         // A kernel that is reopened must log that before any checkpoint.

@@ -245,10 +245,11 @@ impl Replica {
         }
 
         self.campaign_if_due(cx);
-        let roll_call = self.heartbeat(cx);
-        self.arrange_transfer(cx);
+        let is_tick = self.lead.as_ref().is_some_and(|lead| lead.next_heartbeat <= cx.now.steady);
+        let roll_call = is_tick && self.heartbeat(cx);
+        self.arrange_transfer(cx, is_tick);
         self.cut_batches(cx);
-        self.change_members(cx);
+        self.change_members(cx, is_tick);
         self.confirm_reads(cx);
         self.check_descent(cx);
         self.cut_log(cx);
@@ -261,6 +262,11 @@ impl Replica {
         if let Some(lead) = &mut self.lead {
             lead.streams.poll(cx);
         }
+    }
+
+    /// Whether inputs wait for its next batch. Further ones then need no poll, since that batch is already arranged.
+    pub fn has_inputs_waiting(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| !lead.intake.is_empty())
     }
 
     /// When to poll if nothing happens before, ticks aside.

@@ -103,7 +103,7 @@ impl Driver {
     fn run(mut self, mail: &Mailbox<Mail>) {
         let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
         let mut meter = UsageMeter::new();
-        let gap = Duration::from_micros(std::env::var("GAP").map_or(0, |it| it.parse().unwrap()));
+        let gap: u32 = std::env::var("GAP").map_or(0, |it| it.parse().unwrap());
         loop {
             let sleep = self.node.deadline() - Instant(STARTED.elapsed());
             let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
@@ -119,8 +119,8 @@ impl Driver {
             self.carry_out(&mut effects);
             self.metrics.rounds.add(1);
             if self.node.awaits_beat() && self.errands.is_empty() {
-                let rest =
-                    (now.steady + gap).min(self.node.deadline()) - Instant(STARTED.elapsed());
+                let rest = (now.steady + self.node.pause() * gap / 16).min(self.node.deadline())
+                    - Instant(STARTED.elapsed());
                 if !rest.is_zero() {
                     std::thread::sleep(rest);
                 }

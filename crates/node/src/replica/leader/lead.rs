@@ -268,11 +268,15 @@ impl Replica {
 
     /// Cuts a batch on the node's [beat](crate::beat), if there is something to do and room in the pipeline.
     pub(in crate::replica) fn cut_batches(&mut self, cx: &mut Context) {
-        let time = self.group_time(cx);
-        let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
-        let is_owed = self.owes_checkpoint(cx);
         let Some(lead) = &mut self.lead else { return };
         lead.wake = None;
+        if lead.has_cut && !self.may_cut(cx) {
+            return;
+        }
+        let time = self.group_time(cx);
+        let blocked = self.obstacle(cx, true).is_some();
+        let is_owed = self.owes_checkpoint(cx);
+        let lead = self.lead.as_mut().expect("it leads");
         let Some(time) = time.filter(|_| !blocked && !lead.transfer.is_under_way()) else {
             return;
         };
@@ -345,8 +349,21 @@ impl Replica {
         }
     }
 
+    /// Whether there is room for a batch, and anything that could call for one. Most polls end at this quick look.
+    fn may_cut(&self, cx: &Context) -> bool {
+        let (last, pressure) = (self.consensus.last().index.0, self.executor.pressure());
+        let has_work =
+            self.has_inputs_waiting() || pressure.runnable || pressure.next_due.is_some();
+        last.saturating_sub(self.gate.ran().0) < BATCHES_AHEAD
+            && (has_work || self.owes_checkpoint(cx))
+            || self.clock.kept(cx.now).is_none()
+    }
+
     /// Starts a round of heartbeats for the reads that no batch is coming to confirm.
     pub(in crate::replica) fn confirm_reads(&mut self, cx: &mut Context) {
+        if !self.lead.as_ref().is_some_and(|lead| lead.reads.wants_round()) {
+            return;
+        }
         let has_input = |lead: &Lead| !lead.intake.is_empty() && !lead.transfer.is_under_way();
         let batch_is_coming =
             self.lead.as_ref().is_some_and(has_input) && self.obstacle(cx, true).is_none();
@@ -354,7 +371,6 @@ impl Replica {
             && !batch_is_coming
             && self.consensus.committed() >= lead.first
             && self.consensus.can_confirm_leadership()
-            && lead.reads.wants_round()
         {
             match cx.beat.take(&cx.config.limits, cx.now.steady) {
                 Ok(()) => {
@@ -366,12 +382,9 @@ impl Replica {
         }
     }
 
-    /// Does what is periodic, if it is time. Returns whether to call the roll.
+    /// Does what is periodic. Returns whether to call the roll.
     pub(in crate::replica) fn heartbeat(&mut self, cx: &mut Context) -> bool {
         let (now, timing) = (cx.now.steady, cx.config.timing);
-        if self.lead.as_ref().is_none_or(|lead| now < lead.next_heartbeat) {
-            return false;
-        }
         let is_resting = self.is_resting(cx);
         let lead = self.lead.as_mut().expect("it leads");
         if !self.members.is_quorum(|node| lead.has(cx, node, |_| true)) {
@@ -465,7 +478,7 @@ impl Replica {
                 released: self.gate.released(),
                 committed: self.consensus.last_committed(),
                 archived: self.archived,
-                time: self.group_time(cx),
+                time: if roll_call { self.group_time(cx) } else { None },
                 blocked: self.blocked,
                 revocation: cx.revocations.demanded(cx.now.steady),
                 roll_call,

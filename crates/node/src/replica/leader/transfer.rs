@@ -95,10 +95,12 @@ impl Replica {
         cx.is_fit() && (!is_behind || cx.speed().is_some_and(Speed::is_short_of_cpu))
     }
 
-    pub(in crate::replica) fn arrange_transfer(&mut self, cx: &mut Context) {
+    /// Reasons that can wait are looked for only at a heartbeat.
+    pub(in crate::replica) fn arrange_transfer(&mut self, cx: &mut Context, is_tick: bool) {
         let (now, timing) = (cx.now.steady, cx.config.timing);
         let Some(mut stage) = self.lead.as_ref().map(|lead| lead.transfer.stage) else { return };
         if matches!(stage, Stage::Idle(not_before) if now >= not_before)
+            && (is_tick || !self.may_stay(cx))
             && let Some(successor) = self.choose_successor(cx)
         {
             stage = Stage::Draining { successor, began: now };
@@ -123,6 +125,10 @@ impl Replica {
             cx.remark(self.id, Remark::HandingOver(successor));
         }
         lead.transfer.stage = stage;
+    }
+
+    fn may_stay(&self, cx: &Context) -> bool {
+        self.executor.has_kernel() && cx.is_fit() && self.members.voters.contains(&cx.config.me)
     }
 
     fn choose_successor(&mut self, cx: &mut Context) -> Option<NodeId> {
