@@ -7,6 +7,7 @@
 pub mod archive;
 mod beat;
 mod build_id;
+mod by_node;
 mod client;
 mod combined;
 mod config;
@@ -25,6 +26,7 @@ mod placement;
 pub mod rejoin;
 mod remark;
 mod replica;
+mod replicas;
 mod revocations;
 mod routes;
 mod run;

@@ -12,6 +12,7 @@ use crate::date::Arrival;
 use crate::door::Door;
 use crate::message::Body;
 use crate::replica::Replica;
+use crate::replicas::Replicas;
 use crate::routes::{Ask, Leader};
 use crate::sizes::BATCH_BYTES_MAX;
 use crate::way::{Detour, Way};
@@ -28,11 +29,7 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Node {
     cx: Context,
     door: Door,
-    /// None is ever removed: one that has left its group stays, empty, to say so.
-    replicas: BTreeMap<KernelId, Replica>,
-    /// The replicas that something has happened to. A poll visits only these, so that its cost does not
-    /// grow with the number of idle ones.
-    stirred: BTreeSet<KernelId>,
+    replicas: Replicas,
     /// No replica's deadline is earlier.
     next_wake: Instant,
     next_tick: Instant,
@@ -49,15 +46,14 @@ impl Node {
         };
         let hosted: Vec<_> = config.placement.kernels().filter(hosts).collect();
         let mut cx = Context::new(config, now);
-        let replicas = hosted
-            .into_iter()
-            .map(|id| (id, Replica::new(&mut cx, id, logs.remove(&id).unwrap_or_default())))
-            .collect();
+        let mut replicas = Replicas::default();
+        for id in hosted {
+            replicas.host(id, || Replica::new(&mut cx, id, logs.remove(&id).unwrap_or_default()));
+        }
         Self {
             cx,
             door: Door::default(),
             replicas,
-            stirred: BTreeSet::new(),
             next_wake: now.steady,
             next_tick: now.steady,
             next_tidy: now.steady + TIDY_INTERVAL,
@@ -74,12 +70,12 @@ impl Node {
         self.cx.set_time(now);
         match event {
             Event::Client { ticket, kernel, operation, age, patience } => {
-                if let Some(replica) = self.replicas.get_mut(&kernel)
+                if let Some(replica) = self.replicas.get_mut(kernel)
                     && let Some(problem) = replica.refuse_early(&mut self.cx, &operation, patience)
                 {
                     return self.cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));
                 }
-                let here = match (&operation, self.replicas.get(&kernel)) {
+                let here = match (&operation, self.replicas.get(kernel)) {
                     // An event can tell of a change, so it must heed the leader's fences.
                     (Operation::Read(Query::Events(_), _), _) => false,
                     (Operation::Read(_, Freshness::AtLeast(batch)), Some(replica)) => {
@@ -150,14 +146,15 @@ impl Node {
                 self.receive(self.cx.config.me, message);
             }
             self.door.poll(&mut self.cx);
-            while let Some(kernel) = self.stirred.pop_first() {
-                let replica = self.replicas.get_mut(&kernel).expect("only replicas are stirred");
+            self.replicas.poll_stirred(|replica| {
                 replica.poll(&mut self.cx);
-                self.next_wake = self.next_wake.min(replica.deadline());
-            }
+                let deadline = replica.deadline();
+                self.next_wake = self.next_wake.min(deadline);
+                deadline
+            });
             self.follow_routes();
             let is_done = self.cx.loopback.is_empty() && self.cx.step_replies.is_empty();
-            if is_done && self.stirred.is_empty() {
+            if is_done && !self.replicas.any_is_stirred() {
                 break;
             }
         }
@@ -206,7 +203,7 @@ impl Node {
 
     /// The leader of a kernel, as last heard.
     pub fn leader(&self, kernel: KernelId) -> Option<NodeId> {
-        match self.replicas.get(&kernel).filter(|it| !it.is_retired()) {
+        match self.replicas.get(kernel).filter(|it| !it.is_retired()) {
             Some(replica) => replica.leader().map(|(node, _)| node),
             None => self.cx.routes.leader(kernel).map(|leader| leader.node),
         }
@@ -215,18 +212,18 @@ impl Node {
     /// This node's own chain hash for a batch that has passed its gate, if it still has that in
     /// memory. It does for every batch since the checkpoint that it loaded, up to the last 10,000.
     pub fn hash(&self, kernel: KernelId, batch: BatchIndex) -> Option<Hash> {
-        self.replicas.get(&kernel)?.hash(batch)
+        self.replicas.get(kernel)?.hash(batch)
     }
 
     /// The batches that have passed the gate here since the newest kept checkpoint. With the history
     /// that the archive holds by then, they make up all there is so far. Nothing, if some are damaged in memory.
     pub fn tail(&self, kernel: KernelId) -> Option<Vec<Recorded>> {
-        self.replicas.get(&kernel).map_or(Some(Vec::new()), Replica::tail)
+        self.replicas.get(kernel).map_or(Some(Vec::new()), Replica::tail)
     }
 
     /// A replica's log as it is in memory, for mending the copy on the disk.
     pub fn entries(&self, kernel: KernelId) -> Vec<crate::Entry> {
-        self.replicas.get(&kernel).map(Replica::entries).unwrap_or_default()
+        self.replicas.get(kernel).map(Replica::entries).unwrap_or_default()
     }
 
     fn keep_time(&mut self) {
@@ -241,14 +238,7 @@ impl Node {
             self.with_each(Replica::tidy);
         }
         if now >= self.next_wake {
-            self.next_wake = self.next_tick;
-            for (&kernel, replica) in &self.replicas {
-                if replica.deadline() <= now {
-                    self.stirred.insert(kernel);
-                } else {
-                    self.next_wake = self.next_wake.min(replica.deadline());
-                }
-            }
+            self.next_wake = self.replicas.stir_due(now).min(self.next_tick);
         }
     }
 
@@ -292,7 +282,7 @@ impl Node {
     fn host(&mut self, kernel: KernelId) {
         if self.cx.config.shard.has(kernel) {
             let blank = || Replica::new(&mut self.cx, kernel, SavedLog::default());
-            self.replicas.entry(kernel).or_insert_with(blank);
+            self.replicas.host(kernel, blank);
         }
     }
 
@@ -314,10 +304,9 @@ impl Node {
     fn hear(&mut self, from: NodeId, way: Way, Message { kernel, body, .. }: Message) {
         let (me, back, now) = (self.cx.config.me, way.reversed(), self.cx.now.steady);
         match body {
-            Body::Group { stamp, reading, speech } => match self.replicas.get_mut(&kernel) {
+            Body::Group { stamp, reading, speech } => match self.replicas.stir(kernel) {
                 Some(replica) if !replica.is_retired() => {
                     replica.hear_peer(&mut self.cx, from, (stamp, reading), speech);
-                    self.stirred.insert(kernel);
                 }
                 _ => self.cx.send(from, kernel, Body::Absent),
             },
@@ -363,7 +352,7 @@ impl Node {
                 self.door.returned(&mut self.cx, kernel, slip, response);
             }
             Body::WhoLeads { since, pass_on, asked_ms } => {
-                let Some(replica) = self.replicas.get(&kernel) else { return };
+                let Some(replica) = self.replicas.get(kernel) else { return };
                 replica.refer(&mut self.cx, (from, back), since);
                 if let Some(span) = replica.leaderless_for(&self.cx) {
                     let for_ms = span.as_millis() as u64;
@@ -411,9 +400,8 @@ impl Node {
 
     /// Does something to the replica of a kernel, if there is one here.
     fn with(&mut self, kernel: KernelId, act: impl FnOnce(&mut Replica, &mut Context)) {
-        if let Some(replica) = self.replicas.get_mut(&kernel) {
+        if let Some(replica) = self.replicas.stir(kernel) {
             act(replica, &mut self.cx);
-            self.stirred.insert(kernel);
         }
     }
 
@@ -424,18 +412,15 @@ impl Node {
         only_queues: bool,
         act: impl FnOnce(&mut Replica, &mut Context),
     ) {
-        if let Some(replica) = self.replicas.get_mut(&kernel) {
-            if !(only_queues && replica.has_inputs_waiting()) {
-                self.stirred.insert(kernel);
+        match self.replicas.get_mut(kernel) {
+            Some(replica) if only_queues && replica.has_inputs_waiting() => {
+                act(replica, &mut self.cx)
             }
-            act(replica, &mut self.cx);
+            _ => self.with(kernel, act),
         }
     }
 
     fn with_each(&mut self, act: impl Fn(&mut Replica, &mut Context)) {
-        for (&kernel, replica) in &mut self.replicas {
-            act(replica, &mut self.cx);
-            self.stirred.insert(kernel);
-        }
+        self.replicas.stir_all(|replica| act(replica, &mut self.cx));
     }
 }

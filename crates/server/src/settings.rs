@@ -132,7 +132,7 @@ impl Threads {
     pub fn for_cores(cores: usize) -> Self {
         // Even one core gets two threads for kernels and for archives, so that a slow one stops no other.
         Self {
-            shards: (cores / 6).clamp(1, 8),
+            shards: (cores / 3).clamp(1, 8),
             io: (cores / 4).clamp(1, 4),
             runs: cores.max(2),
             archives: (cores / 4).clamp(2, 8),

@@ -16,6 +16,9 @@ pub struct Store {
     /// The last entry that was cut. It and all before it are committed, and in a majority's history.
     base: Position,
     entries: VecDeque<Entry>,
+    /// The last of them, or `base`, and an index from which all have its term. Raft asks for these at every step.
+    last: Position,
+    last_term_since: BatchIndex,
     /// Their total size.
     bytes: u64,
     /// What raft-rs starts from. It is not kept up to date.
@@ -32,8 +35,10 @@ impl Store {
             .map_while(|(entry, index)| (entry.position.index.0 == index).then_some(entry))
             .collect();
         let bytes = entries.iter().map(size).sum();
+        let initial = RaftState::new(hard, wire::alone(me));
         let mut store =
-            Self { base, entries, bytes, initial: RaftState::new(hard, wire::alone(me)) };
+            Self { base, entries, last: base, last_term_since: base.index, bytes, initial };
+        store.note_last(false);
         let (base, last) = (base.index.0, store.last().index.0);
         store.initial.hard_state.commit = store.initial.hard_state.commit.clamp(base, last);
         store
@@ -48,7 +53,14 @@ impl Store {
     }
 
     pub fn last(&self) -> Position {
-        self.entries.back().map_or(self.base, |entry| entry.position)
+        self.last
+    }
+
+    fn note_last(&mut self, has_only_grown: bool) {
+        let last = self.entries.back().map_or(self.base, |entry| entry.position);
+        if last.term != std::mem::replace(&mut self.last, last).term || !has_only_grown {
+            self.last_term_since = last.index;
+        }
     }
 
     /// The entries after the given one, which must not have been cut past.
@@ -65,6 +77,7 @@ impl Store {
         self.bytes -= self.entries.drain(kept..).map(|entry| size(&entry)).sum::<u64>();
         self.bytes += entries.iter().map(size).sum::<u64>();
         self.entries.extend(entries.iter().cloned());
+        self.note_last(first.position.index > self.last.index);
     }
 
     /// Puts an entry in the place of the one with its position, and says whether there is one.
@@ -90,6 +103,7 @@ impl Store {
     pub fn skip_to(&mut self, base: Position) {
         self.entries.clear();
         (self.base, self.bytes) = (base, 0);
+        self.note_last(false);
     }
 }
 
@@ -125,6 +139,9 @@ impl raft::Storage for Store {
     fn term(&self, index: u64) -> raft::Result<u64> {
         match index.checked_sub(self.base.index.0) {
             None => Err(StorageError::Compacted.into()),
+            Some(_) if (self.last_term_since.0..=self.last.index.0).contains(&index) => {
+                Ok(self.last.term)
+            }
             Some(0) => Ok(self.base.term),
             Some(offset) => match self.entries.get(offset as usize - 1) {
                 Some(entry) => Ok(entry.position.term),

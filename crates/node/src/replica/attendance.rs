@@ -3,8 +3,7 @@
 //! A member that any other can hear is not away, for the group may yet need its vote. So followers tell
 //! their leader whom they hear.
 
-use std::collections::BTreeMap;
-
+use crate::by_node::ByNode;
 use crate::context::Context;
 use crate::{Instant, NodeId};
 
@@ -17,8 +16,8 @@ const PRESENT_FOR: u32 = 2;
 /// When each peer last spoke, and for a leader, when a follower last said that it was present.
 #[derive(Default)]
 pub struct Attendance {
-    heard: BTreeMap<NodeId, Instant>,
-    reported: BTreeMap<NodeId, Instant>,
+    heard: ByNode<Instant>,
+    reported: ByNode<Instant>,
     /// The last reading of our steady clock that a leader or a follower has had, when it said how things stand.
     echo_ms: u64,
 }
@@ -29,7 +28,9 @@ impl Attendance {
     }
 
     pub fn hear_of(&mut self, cx: &Context, peers: &[NodeId]) {
-        self.reported.extend(peers.iter().map(|&peer| (peer, cx.now.steady)));
+        for &peer in peers {
+            self.reported.insert(peer, cx.now.steady);
+        }
     }
 
     pub fn hear_echo(&mut self, echo_ms: Option<u64>) {
@@ -43,7 +44,7 @@ impl Attendance {
 
     /// Whether this replica has itself heard a peer lately.
     pub fn hears(&self, cx: &Context, peer: NodeId) -> bool {
-        self.heard.get(&peer).is_some_and(|&at| is_recent(cx, at))
+        self.heard.get(peer).is_some_and(|&at| is_recent(cx, at))
     }
 
     /// Whether anyone has.
@@ -59,7 +60,7 @@ impl Attendance {
 
     fn last_seen(&self, cx: &Context, node: NodeId) -> Option<Instant> {
         let own = (node == cx.config.me).then_some(cx.now.steady);
-        own.or(self.heard.get(&node).max(self.reported.get(&node)).copied())
+        own.or(self.heard.get(node).max(self.reported.get(node)).copied())
     }
 }
 

@@ -10,11 +10,11 @@
 //! is far behind until that one has heard of it. A slow link looks the same: see [`super::latecomers`].
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::Time;
 
+use crate::by_node::ByNode;
 use crate::message::Reading;
 use crate::{Instant, Members, NodeId, Now};
 
@@ -30,13 +30,13 @@ const LATE_MS_MAX: u64 = 2_000;
 #[derive(Default)]
 pub struct Clock {
     /// What each peer's clock last said, and when.
-    readings: BTreeMap<NodeId, (Reading, Instant)>,
+    readings: ByNode<(Reading, Instant)>,
     /// The group's time when it was last known.
     known: Option<(Time, Instant)>,
     /// Each peer's steady clock in its last message, late or not.
-    echoes_ms: BTreeMap<NodeId, u64>,
+    echoes_ms: ByNode<u64>,
     /// When a peer's present run of late messages began, and when its last came.
-    doubts: BTreeMap<NodeId, (Instant, Instant)>,
+    doubts: ByNode<(Instant, Instant)>,
 }
 
 /// How a peer's time stands to ours.
@@ -83,7 +83,7 @@ impl Clock {
 
     /// What to tell a peer.
     pub fn reading_for(&self, peer: NodeId, now: Now) -> Reading {
-        Reading { echo_ms: self.echoes_ms.get(&peer).copied(), ..self.reading(now) }
+        Reading { echo_ms: self.echoes_ms.get(peer).copied(), ..self.reading(now) }
     }
 
     fn reading(&self, now: Now) -> Reading {
@@ -110,7 +110,7 @@ impl Clock {
         self.echoes_ms.insert(peer, theirs.steady_ms);
         let ours = self.reading(now);
         if ours.accuses(theirs) {
-            let run = self.doubts.get(&peer).filter(|(_, last)| now.steady - *last <= election * 2);
+            let run = self.doubts.get(peer).filter(|(_, last)| now.steady - *last <= election * 2);
             let since = run.map_or(now.steady, |&(since, _)| since);
             self.doubts.insert(peer, (since, now.steady));
             // A sleeper that had heard from us since then would have put its time right.
@@ -122,7 +122,7 @@ impl Clock {
             // It stands by its time. If the round trip does not explain that, both of our clocks ran fast.
             if ours.lead_ms(theirs.after(ours.steady_ms - echo_ms)) > TRAIL_MS_MAX {
                 self.known = None;
-                self.doubts.clear();
+                self.doubts = ByNode::default();
             }
         }
         let earlier = self.readings.insert(peer, (theirs, now.steady));
@@ -132,7 +132,7 @@ impl Clock {
         if was_ahead || !theirs.accuses(ours) {
             return Comparison::Agrees;
         }
-        self.readings.retain(|&other, _| other == peer);
+        self.readings.retain(|other| other == peer);
         self.known = theirs.proven().map(|time| (time, now.steady));
         Comparison::WeWereLate
     }
@@ -150,7 +150,7 @@ impl Clock {
     /// The group's time, if a majority of the voters' clocks were read within `fresh`. Ours always was.
     pub fn read(&mut self, now: Now, group: (NodeId, &Members), fresh: Duration) -> Option<Time> {
         let ((me, members), advanced) = (group, |reading| advance(reading, now.steady));
-        let recent = |node| self.readings.get(&node).filter(|(_, at)| now.steady - *at <= fresh);
+        let recent = |node| self.readings.get(node).filter(|(_, at)| now.steady - *at <= fresh);
         let time_of = |node| {
             let wall = recent(node).map(|(reading, at)| advanced((reading.wall, *at)));
             if node == me { Some(now.wall) } else { wall }

@@ -385,7 +385,7 @@ impl Replica {
     /// Does what is periodic. Returns whether to call the roll.
     pub(in crate::replica) fn heartbeat(&mut self, cx: &mut Context) -> bool {
         let (now, timing) = (cx.now.steady, cx.config.timing);
-        let is_resting = self.is_resting(cx);
+        let is_resting = self.is_resting(cx) || self.is_in_touch(cx);
         let lead = self.lead.as_mut().expect("it leads");
         if !self.members.is_quorum(|node| lead.has(cx, node, |_| true)) {
             cx.remark(self.id, Remark::LostMajority);
@@ -419,6 +419,19 @@ impl Replica {
         self.blocked = self.obstacle(cx, true);
         self.step_down_if_stuck(cx);
         calls
+    }
+
+    /// Whether batches have done a heartbeat's work since the last: every follower has had one, and has answered.
+    fn is_in_touch(&self, cx: &Context) -> bool {
+        let is_recent = |at| cx.since(at) < cx.config.timing.heartbeat;
+        let has_answered = |juror: &Juror| juror.said.fit && juror.heard.is_some_and(is_recent);
+        self.lead.as_ref().is_some_and(|lead| {
+            is_recent(lead.last_cut)
+                && is_recent(lead.progressed)
+                && self.blocked.is_none()
+                && lead.has_cut
+                && lead.jury.jurors().all(|(_, juror)| has_answered(juror))
+        })
     }
 
     /// Whether heartbeats are all that this group has to do: every follower has been level with us for a
