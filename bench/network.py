@@ -30,6 +30,7 @@ def wire(cluster, victim):
     """Starts the nodes again, with the victim at the far end of the wire."""
     port = lambda node: node.peer.rpartition(":")[2]
     leaders = lambda: [kernel["leader"] for kernel in cluster.kernels()]
+    cluster.wait_until_leaders_stay()
     before = leaders()
     for node in cluster.nodes:
         node.kill()

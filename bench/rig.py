@@ -108,6 +108,14 @@ class Cluster:
         """Each kernel's leader and replicas."""
         return self.nodes[0].get("/v1/cluster")["kernels"]
 
+    def wait_until_leaders_stay(self) -> None:
+        """Nodes that start together elect whoever is first, and within 2.5 s those leaders hand over to the preferred ones."""
+        for _ in range(10):
+            terms = self.terms()
+            time.sleep(2.5)
+            if self.terms() == terms:
+                return
+
     def terms(self):
         """The sum of the kernels' terms. Every election raises it."""
         return sum(max(one.get("term") or 0 for one in kernel["replicas"]) for kernel in self.kernels())

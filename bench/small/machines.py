@@ -4,7 +4,6 @@ import contextlib
 import copy
 import os
 import tempfile
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -20,8 +19,6 @@ from small.wire import Wire
 THREAD_FLAGS = ("--io-threads", "--node-threads", "--run-threads", "--archive-threads")
 #: A hundred nodes that sync to one disk would stall together, as those of separate machines never do.
 MEMORY = Path("/dev/shm")
-#: A leader hands over to the preferred one within this.
-HANDOVER_S = 2.5
 
 
 class Layout:
@@ -120,17 +117,8 @@ def machines(rig: Rig, settings: Record, app: Path | None = None) -> Iterator[Ma
             node.start()
         for node in cluster.nodes:
             wait_for(f"node {node.id} to be ready within its limits", node.is_ready, period_s=0.2)
-        wait_until_leaders_stay(cluster)
+        cluster.wait_until_leaders_stay()
         yield Machines(cluster, wire, limits)
-
-
-def wait_until_leaders_stay(cluster: Cluster) -> None:
-    """Nodes that start together elect whoever is first, and those leaders soon hand over to the preferred ones."""
-    for _ in range(10):
-        terms = cluster.terms()
-        time.sleep(HANDOVER_S)
-        if cluster.terms() == terms:
-            return
 
 
 def without_thread_flags(command: list[str]) -> list[str]:

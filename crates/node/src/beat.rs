@@ -24,6 +24,8 @@ const WINDOW: Duration = Duration::from_millis(32);
 const STEP_US: u64 = 500;
 /// The longest period, as a multiple of [`Limits::beat`]. Longer ones would save next to nothing.
 const PERIOD_FACTOR_MAX: u32 = 4;
+/// A batch passes through about five rounds, so with this many it is delayed by a third of a period on average.
+const ROUNDS_A_BEAT: u32 = 8;
 /// Inputs that are being saved at once, in hundredths: the beat begins above the first, and is whole from the second.
 const QUIET: u64 = 120;
 const BUSY: u64 = 220;
@@ -81,8 +83,9 @@ impl Beat {
         if now == self.last { Ok(()) } else { Err(self.next) }
     }
 
-    pub fn period(&self) -> Duration {
-        self.period
+    /// How long the node's thread may leave events waiting, so that one wake-up serves several.
+    pub fn rest(&self, now: Instant) -> Duration {
+        self.deadline(now).map_or(Duration::ZERO, |_| self.period / ROUNDS_A_BEAT)
     }
 
     /// The next beat, unless an input that came now would wait for none.

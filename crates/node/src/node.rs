@@ -174,9 +174,9 @@ impl Node {
         self.cx.beat.deadline(self.cx.now.steady).is_some()
     }
 
-    /// For how long its driver should let events gather after a poll. That is nothing unless it is busy.
-    pub fn pause(&self) -> Duration {
-        self.cx.beat.period()
+    /// Until when its driver had better let events gather after a poll. Unless it is busy, that is the time of the poll.
+    pub fn rests_until(&self) -> Instant {
+        (self.cx.now.steady + self.cx.beat.rest(self.cx.now.steady)).min(self.deadline())
     }
 
     /// How each replica here is doing. One that its group has dismissed is no longer here.

@@ -110,8 +110,9 @@ impl Replica {
     pub(super) fn change_members(&mut self, cx: &mut Context, is_tick: bool) {
         let (Some(lead), members) = (&self.lead, &self.members) else { return };
         let wanted = cx.config.placement.wanted(self.id).filter(|it| it.epoch > members.epoch);
-        // A voter is missed only after many heartbeats, so there is no need to look in between.
-        if !is_tick && wanted.is_none() && members.demoted.is_none() && members.is_settled() {
+        // A voter is missed only after many heartbeats, so in between only a step that was just taken can call for another.
+        let is_steady = members.demoted.is_none() && members.since < self.consensus.last().index;
+        if !is_tick && wanted.is_none() && is_steady && members.is_settled() {
             return;
         }
         // Until then an earlier leader's change, which this one has never seen, could yet be committed.

@@ -97,3 +97,38 @@ impl Patience {
         Some(since + self.mean + (self.deviation * 4).max(PATIENCE_MIN))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant(Duration::from_millis(ms))
+    }
+
+    #[test]
+    fn batches_gather_until_there_are_enough_or_the_first_has_waited_long() {
+        let (mut pace, timing) = (Pace::default(), &Timing::default());
+        assert!(!pace.defers(1, at(0), timing));
+        pace.set(true);
+        assert!(pace.defers(1, at(0), timing) && pace.defers(7, at(49), timing));
+        assert!(!pace.defers(7, at(50), timing));
+        assert!(pace.defers(1, at(51), timing) && !pace.defers(8, at(52), timing));
+        assert_eq!(pace.deadline(), None);
+    }
+
+    #[test]
+    fn a_release_is_late_when_it_takes_longer_than_those_before() {
+        let mut patience = Patience::default();
+        let mut note =
+            |ran, released, ms| patience.note(BatchIndex(ran), BatchIndex(released), at(ms));
+        for batch in 1..100 {
+            note(batch, batch - 1, 10 * batch);
+            assert_eq!(note(batch, batch, 10 * batch + 4), Release::InTime);
+        }
+        note(100, 99, 1_000);
+        let seen = [1_004, 1_006, 1_007].map(|ms| note(100, 99, ms));
+        assert_eq!(seen, [Release::Pending, Release::Late, Release::Pending]);
+        assert_eq!(note(100, 100, 1_008), Release::Pending);
+    }
+}

@@ -11,5 +11,6 @@ mod panics;
 mod progress;
 mod revocations;
 mod sizes;
+mod standby;
 mod succession;
 mod views;

@@ -2,7 +2,7 @@
 //!
 //! Each round takes in all the mail that has come, polls once, and hands out the effects. So the
 //! busier the node, the more a round carries, and each round costs at most one wake-up of the log and
-//! one system call for each peer.
+//! one system call for each peer. A busy node also rests a little between rounds, so that there are fewer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -103,7 +103,6 @@ impl Driver {
     fn run(mut self, mail: &Mailbox<Mail>) {
         let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
         let mut meter = UsageMeter::new();
-        let gap: u32 = std::env::var("GAP").map_or(0, |it| it.parse().unwrap());
         loop {
             let sleep = self.node.deadline() - Instant(STARTED.elapsed());
             let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
@@ -118,12 +117,9 @@ impl Driver {
             self.node.poll(now, &mut effects);
             self.carry_out(&mut effects);
             self.metrics.rounds.add(1);
-            if self.node.awaits_beat() && self.errands.is_empty() {
-                let rest = (now.steady + self.node.pause() * gap / 16).min(self.node.deadline())
-                    - Instant(STARTED.elapsed());
-                if !rest.is_zero() {
-                    std::thread::sleep(rest);
-                }
+            if self.errands.is_empty() {
+                // Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
+                std::thread::sleep(self.node.rests_until() - Instant(STARTED.elapsed()));
             }
         }
     }

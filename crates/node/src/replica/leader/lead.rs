@@ -220,7 +220,7 @@ impl Replica {
         }
         self.gate.release(agreed.min(self.gate.ran()));
         let (ran, released) = (self.gate.ran(), self.gate.released());
-        let is_busy = cx.beat.deadline(cx.now.steady).is_some() && *crate::config::STANDBY;
+        let is_busy = cx.beat.deadline(cx.now.steady).is_some();
         match lead.patience.note(ran, released, cx.now.steady) {
             _ if lead.transfer.is_under_way() => lead.jury.recall(),
             Release::Late => lead.jury.recall(),
