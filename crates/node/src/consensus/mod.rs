@@ -196,6 +196,11 @@ impl Consensus {
         log.term(index.0.clamp(first, log.last_index())).expect("it is within the log")
     }
 
+    /// The last entry that is durable here.
+    pub fn synced(&self) -> BatchIndex {
+        BatchIndex(self.raw.raft.raft_log.persisted)
+    }
+
     /// Whether the term and the whole log are durable.
     pub fn is_synced(&self) -> bool {
         let log = &self.raw.raft.raft_log;

@@ -220,11 +220,13 @@ impl Replica {
         }
         self.gate.release(agreed.min(self.gate.ran()));
         let (ran, released) = (self.gate.ran(), self.gate.released());
-        let is_busy = cx.beat.deadline(cx.now.steady).is_some();
+        // A leader whose own disk is the slower needs every follower's word for a commit.
+        let can_spare =
+            cx.beat.deadline(cx.now.steady).is_some() && self.consensus.synced() >= released;
         match lead.patience.note(ran, released, cx.now.steady) {
             _ if lead.transfer.is_under_way() => lead.jury.recall(),
             Release::Late => lead.jury.recall(),
-            Release::InTime if is_busy => lead.jury.stand_by(),
+            Release::InTime if can_spare => lead.jury.stand_by(),
             Release::InTime | Release::Pending => {}
         }
         let progress = Progress { saved: committed, ran, released };

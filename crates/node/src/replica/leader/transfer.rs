@@ -35,6 +35,8 @@ pub struct Transfer {
     stage: Stage,
     /// Since when a follower has been much quicker.
     slow_since: Option<Instant>,
+    /// The longest that a batch has waited for the followers' kernels since it last looked for a successor.
+    longest_wait: Duration,
     /// Since when the group's preferred leader has been ready.
     preferred_since: Option<Instant>,
 }
@@ -98,7 +100,9 @@ impl Replica {
     /// Reasons that can wait are looked for only at a heartbeat.
     pub(in crate::replica) fn arrange_transfer(&mut self, cx: &mut Context, is_tick: bool) {
         let (now, timing) = (cx.now.steady, cx.config.timing);
-        let Some(mut stage) = self.lead.as_ref().map(|lead| lead.transfer.stage) else { return };
+        let Some(Lead { transfer, stopwatch, .. }) = &mut self.lead else { return };
+        transfer.longest_wait = transfer.longest_wait.max(stopwatch.last_waits().followers);
+        let mut stage = transfer.stage;
         if matches!(stage, Stage::Idle(not_before) if now >= not_before)
             && (is_tick || !self.may_stay(cx))
             && let Some(successor) = self.choose_successor(cx)
@@ -135,8 +139,7 @@ impl Replica {
         let (now, timing, me) = (cx.now.steady, cx.config.timing, cx.config.me);
         let (has_kernel, is_hemmed_in) = (self.executor.has_kernel(), self.is_hemmed_in(cx));
         let can_lead = has_kernel && self.is_fit(cx) && !is_hemmed_in;
-        let (Lead { jury, transfer, stopwatch, .. }, members) =
-            (self.lead.as_mut()?, &self.members);
+        let (Lead { jury, transfer, .. }, members) = (self.lead.as_mut()?, &self.members);
 
         let is_ready = |&(node, juror): &(NodeId, &Juror)| {
             let is_near =
@@ -161,7 +164,7 @@ impl Replica {
         }
 
         // Followers whose kernels keep this leader waiting would lead no better, however soon they write.
-        let (ours, behind) = (cx.speed(), stopwatch.last_waits().followers);
+        let (ours, behind) = (cx.speed(), std::mem::take(&mut transfer.longest_wait));
         let speeds = |juror: &Juror| ours.zip(juror.said.speed).filter(|_| !juror.said.reluctant);
         let is_quicker = |(_, juror): &(NodeId, &Juror)| {
             speeds(juror)
