@@ -38,6 +38,7 @@ pub struct Timer {
 pub struct Metrics {
     pub pulse: Pulse,
     pub rounds: Counter,
+    pub runs: Counter,
     /// From an operation being handed to the node until its thread takes it up.
     pub door: Timer,
     pub log_syncs: Timer,

@@ -119,6 +119,11 @@ impl Scrape<'_> {
                 metrics.archive_failures.get(),
             ),
             ("crank_rounds_total", "Rounds of the node's loop.", metrics.rounds.get()),
+            (
+                "crank_runs_total",
+                "Runs of kernels, each with some batches or reads.",
+                metrics.runs.get(),
+            ),
             ("crank_log_writes_total", "Kernels' writes to the log.", metrics.log_writes.get()),
             (
                 "crank_peer_messages_dropped_total",

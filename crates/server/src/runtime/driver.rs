@@ -220,6 +220,7 @@ impl Driver {
             self.hands.peers.flush(to, channel);
         }
         self.runs_out += runs.len();
+        self.metrics.runs.add(runs.len() as u64);
         if self.runs_out > 0 {
             self.hands.runs.submit(runs);
         }

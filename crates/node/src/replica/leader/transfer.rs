@@ -97,7 +97,7 @@ impl Replica {
         cx.is_fit() && (!is_behind || cx.speed().is_some_and(Speed::is_short_of_cpu))
     }
 
-    /// Reasons that can wait are looked for only at a heartbeat.
+    /// The preferred leader looks for reasons that can wait only at a heartbeat.
     pub(in crate::replica) fn arrange_transfer(&mut self, cx: &mut Context, is_tick: bool) {
         let (now, timing) = (cx.now.steady, cx.config.timing);
         let Some(Lead { transfer, stopwatch, .. }) = &mut self.lead else { return };
@@ -132,7 +132,11 @@ impl Replica {
     }
 
     fn may_stay(&self, cx: &Context) -> bool {
-        self.executor.has_kernel() && cx.is_fit() && self.members.voters.contains(&cx.config.me)
+        let (me, members) = (cx.config.me, &self.members);
+        self.executor.has_kernel()
+            && cx.is_fit()
+            && members.wanted[0] == me
+            && members.voters.contains(&me)
     }
 
     fn choose_successor(&mut self, cx: &mut Context) -> Option<NodeId> {
