@@ -145,7 +145,7 @@ impl Context {
     pub fn is_resting_heartbeat(&self) -> bool {
         let (timing, now) = (self.config.timing, self.now.steady.0.as_nanos());
         let beat = timing.heartbeat.as_nanos();
-        let every = (timing.election.as_nanos() * 3 / 8 / beat).max(1);
+        let every = (timing.resting_heartbeat().as_nanos() / beat).max(1);
         (now / beat).is_multiple_of(every)
     }
 

@@ -13,9 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::Now;
 use crate::context::Context;
 
-/// A leader's word is good for so many election timeouts, which leaves the door's clock no time to drift.
-const WORD_LASTS: u32 = 4;
-
 /// Two dates of one operation differ by so much only if a word was held up.
 const HELD_UP_MS: u64 = 50;
 
@@ -83,7 +80,7 @@ impl KernelTimes {
     pub fn date(&self, cx: &Context, kernel: KernelId, arrival: Arrival) -> Option<Date> {
         let &(Time(time), at) = self.0.get(&kernel)?;
         let time = Time(time.saturating_add(cx.since(at.steady).as_millis() as u64));
-        let is_recent = elapsed(at, cx.now) <= cx.config.timing.election * WORD_LASTS;
+        let is_recent = elapsed(at, cx.now) <= cx.config.timing.told_time_lasts();
         is_recent.then(|| arrival.date(time, cx.now))
     }
 }

@@ -36,7 +36,7 @@ use crate::way::Way;
 use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket, Until};
 
 /// The longest pause between tries of anything but a module, in election timeouts. Leaders forget a try some time after this.
-pub const LONGEST_RETRY: u32 = 4;
+const LONGEST_RETRY: u32 = 4;
 
 /// What a slow link carries, there and back, in an election timeout.
 const SLOW_BYTES_PER_ELECTION: usize = 64 << 10;
@@ -337,7 +337,7 @@ impl Door {
         let Some(leader) = cx.routes.live_leader(kernel, now) else { return };
         let calls = self.pending.get_mut(&kernel).into_iter().flat_map(FxHashMap::values_mut);
         for sent in calls.filter_map(Pending::call_in_flight).filter(|it| it.retry_at <= now) {
-            (is_due, sent.retry_at) = (true, now + cx.config.timing.election / 2);
+            (is_due, sent.retry_at) = (true, now + cx.config.timing.inquiry_pause());
         }
         if is_due {
             self.last_number += 1;
@@ -435,7 +435,7 @@ impl Pending {
     fn check_held(&mut self, cx: &Context, inquiry: u64, held: &[u64]) {
         let Some(sent) = self.call_in_flight().filter(|it| it.number < inquiry) else { return };
         match held.binary_search(&sent.number) {
-            Ok(_) => sent.retry_at = cx.now.steady + cx.config.timing.election * 2,
+            Ok(_) => sent.retry_at = cx.now.steady + cx.config.timing.held_call_trusted_for(),
             Err(_) => self.abandon_try(),
         }
     }

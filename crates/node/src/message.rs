@@ -74,8 +74,8 @@ pub(crate) enum Body {
 pub(crate) enum Speech {
     Raft(RaftMessage),
     // Boxed, since every packet and reply is moved about in a message that has room for the largest of these.
-    Testimony(Box<Testimony>),
-    Verdict(Box<Verdict>),
+    StatusReport(Box<StatusReport>),
+    ReleaseNotice(Box<ReleaseNotice>),
     /// The leader of this term has stopped leading, so nobody need wait for a timeout.
     Resigned {
         term: u64,
@@ -113,7 +113,7 @@ pub(crate) struct Hashes {
 
 /// What a follower tells its leader: what it computed, and what it holds.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Testimony {
+pub(crate) struct StatusReport {
     /// The term whose leader it is meant for. Another's log may hold other batches.
     pub term: u64,
     /// Its latest hashes, of batches that it knows to be in that leader's log.
@@ -141,7 +141,7 @@ pub(crate) struct Testimony {
     pub speed: Option<Speed>,
     /// It has lately given up leading for being too slow, stuck or hemmed in.
     pub reluctant: bool,
-    /// A read waits at its gate, so it wants the verdict now and not with the next heartbeat.
+    /// A read waits at its gate, so it wants the notice now and not with the next heartbeat.
     pub eager: bool,
     /// The other members that it has heard lately. Followers do not speak to each other while all is well.
     pub hears: Vec<NodeId>,
@@ -176,7 +176,7 @@ pub(crate) struct Outcome {
 
 /// What a leader tells a follower: what a majority agrees on.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Verdict {
+pub(crate) struct ReleaseNotice {
     /// The term in which it leads, unless it is only a caretaker.
     pub leading: Option<u64>,
     /// Agreed hashes for batches that the follower has run and not released.
@@ -193,7 +193,7 @@ pub(crate) struct Verdict {
     pub time: Option<Time>,
     /// Why the leader can take no operation, if it cannot.
     pub blocked: Option<Obstacle>,
-    /// The leader has had no testimony from this follower for long.
+    /// The leader has had no report from this follower for long.
     pub is_unheard: bool,
     /// The follower is demoted, or its promotion is not yet committed. Its own log may not show that yet.
     pub is_demoted: bool,
@@ -201,7 +201,7 @@ pub(crate) struct Verdict {
     pub revocation: u64,
     /// The gate does not wait for this follower, so it may run its batches later.
     pub is_standby: bool,
-    /// The leader wants a testimony, even one with no news.
+    /// The leader wants a report, even one with no news.
     pub roll_call: bool,
 }
 
@@ -379,11 +379,11 @@ impl fmt::Display for Message {
                     other => write!(out, "t{term} {other:?}"),
                 }
             }
-            Body::Group { speech: Speech::Testimony(said), .. } => {
-                write!(out, "Testimony ran {}, released {}", said.hashes.last(), said.released)
+            Body::Group { speech: Speech::StatusReport(said), .. } => {
+                write!(out, "StatusReport ran {}, released {}", said.hashes.last(), said.released)
             }
-            Body::Group { speech: Speech::Verdict(said), .. } => {
-                write!(out, "Verdict for {}, released {}", said.hashes.last(), said.released)
+            Body::Group { speech: Speech::ReleaseNotice(said), .. } => {
+                write!(out, "ReleaseNotice for {}, released {}", said.hashes.last(), said.released)
             }
             Body::Group { speech: Speech::Entry(entry), .. } => {
                 write!(out, "Entry {}", entry.position.index)

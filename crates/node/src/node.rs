@@ -15,14 +15,12 @@ use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::routes::{Ask, Leader};
 use crate::sizes::BATCH_BYTES_MAX;
+use crate::timing::TIDY_INTERVAL;
 use crate::way::{Detour, Way};
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
     Reply, SavedLog, Stop, Tally,
 };
-
-/// How often archives are ticked and idle kernels scrubbed.
-const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Hosts replicas. A driver loops: `handle` all that has happened, `poll` once, carry out the
 /// effects, and sleep until the next event or the `deadline`.

@@ -6,15 +6,12 @@
 //! A leader tells its followers that number too, and they leave such a door's reads to it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use crank_kernel::Query;
 
 use crate::message::Forward;
+use crate::timing::REVOCATION_GRACE;
 use crate::{Instant, Operation};
-
-/// Doors that are in touch hear of a revocation well within this, so their calls are not refused.
-const GRACE: Duration = Duration::from_secs(5);
 
 /// Whether a door has admitted this on a token, without knowing of the revocation that is `demanded`.
 pub fn is_missed_by(forward: &Forward, demanded: u64) -> bool {
@@ -54,7 +51,7 @@ impl Revocations {
     pub fn heed(&mut self, number: u64, now: Instant) {
         self.advance(now);
         self.heeded = number;
-        self.coming.push_back((now + GRACE, number));
+        self.coming.push_back((now + REVOCATION_GRACE, number));
     }
 
     /// What a call that is admitted now carries.

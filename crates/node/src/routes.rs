@@ -19,10 +19,6 @@ use crank_kernel::{BatchIndex, KernelId};
 use crate::way::Way;
 use crate::{Config, Instant, Members, NodeId, Timing};
 
-/// A leader that is heard all the time is still asked this often, in election timeouts. If it dies, its
-/// members of a moment ago are the ones to ask.
-const REFRESH_ELECTIONS: u32 = 8;
-
 /// A leader, and the term in which it leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Leader {
@@ -123,7 +119,7 @@ impl Routes {
     /// `refused`, so a door sends only to these.
     pub fn live_leader(&self, kernel: KernelId, now: Instant) -> Option<Leader> {
         let (leader, heard) = self.routes[kernel.0 as usize].leader?;
-        (now - heard < self.timing.election / 2).then_some(leader)
+        (now - heard < self.timing.live_for()).then_some(leader)
     }
 
     /// Whether the search for a leader has taken longer than an election should. With the half of a timeout for
@@ -133,13 +129,15 @@ impl Routes {
     /// to answer, also by a detour, since those replicas may only be cut off.
     pub fn is_hopeless(&self, kernel: KernelId, now: Instant) -> bool {
         let Route { unanswered_since, overdue_at, .. } = self.routes[kernel.0 as usize];
-        let quarters = if overdue_at.is_some_and(|at| now >= at) { 2 } else { 7 };
-        unanswered_since.is_some_and(|since| now - since > self.timing.election * quarters / 4)
+        let is_overdue = overdue_at.is_some_and(|at| now >= at);
+        let limit =
+            if is_overdue { self.timing.shortest_search() } else { self.timing.hopeless_after() };
+        unanswered_since.is_some_and(|since| now - since > limit)
     }
 
     /// A replica has known no leader for so long.
     pub fn leaderless(&mut self, kernel: KernelId, span: Duration, now: Instant) {
-        let overdue_at = now + (self.timing.election * 9 / 4).saturating_sub(span);
+        let overdue_at = now + (self.timing.leaderless_limit()).saturating_sub(span);
         let route = &mut self.routes[kernel.0 as usize];
         if route.unanswered_since.is_some() {
             route.overdue_at = route.overdue_at.max(Some(overdue_at));
@@ -185,12 +183,14 @@ impl Routes {
 
     /// A leader has answered this node, so this way works in both directions.
     pub fn answered(&mut self, kernel: KernelId, leader: Leader, way: Way, now: Instant) {
-        let Timing { heartbeat, election } = self.timing;
+        let election = self.timing.election;
         let is_other = way != self.way(kernel) && self.leader(kernel) == Some(leader);
         let is_failing = self.is_failing(kernel, now);
         let route = &mut self.routes[kernel.0 as usize];
         if is_other && way == Way::Direct {
-            let run = route.direct_answers.filter(|&(_, last)| now - last < heartbeat * 5 / 2);
+            let run = route
+                .direct_answers
+                .filter(|&(_, last)| now - last < self.timing.direct_answer_gap());
             route.direct_answers = Some((run.map_or(now, |(first, _)| first), now));
         }
         // A link that comes and goes must not take the traffic back each time.
@@ -202,8 +202,8 @@ impl Routes {
             let route = &mut self.routes[kernel.0 as usize];
             route.asked_since = None;
             let is_sure = way == Way::Direct && route.open_question.is_none();
-            if is_sure && now - route.last_ask < election * REFRESH_ELECTIONS {
-                route.next_ask = now + heartbeat * 2;
+            if is_sure && now - route.last_ask < self.timing.route_refresh() {
+                route.next_ask = now + self.timing.answer_within();
             }
         }
     }
@@ -217,7 +217,7 @@ impl Routes {
             return;
         };
         // Other shards ask too, and their questions of the same moment come in any order.
-        if asked_ms > (open + self.timing.heartbeat / 2).ms() {
+        if asked_ms > (open + self.timing.question_overtaken_by()).ms() {
             route.edition += 1;
             self.found.push(kernel);
         }
@@ -233,7 +233,7 @@ impl Routes {
     /// Whether questions have gone unanswered for longer than a sound link takes.
     fn is_failing(&self, kernel: KernelId, now: Instant) -> bool {
         let since = self.routes[kernel.0 as usize].asked_since;
-        since.is_some_and(|since| now - since >= self.timing.heartbeat * 2)
+        since.is_some_and(|since| now - since >= self.timing.answer_within())
     }
 
     /// A replica has named the members.
@@ -294,7 +294,7 @@ impl Routes {
             let is_failing = self.is_failing(kernel, now);
             let pause = self.pause_between_asks(kernel, now);
             let route = &mut self.routes[kernel.0 as usize];
-            if now - route.wanted > self.timing.election * 2 {
+            if now - route.wanted > self.timing.route_wanted_for() {
                 (route.unanswered_since, route.asked_since, route.open_question) =
                     (None, None, None);
                 (route.overdue_at, route.is_listed) = (None, false);
@@ -319,6 +319,6 @@ impl Routes {
     /// Short while an election may be about to end, since clients wait for it.
     fn pause_between_asks(&self, kernel: KernelId, now: Instant) -> Duration {
         let searching = self.live_leader(kernel, now).is_none() && !self.is_hopeless(kernel, now);
-        self.timing.heartbeat / if searching { 4 } else { 1 }
+        if searching { self.timing.search_pause() } else { self.timing.heartbeat }
     }
 }

@@ -18,9 +18,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-const LOOK_PAUSE: Duration = Duration::from_millis(50);
-/// A shorter gap is the scheduler's doing.
-pub const GAP_MIN: Duration = Duration::from_millis(250);
+pub use crate::timeouts::absence::GAP_MIN;
+use crate::timeouts::absence::LOOK_PAUSE;
 
 static ABSENCES: LazyLock<Absences> = LazyLock::new(|| {
     let keep_looking = || {

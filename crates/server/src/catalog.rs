@@ -20,16 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Settings;
 use crate::runtime::inbox::Inbox;
-
-/// Between the starts of two reads.
-const SPACING: Duration = Duration::from_millis(10);
-/// A kernel that has not answered in this time may be dead, so twice as many others are asked too.
-const HEDGE: Duration = Duration::from_millis(50);
-/// Long enough for an election.
-const PATIENCE_MAX: Duration = Duration::from_secs(2);
-
-/// Long enough for a few waves.
-const LISTING_PATIENCE: Duration = Duration::from_millis(300);
+use crate::timeouts::catalog::{HEDGE, LISTING_PATIENCE, PATIENCE_MAX, SPACING};
 
 /// The deployed apps, as last heard.
 pub struct Catalog {

@@ -11,11 +11,10 @@ use std::time::{Duration, Instant};
 
 use crank_kernel::KernelId;
 
-/// For each job that is running, another waits for this part of the time between its kernel's checkpoints...
-const PARTS_OF_INTERVAL: u32 = 16;
+use crate::timeouts::checkpoint_queue::PATIENCE_MAX;
 
-/// ...but no longer than this.
-const PATIENCE_MAX: Duration = Duration::from_millis(500);
+/// For each job that is running, another waits for this part of the time between its kernel's checkpoints, up to a limit.
+const PARTS_OF_INTERVAL: u32 = 16;
 
 /// A job that is alone may take so many times as long as that wait.
 const SPREAD_FACTOR: u32 = 6;

@@ -16,9 +16,7 @@ use tokio::sync::Mutex;
 
 use crate::cluster::desk::Question;
 use crate::peer::Peers;
-
-/// A node that has not taken the module in this time is taken to be down.
-const HANDOVER: Duration = Duration::from_secs(1);
+use crate::timeouts::compiler::HANDOVER;
 
 /// Compiles one module at a time, off every thread that anything waits for.
 pub struct Compiler {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_control::{Fact, Map};
 use crank_kernel::KernelId;
@@ -21,15 +20,8 @@ use tracing::Level;
 use crate::http::ApiState;
 use crate::runtime::driver::Hands;
 use crate::runtime::pacer;
+use crate::timeouts::custody::{MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
-
-const ROUND: Duration = Duration::from_secs(1);
-
-/// Over how long a round may spread the packing of a large part of a tail. The next rounds wait for it.
-const PACKING_TIME: Duration = Duration::from_secs(3);
-
-/// How long a node whose map names no store waits for a later map, before it uses the place that it was given.
-const MAP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The map's note of the shared store's id.
 const STORE_NOTE: &str = "store";

@@ -42,6 +42,7 @@ mod runtimes;
 mod server;
 mod settings;
 mod stderr;
+mod timeouts;
 mod trial;
 
 pub use cluster::trust::Security;

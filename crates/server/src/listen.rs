@@ -9,10 +9,10 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 use crate::absence::Mark;
+use crate::timeouts::listen::ACCEPT_PAUSE;
 
 /// Connections that may wait to be accepted: a whole cluster's clients can come back at once.
 const BACKLOG: u32 = 4096;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// How many files this process may have open. A node that cannot open a file stops, so clients get
 /// half of these, strangers on the peer port a quarter, and the rest is kept for disks and peers.

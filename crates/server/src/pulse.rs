@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-/// A reading is taken this often and covers two of these, so one who asks as often misses nothing.
-const BEAT: Duration = Duration::from_secs(1);
+use crate::timeouts::pulse::BEAT;
+
 /// Each doubling of the wait has 2^this buckets, so none is wider than a sixteenth of its waits.
 const STEP_BITS: u32 = 4;
 /// Enough for any `u32` of microseconds, which is 71 minutes.

@@ -3,7 +3,6 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_kernel::{KernelId, Optimize};
 use crank_node::{Config, Event, ReplicaStatus, Shards, Stop};
@@ -35,15 +34,10 @@ use crate::runtime::inbox::Inbox;
 use crate::runtime::log_writer::LogWriter;
 use crate::runtime::runs::Runs;
 use crate::runtimes::Runtimes;
+use crate::timeouts::server::{
+    CHECKPOINT_LIMIT, FAREWELL_LIMIT, HANDOVER_LIMIT, HANDOVER_POLL, LOG_CLOSE_LIMIT,
+};
 use crate::{Settings, listen};
-
-/// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
-/// For the requests in progress to get their answers.
-const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
-/// A checkpoint that takes longer is finished after the next start.
-const CHECKPOINT_LIMIT: Duration = Duration::from_secs(5);
-const LOG_CLOSE_LIMIT: Duration = Duration::from_secs(5);
 
 /// Why a server did not start. It has changed nothing that was on its disk.
 #[derive(Debug, thiserror::Error)]
@@ -340,7 +334,7 @@ async fn hand_over(api: &ApiState) {
         is_lone || replica.leader.is_some_and(|id| id != me)
     };
     while !api.inbox.status().await.iter().all(is_done) {
-        sleep(Duration::from_millis(10)).await;
+        sleep(HANDOVER_POLL).await;
     }
 }
 

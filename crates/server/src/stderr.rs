@@ -5,14 +5,13 @@
 
 use std::io::{self, Write};
 use std::sync::OnceLock;
-use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::timeouts::stderr::FLUSH_TIMEOUT;
+
 /// Several thousand lines.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
-/// How long a process that is ending waits for its last lines to be taken.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 static QUEUE: OnceLock<Queue> = OnceLock::new();
 

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use crate::Instant;
-use crate::config::Timing;
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
+use crate::timing::Timing;
 
 /// The rest is this many times as long as the round's fences stood, so that they stand for a third of the time at most.
 const REST_FACTOR: u32 = 2;
@@ -47,7 +47,7 @@ impl Rounds {
     pub fn start(&mut self, now: Instant, timing: Timing) -> Duration {
         (self.began, self.next_start) = (now, now);
         self.lease =
-            (self.needed * LEASE_FACTOR).clamp(timing.election / 16, timing.longest_lease());
+            (self.needed * LEASE_FACTOR).clamp(timing.shortest_lease(), timing.longest_lease());
         self.lease
     }
 

@@ -1,7 +1,7 @@
 //! One replica's seat in its Raft group.
 //!
 //! This wraps raft-rs and leaves it the log's safety and nothing else. It is never ticked: when to
-//! campaign, beat or step down is decided in `replica::office`, from our clock and our seed.
+//! campaign, beat or step down is decided in `replica::election_timer`, from our clock and our seed.
 
 mod entries;
 mod members;

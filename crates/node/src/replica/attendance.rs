@@ -7,12 +7,6 @@ use crate::by_node::ByNode;
 use crate::context::Context;
 use crate::{Instant, NodeId};
 
-/// In election timeouts: for how long nobody must have heard a member. A node restarts in less.
-const AWAY_AFTER: u32 = 3;
-
-/// In election timeouts: for how long a peer counts as present. One that has no leader campaigns more often.
-const PRESENT_FOR: u32 = 2;
-
 /// When each peer last spoke, and for a leader, when a follower last said that it was present.
 #[derive(Default)]
 pub struct Attendance {
@@ -55,7 +49,7 @@ impl Attendance {
     /// Whether nobody has for long. A leader has listened only since it was `elected`.
     pub fn is_away(&self, cx: &Context, node: NodeId, elected: Instant) -> bool {
         let since = self.last_seen(cx, node).map_or(elected, |at| at.max(elected));
-        cx.since(since) > cx.config.timing.election * AWAY_AFTER
+        cx.since(since) > cx.config.timing.away_after()
     }
 
     fn last_seen(&self, cx: &Context, node: NodeId) -> Option<Instant> {
@@ -65,5 +59,5 @@ impl Attendance {
 }
 
 fn is_recent(cx: &Context, at: Instant) -> bool {
-    cx.since(at) < cx.config.timing.election * PRESENT_FOR
+    cx.since(at) < cx.config.timing.present_for()
 }

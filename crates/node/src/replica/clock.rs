@@ -16,7 +16,7 @@ use crank_kernel::Time;
 
 use crate::by_node::ByNode;
 use crate::message::Reading;
-use crate::{Instant, Members, NodeId, Now};
+use crate::{Instant, Members, NodeId, Now, Timing};
 
 /// Clocks that are this close are taken to be right, when there is nothing else to go by.
 const AGREEMENT_MS: u64 = 10_000;
@@ -99,24 +99,23 @@ impl Clock {
         ours.lead_ms(late.after(between_ms)) <= allowed_ms
     }
 
-    /// Takes a peer's reading. A leader that hears from no majority resigns within `election`.
-    pub fn hear(
-        &mut self,
-        peer: NodeId,
-        theirs: Reading,
-        now: Now,
-        election: Duration,
-    ) -> Comparison {
+    /// Takes a peer's reading.
+    pub fn hear(&mut self, peer: NodeId, theirs: Reading, now: Now, timing: Timing) -> Comparison {
         self.echoes_ms.insert(peer, theirs.steady_ms);
         let ours = self.reading(now);
         if ours.accuses(theirs) {
-            let run = self.doubts.get(peer).filter(|(_, last)| now.steady - *last <= election * 2);
+            let run = self
+                .doubts
+                .get(peer)
+                .filter(|(_, last)| now.steady - *last <= timing.late_run_gap());
             let since = run.map_or(now.steady, |&(since, _)| since);
             self.doubts.insert(peer, (since, now.steady));
             // A sleeper that had heard from us since then would have put its time right.
             let echo_ms =
                 theirs.echo_ms.filter(|echo| (since.ms()..=ours.steady_ms).contains(echo));
-            let Some(echo_ms) = echo_ms.filter(|_| now.steady - since > election * 3) else {
+            let Some(echo_ms) =
+                echo_ms.filter(|_| now.steady - since > timing.late_believed_after())
+            else {
                 return Comparison::PeerIsLate;
             };
             // It stands by its time. If the round trip does not explain that, both of our clocks ran fast.
@@ -195,6 +194,7 @@ fn advance((time, at): (Time, Instant), now: Instant) -> Time {
 mod tests {
     use super::*;
 
+    const TIMING: Timing = Timing { heartbeat: Duration::ZERO, election: Duration::from_secs(1) };
     const HOUR: u64 = 3_600_000;
     const NOON: u64 = 12 * HOUR;
 
@@ -226,7 +226,7 @@ mod tests {
     fn compare(clock: &mut Clock, ms: u64, theirs: u64) -> Comparison {
         let reading = reading(theirs, Some(theirs), ms);
         let now = Now { steady: at(ms), wall: Time(NOON + ms) };
-        clock.hear(NodeId(2), reading, now, Duration::from_secs(1))
+        clock.hear(NodeId(2), reading, now, TIMING)
     }
 
     #[test]
@@ -235,7 +235,7 @@ mod tests {
         follow(&mut clock, 0, NOON, NOON);
         let jumped = reading(NOON + HOUR, Some(NOON), 0);
         let now = Now { steady: at(0), wall: Time(NOON) };
-        assert_eq!(clock.hear(NodeId(2), jumped, now, Duration::ZERO), Comparison::Agrees);
+        assert_eq!(clock.hear(NodeId(2), jumped, now, TIMING), Comparison::Agrees);
         assert_eq!(compare(&mut clock, 0, NOON + HOUR), Comparison::WeWereLate);
         assert_eq!(read(&mut clock, 0, NOON), Some(NOON + HOUR));
     }
@@ -267,7 +267,7 @@ mod tests {
         for ms in (10_000..=14_000).step_by(1_000) {
             let slow = reading(NOON + HOUR + ms - 3_000, Some(NOON + ms - 3_000), ms - 3_000);
             let now = Now { steady: at(ms), wall: Time(NOON + ms) };
-            let comparison = clock.hear(NodeId(2), slow, now, Duration::from_secs(1));
+            let comparison = clock.hear(NodeId(2), slow, now, TIMING);
             assert_eq!(comparison == Comparison::Agrees, ms == 14_000);
             assert_eq!(clock.kept(now), Some(now.wall));
         }

@@ -18,9 +18,6 @@ use crate::{Effect, Entry, Flip, Instant, NodeId, Position, Remark};
 /// How much is hashed at each heartbeat in search of a flipped bit. That takes a few milliseconds.
 const SEARCH_BYTES: usize = 64 << 20;
 
-/// In election timeouts: for how long a replica leaves it to its peers, before it searches too.
-const SEARCH_AFTER: u32 = 10;
-
 #[derive(Default)]
 pub struct Damage {
     /// The entry that is known to be damaged, if any is. Those who only read the log can note one too.
@@ -79,7 +76,7 @@ impl Replica {
         }
         let is_damaged = match self.executor.has_kernel() {
             true => self.damage.entry().is_some() || self.gate.is_damaged(),
-            false => self.damage.entry().is_some() && self.lead.is_some(),
+            false => self.damage.entry().is_some() && self.role.is_leader(),
         };
         if is_damaged {
             self.discard_damaged(cx);
@@ -103,7 +100,7 @@ impl Replica {
             self.damage.asked = Some((at, since));
             cx.effects.push(Effect::Read(self.id, at.index));
             self.peers.iter().for_each(|&peer| self.say(cx, peer, Speech::WantEntry(at)));
-            let is_in_vain = cx.since(since) > cx.config.timing.election * SEARCH_AFTER;
+            let is_in_vain = cx.since(since) > cx.config.timing.repair_search_after();
             let ours = self.consensus.entry(at).filter(|_| self.peers.is_empty() || is_in_vain);
             if let Some(entry) = ours.and_then(|entry| self.damage.search(entry)) {
                 self.take_entry(cx, entry);

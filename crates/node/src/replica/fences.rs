@@ -14,10 +14,8 @@ use std::time::Duration;
 use crank_kernel::{ActorId, BatchIndex};
 
 use super::leader::intake::Origin;
+use crate::timing::FENCE_FORGOTTEN_AFTER;
 use crate::{Instant, NodeId};
-
-/// A fence that holds nothing back may outlast its lease by this long. By then its reader has given up.
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 
 /// Names a pass among those of all doors.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,7 +63,7 @@ impl<T> Fences<T> {
     /// It fails if an earlier batch is fenced for the same actor, since the new reader would see what that fence hides.
     pub fn raise(&mut self, wish: Wish, batch: BatchIndex, now: Instant) -> bool {
         let Wish { reader, actor, lease } = wish;
-        while self.standing.pop_front_if(|it| it.until + FORGOTTEN_AFTER <= now).is_some() {}
+        while self.standing.pop_front_if(|it| it.until + FENCE_FORGOTTEN_AFTER <= now).is_some() {}
         let is_free = !self.before(batch).any(|fence| fence.actor == actor);
         if is_free {
             self.standing.push_back(Fence { reader, actor, batch, until: now + lease });

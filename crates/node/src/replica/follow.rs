@@ -5,55 +5,54 @@ use std::time::Duration;
 use crank_kernel::BatchIndex;
 
 use super::Replica;
+use super::role::Role;
 use crate::NodeId;
 use crate::context::Context;
-use crate::message::{Speech, Testimony, Verdict};
+use crate::message::{ReleaseNotice, Speech, StatusReport};
 use crate::routes::Leader;
 use crate::way::Way;
 
-/// The most hashes in one testimony: far more than a leader has batches in flight.
-const TESTIMONY_HASHES: u64 = 64;
+/// The most hashes in one report: far more than a leader has batches in flight.
+const REPORT_HASHES: u64 = 64;
 
 /// A follower that is further behind than this is catching up.
 pub const KEEPING_UP: u64 = 64;
 
-/// In election timeouts: a follower and its leader that have not heard each other for longer are out of touch.
-/// An election takes less.
-pub const OUT_OF_TOUCH_AFTER: u32 = 2;
-
 impl Replica {
-    pub(super) fn hear_verdict(&mut self, cx: &mut Context, from: NodeId, verdict: Verdict) {
-        self.hear_of_commit(verdict.committed);
-        if let Some(term) = verdict.leading {
+    pub(super) fn hear_notice(&mut self, cx: &mut Context, from: NodeId, notice: ReleaseNotice) {
+        self.hear_of_commit(notice.committed);
+        if let Some(term) = notice.leading {
             cx.routes.heard(self.id, Leader { node: from, term }, Way::Direct, cx.now.steady);
         }
-        if self.consensus.leader() == Some(from) {
-            self.called |= verdict.roll_call;
-            self.pace.set(verdict.is_standby);
-            self.archived = verdict.archived;
-            self.blocked = verdict.blocked;
-            self.is_unheard = verdict.is_unheard;
-            self.may_be_demoted = verdict.is_demoted;
-            self.demanded_revocation = verdict.revocation;
-            self.leader_released = verdict.leading.map(|_| verdict.released);
-            if let Some(time) = verdict.time {
+        if let Some(following) = self.role.following_mut()
+            && self.consensus.leader() == Some(from)
+        {
+            following.is_called |= notice.roll_call;
+            following.pace.set(notice.is_standby);
+            self.archived = notice.archived;
+            self.blocked = notice.blocked;
+            following.is_unheard = notice.is_unheard;
+            self.may_be_demoted = notice.is_demoted;
+            self.demanded_revocation = notice.revocation;
+            following.leader_released = notice.leading.map(|_| notice.released);
+            if let Some(time) = notice.time {
                 self.clock.follow(time, cx.now);
             }
         }
         if !self.executor.has_kernel() {
             return;
         }
-        if let Some(term) = verdict.leading.filter(|&term| term == self.consensus.term()) {
-            self.votes.hear_leader(term, verdict.released);
+        if let Some(term) = notice.leading.filter(|&term| term == self.consensus.term()) {
+            self.votes.hear_leader(term, notice.released);
         }
         // What a majority once agreed on stays true, so even a deposed leader is believed.
-        let mut agreed = verdict.hashes;
-        agreed.truncate(self.ran_in_log_of(verdict.leading));
+        let mut agreed = notice.hashes;
+        agreed.truncate(self.ran_in_log_of(notice.leading));
         let comparison = self.gate.compare(&agreed);
         self.gate.release(comparison.same_through.unwrap_or_default());
         if let Some(batch) = comparison.differs_at {
             self.outvoted(cx, batch);
-        } else if let Some(agreed) = verdict.checkpoint {
+        } else if let Some(agreed) = notice.checkpoint {
             self.checkpoint_agreed(cx, agreed);
         }
     }
@@ -69,24 +68,25 @@ impl Replica {
 
     /// Tells the leader what is new. It is of no use before the acknowledgement that is about to
     /// follow it, so it waits to share that packet, unless the disk is slow.
-    pub(super) fn testify(&mut self, cx: &mut Context, has_spoken: bool) {
+    pub(super) fn report_status(&mut self, cx: &mut Context, has_spoken: bool) {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != cx.config.me) else {
             return;
         };
-        let (called, vote) = (std::mem::take(&mut self.called), self.vote());
-        self.owes_testimony |= std::mem::replace(&mut self.told_vote, vote) != vote;
+        let called = self.role.following_mut().is_some_and(|it| std::mem::take(&mut it.is_called));
+        let vote = self.vote();
+        self.owes_report |= std::mem::replace(&mut self.told_vote, vote) != vote;
         let is_timely = has_spoken || self.consensus.is_synced() || self.is_on_standby();
-        if !(called || (self.owes_testimony && is_timely)) {
+        if !(called || (self.owes_report && is_timely)) {
             return;
         }
-        self.owes_testimony = false;
+        self.owes_report = false;
         let term = self.consensus.term();
         let (ran, released) = (self.ran_in_log_of(Some(term)), self.gate.released());
         let after =
-            released.0.min(ran.0.saturating_sub(1)).max(ran.0.saturating_sub(TESTIMONY_HASHES));
+            released.0.min(ran.0.saturating_sub(1)).max(ran.0.saturating_sub(REPORT_HASHES));
         let has_kernel = self.executor.has_kernel();
         let is_heard = |&peer: &NodeId| peer != leader && self.attendance.hears(cx, peer);
-        let testimony = Testimony {
+        let report = StatusReport {
             term,
             hashes: match has_kernel {
                 true => self.gate.hashes(BatchIndex(after), ran),
@@ -109,13 +109,12 @@ impl Replica {
             eager: self.gate.answers_held() > 0 || self.votes.earlier_build().is_some(),
             hears: self.peers.iter().copied().filter(is_heard).collect(),
         };
-        self.say(cx, leader, Speech::Testimony(Box::new(testimony)));
+        self.say(cx, leader, Speech::StatusReport(Box::new(report)));
     }
 
     /// Whether its leader has put it on [standby](super::standby), and nothing else wants its kernel or its word.
     pub(super) fn is_on_standby(&self) -> bool {
-        self.pace.is_standby()
-            && self.lead.is_none()
+        self.role.following().is_some_and(|following| following.pace.is_standby())
             && self.consensus.leader().is_some()
             && self.executor.has_kernel()
             && self.executor.queries() == 0
@@ -132,14 +131,14 @@ impl Replica {
     /// For how long it has known no leader with a majority, if that is longer than a late heartbeat explains.
     /// One that has known none since it started says nothing, since its group may be about to open.
     pub fn leaderless_for(&self, cx: &Context) -> Option<Duration> {
-        let is_member = self.lead.is_none() && !self.is_retired() && !self.is_left_out();
-        self.office.last_leader()?;
-        Some(self.office.vacancy(cx)).filter(|it| is_member && *it > cx.config.timing.heartbeat * 2)
+        let is_member = !self.role.is_leader() && !self.is_retired() && !self.is_left_out();
+        self.timer.last_leader()?;
+        Some(self.timer.vacancy(cx))
+            .filter(|it| is_member && *it > cx.config.timing.leaderless_after())
     }
 
     pub(super) fn has_long_heard_no_leader(&self, cx: &Context) -> bool {
-        self.lead.is_none()
-            && self.office.silence(cx) > cx.config.timing.election * OUT_OF_TOUCH_AFTER
+        !self.role.is_leader() && self.timer.silence(cx) > cx.config.timing.out_of_touch_after()
     }
 
     /// Why its group cannot count on this replica, and what mends that. Whatever it was last told is then out of date.
@@ -152,16 +151,18 @@ impl Replica {
         {
             Some("may have been suspended, and has not heard from its group since".into())
         } else {
-            (self.lead.is_none() && self.is_unheard)
+            self.role
+                .following()
+                .is_some_and(|following| following.is_unheard)
                 .then(|| "its leader does not hear it; mend the link between the two".into())
         }
     }
 
     pub(super) fn is_serving(&self) -> bool {
         let released = self.gate.released();
-        let keeps_up = match &self.lead {
-            Some(lead) => released >= lead.first,
-            None => self.leader_released.is_some_and(|theirs| {
+        let keeps_up = match &self.role {
+            Role::Leader(lead) => released >= lead.first,
+            Role::Follower(following) => following.leader_released.is_some_and(|theirs| {
                 released > BatchIndex(0) && released.0 + KEEPING_UP >= theirs.0
             }),
         };

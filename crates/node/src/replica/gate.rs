@@ -1,7 +1,7 @@
 //! The gate: nothing that a kernel computes leaves until a majority has computed the same.
 //!
 //! A batch is run while it is being saved, and released once it is both committed and agreed on.
-//! The leader finds the agreement by counting testimonies; followers take it from the leader's verdict.
+//! The leader finds the agreement by counting reports; followers take it from the leader's notice.
 
 use std::cell::Cell;
 use std::collections::VecDeque;

@@ -11,10 +11,6 @@ use crate::message::{Body, Reading, Speech, Voter};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
 use crate::{NodeId, Position, Remark, Write, WriteId};
 
-/// Election timeouts without a leader before a replica that has no kernel, or no vote, will stand. If its
-/// log is the longest, nobody else may be able to win, so it leads just long enough to pass that log on.
-const CARETAKER_PATIENCE: u32 = 5;
-
 /// How far the disk has got with a change to the label that something waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mark {
@@ -93,7 +89,7 @@ impl Replica {
         if !self.rejoin.accepts(from, stamp) || self.is_left_out() {
             return self.obey_rejoin(cx);
         }
-        match self.clock.hear(from, reading, cx.now, cx.config.timing.election) {
+        match self.clock.hear(from, reading, cx.now, cx.config.timing) {
             Comparison::Agrees => {
                 for slow in self.latecomers.release((from, stamp), reading, (&self.clock, cx.now)) {
                     self.hear_speech(cx, from, slow);
@@ -112,7 +108,7 @@ impl Replica {
                 self.consensus.disown_uncommitted();
             }
         }
-        if matches!(speech, Speech::Verdict(_) | Speech::Testimony(_)) {
+        if matches!(speech, Speech::ReleaseNotice(_) | Speech::StatusReport(_)) {
             self.attendance.hear_echo(reading.echo_ms);
         }
         self.hear_speech(cx, from, speech);
@@ -122,16 +118,16 @@ impl Replica {
         match speech {
             _ if self.is_left_out() => {}
             Speech::Raft(message) => self.hear_raft(cx, from, message),
-            Speech::Verdict(verdict) => self.hear_verdict(cx, from, *verdict),
-            Speech::Testimony(testimony) => {
-                if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == testimony.term) {
-                    self.attendance.hear_of(cx, &testimony.hears);
-                    lead.jury.hear(from, *testimony, &self.gate, cx.now.steady);
+            Speech::ReleaseNotice(notice) => self.hear_notice(cx, from, *notice),
+            Speech::StatusReport(report) => {
+                if let Some(lead) = self.role.lead_mut().filter(|lead| lead.term == report.term) {
+                    self.attendance.hear_of(cx, &report.hears);
+                    lead.quorum.hear(from, *report, &self.gate, cx.now.steady);
                 }
             }
             Speech::StillListening { term } => {
-                if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
-                    lead.jury.excuse(from, cx.now.steady);
+                if let Some(lead) = self.role.lead_mut().filter(|lead| lead.term == term) {
+                    lead.quorum.excuse(from, cx.now.steady);
                 }
             }
             Speech::LookAtTheTime => {}
@@ -149,9 +145,9 @@ impl Replica {
     /// A peer's message takes long to arrive. A leader does not resign for that, at either end of the link.
     /// Followers stand all the same, and win if enough of them have better links.
     pub fn await_peer(&mut self, cx: &mut Context, peer: NodeId) {
-        if let Some(lead) = &mut self.lead {
-            lead.jury.excuse(peer, cx.now.steady);
-        } else if self.office.last_leader() == Some(peer)
+        if let Some(lead) = self.role.lead_mut() {
+            lead.quorum.excuse(peer, cx.now.steady);
+        } else if self.timer.last_leader() == Some(peer)
             && !self.is_retired()
             && !self.is_left_out()
         {
@@ -164,7 +160,7 @@ impl Replica {
         if self.consensus.leader() == Some(peer) && !self.consensus.leads() {
             cx.remark(self.id, Remark::LeaderLost(peer));
             self.consensus.forget_leader();
-            self.office.vacant(cx);
+            self.timer.vacant(cx);
         }
     }
 
@@ -190,7 +186,7 @@ impl Replica {
             // Our timeout started a little later than the candidate's, and need not quite run out.
             Verb::AskVote { ballot: Ballot::Trial | Ballot::Real, .. }
                 if !self.consensus.leads()
-                    && self.office.silence(cx) > cx.config.timing.election * 3 / 4 =>
+                    && self.timer.silence(cx) > cx.config.timing.vote_after() =>
             {
                 self.consensus.forget_leader();
             }
@@ -201,29 +197,28 @@ impl Replica {
         let leader = self.consensus.leader();
         self.consensus.step(from, message);
         let after = self.consensus.memory();
-        if self.lead.as_ref().is_some_and(|lead| lead.term != after.term || !self.consensus.leads())
-        {
-            self.leave_office(cx);
+        if self.role.lead().is_some_and(|lead| lead.term != after.term || !self.consensus.leads()) {
+            self.become_follower(cx);
         }
         self.follow_members(cx);
         self.roll_back_if_overtaken(cx);
-        if self.consensus.leads() && self.lead.is_none() {
-            self.take_office(cx);
+        if self.consensus.leads() && !self.role.is_leader() {
+            self.become_leader(cx);
         } else if from_leader && self.consensus.leader() == Some(from) {
             self.may_be_demoted |= self.has_long_heard_no_leader(cx);
-            self.office.heard(cx, from);
+            self.timer.heard(cx, from);
             self.rejoin.led();
             self.sources.led();
             if leader != Some(from) || before.term != after.term {
-                self.owes_testimony = true;
-                self.pace.set(false);
+                self.owes_report = true;
+                self.role.following_mut().into_iter().for_each(|it| it.pace.set(false));
             }
         } else if after.vote.is_some() && (after.term, after.vote) != (before.term, before.vote) {
             // A vote was cast, for a peer or for ourselves: give that election time to end.
             let timing = cx.config.timing;
-            self.office.wait(
+            self.timer.wait(
                 cx,
-                if self.consensus.is_candidate() { timing.election / 2 } else { timing.election },
+                if self.consensus.is_candidate() { timing.candidacy() } else { timing.election },
             );
         }
     }
@@ -236,33 +231,31 @@ impl Replica {
     }
 
     pub(super) fn campaign_if_due(&mut self, cx: &mut Context) {
-        if self.lead.is_some() || self.is_retired() || cx.now.steady < self.office.campaign_at() {
+        if self.role.is_leader() || self.is_retired() || cx.now.steady < self.timer.campaign_at() {
             return;
         }
         let timing = cx.config.timing;
         let patience = match self.executor.has_kernel() && self.members.is_voter(cx.config.me) {
-            false => timing.election * CARETAKER_PATIENCE,
-            true if self.consensus.has_disowned() => timing.election * CARETAKER_PATIENCE,
+            false => timing.caretaker_stands_after(),
+            true if self.consensus.has_disowned() => timing.caretaker_stands_after(),
             true if self.is_fit(cx) => std::time::Duration::ZERO,
-            true => timing.election * 2,
+            true => timing.unfit_stands_after(),
         };
         if self.consensus.leader().is_some() {
             self.consensus.forget_leader();
         }
-        if self.may_campaign(cx)
-            && self.consensus.is_synced()
-            && self.office.silence(cx) >= patience
+        if self.may_campaign(cx) && self.consensus.is_synced() && self.timer.silence(cx) >= patience
         {
             self.consensus.campaign();
-            self.office.campaigned(cx);
+            self.timer.campaigned(cx);
             if self.consensus.leads() {
-                self.take_office(cx);
+                self.become_leader(cx);
             }
         } else {
             let soon = self.rejoin.has_joined()
                 && self.executor.has_kernel()
                 && !self.consensus.is_synced();
-            self.office.wait(cx, timing.heartbeat / if soon { 20 } else { 1 });
+            self.timer.wait(cx, if soon { timing.sync_poll() } else { timing.heartbeat });
         }
     }
 
@@ -287,8 +280,8 @@ impl Replica {
             match directive {
                 Directive::Forget(peer) => {
                     self.consensus.distrust(peer);
-                    if let Some(lead) = &mut self.lead {
-                        lead.jury.dismiss(peer);
+                    if let Some(lead) = self.role.lead_mut() {
+                        lead.quorum.dismiss(peer);
                         lead.next_heartbeat = cx.now.steady;
                     }
                 }
@@ -298,7 +291,7 @@ impl Replica {
                     // may have led in a term that the disk never saw.
                     let is_alone = self.members.is_quorum(|node| node == cx.config.me);
                     self.consensus.abstain_through(term + u64::from(is_alone));
-                    self.office.vacant(cx);
+                    self.timer.vacant(cx);
                 }
                 Directive::Found(members) => {
                     self.consensus.found(members);
@@ -363,10 +356,8 @@ impl Replica {
             });
         }
         let mut spoken_to = Vec::new();
-        if !self.called
-            && !self.owes_testimony
-            && self.is_on_standby()
-            && self.consensus.has_only_acks()
+        let is_called = self.role.following().is_some_and(|following| following.is_called);
+        if !is_called && !self.owes_report && self.is_on_standby() && self.consensus.has_only_acks()
         {
             return spoken_to;
         }

@@ -37,7 +37,7 @@ impl Listeners {
 
 impl Replica {
     pub(super) fn listen(&mut self, seen: BatchIndex, until: Instant, query: Query, to: Origin) {
-        let listeners = &mut self.lead.as_mut().expect("only a leader admits").listeners;
+        let listeners = &mut self.role.lead_mut().expect("only a leader admits").listeners;
         match listeners.news > seen {
             true => self.executor.ask(listeners.news, query, Asker::Client(to)),
             false => listeners.waiting.push_back((seen, until, query, to)),
@@ -46,7 +46,7 @@ impl Replica {
 
     /// A batch with events has passed the gate.
     pub(super) fn tell_listeners(&mut self, news: BatchIndex) {
-        let Some(lead) = &mut self.lead else { return };
+        let Some(lead) = self.role.lead_mut() else { return };
         lead.listeners.news = news;
         for (seen, until, query, origin) in std::mem::take(&mut lead.listeners.waiting) {
             self.listen(seen, until, query, origin);
@@ -55,7 +55,7 @@ impl Replica {
 
     /// Answers those whose doors would soon take the silence for a loss.
     pub(super) fn reassure_listeners(&mut self, now: Instant) {
-        let Some(lead) = &mut self.lead else { return };
+        let Some(lead) = self.role.lead_mut() else { return };
         while let Some((seen, _, query, origin)) =
             lead.listeners.waiting.pop_front_if(|(_, until, ..)| *until <= now)
         {

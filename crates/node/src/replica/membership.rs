@@ -13,17 +13,14 @@ use crank_kernel::{Batch, BatchIndex};
 
 use super::Replica;
 use super::follow::KEEPING_UP;
-use super::leader::jury::Juror;
 use super::leader::lead::Lead;
+use super::leader::quorum::Follower;
 use crate::archive::Order;
 use crate::context::Context;
 use crate::message::Body;
 use crate::rejoin::{REMEDY, name_nodes};
 use crate::way::Way;
 use crate::{Members, NodeId, Remark};
-
-/// In election timeouts: for how long a replica that serves waits for history from former members.
-const FORMER_AWAITED_FOR: u32 = 30;
 
 impl Replica {
     /// The members as of the last batch that it knows to be committed.
@@ -68,9 +65,9 @@ impl Replica {
         }
         self.members = Arc::clone(self.consensus.members());
         self.peers = self.members.all().filter(|&node| node != cx.config.me).collect();
-        self.office.seat(&self.members);
-        if let Some(lead) = &mut self.lead {
-            lead.jury.seat(&self.members);
+        self.timer.seat(&self.members);
+        if let Some(lead) = self.role.lead_mut() {
+            lead.quorum.seat(&self.members);
         }
         self.name_donors(cx);
     }
@@ -84,9 +81,9 @@ impl Replica {
         let is_owed = self.archived.max(self.consensus.base()) < self.members.since;
         self.owed_since =
             (is_owed && self.is_serving()).then(|| self.owed_since.unwrap_or(cx.now.steady));
-        let patience = cx.config.timing.election * FORMER_AWAITED_FOR;
+        let patience = cx.config.timing.former_awaited_for();
         let is_awaited = is_owed && self.owed_since.is_none_or(|since| cx.since(since) < patience);
-        self.undismissed.retain(|_, asked| cx.since(*asked) < cx.config.timing.election * 4);
+        self.undismissed.retain(|_, asked| cx.since(*asked) < cx.config.timing.undismissed_for());
         let awaited = self.members.former.iter().filter(|_| is_awaited);
         let earlier =
             self.undismissed.keys().filter(|it| !(is_awaited && self.members.former.contains(it)));
@@ -108,7 +105,7 @@ impl Replica {
 
     /// Takes the next step towards the wanted members, if there is one and it is safe.
     pub(super) fn change_members(&mut self, cx: &mut Context, is_tick: bool) {
-        let (Some(lead), members) = (&self.lead, &self.members) else { return };
+        let (Some(lead), members) = (self.role.lead(), &self.members) else { return };
         let wanted = cx.config.placement.wanted(self.id).filter(|it| it.epoch > members.epoch);
         // A voter is missed only after many heartbeats, so in between only a step that was just taken can call for another.
         let is_steady = members.demoted.is_none() && members.since < self.consensus.last().index;
@@ -180,22 +177,22 @@ impl Replica {
     /// Whether every learner, and a majority of the wanted, could carry the group from here: they keep
     /// up, have had their hashes checked, and hold the history that the logs no longer do.
     fn may_promote(&self, cx: &Context, lead: &Lead) -> bool {
-        let histories = lead.jury.jurors().map(|(_, juror)| juror.said.history);
+        let histories = lead.quorum.followers().map(|(_, follower)| follower.said.history);
         let longest = histories.fold(self.keeper.history, BatchIndex::max);
         // A history may have a gap that nobody can fill.
-        let whole = lead.jury.history(self.keeper.history).min(self.archived);
+        let whole = lead.quorum.history(self.keeper.history).min(self.archived);
         let history = whole.max(self.consensus.base().min(longest));
         let held = self.archived.max(self.consensus.base().min(self.keeper.held()));
-        let is_sound = |juror: &Juror| {
-            juror.said.fit
-                && juror.heard.is_some_and(|heard| cx.since(heard) < cx.config.timing.election / 2)
-                && juror.said.released.0.saturating_add(KEEPING_UP) >= self.gate.released().0
-                && juror.said.history >= history
-                && juror.said.held >= held
+        let is_sound = |follower: &Follower| {
+            follower.said.fit
+                && follower.heard.is_some_and(|heard| cx.since(heard) < cx.config.timing.live_for())
+                && follower.said.released.0.saturating_add(KEEPING_UP) >= self.gate.released().0
+                && follower.said.history >= history
+                && follower.said.held >= held
         };
         let is_ready = |&node: &NodeId| match node == cx.config.me {
             true => self.keeper.history >= history && self.keeper.held() >= held,
-            false => is_sound(lead.jury.juror(node)),
+            false => is_sound(lead.quorum.follower(node)),
         };
         let wanted = &self.members.wanted;
         self.members.learners().all(|node| is_ready(&node))

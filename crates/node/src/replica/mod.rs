@@ -5,8 +5,8 @@
 //!                    (committed)   (hashed)   (agreed)
 //! ```
 //!
-//! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
-//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `office`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
+//! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `quorum`,
+//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `transfer`, `upkeep`
 //! (towards its archive), `damage`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
@@ -14,6 +14,7 @@
 mod attendance;
 mod clock;
 mod damage;
+mod election_timer;
 mod executor;
 mod fences;
 mod follow;
@@ -25,13 +26,13 @@ mod latecomers;
 mod leader;
 mod listeners;
 mod membership;
-mod office;
 mod outbound;
 mod progress;
 mod reads;
 mod release;
 mod restart;
 mod retirement;
+mod role;
 mod serve;
 mod sources;
 mod standby;
@@ -51,20 +52,20 @@ use rand_core::Rng;
 use self::attendance::Attendance;
 use self::clock::Clock;
 use self::damage::Damage;
+use self::election_timer::ElectionTimer;
 use self::executor::Executor;
 use self::gate::Gate;
 use self::group::Mark;
 use self::keeper::Keeper;
 use self::label::Label;
 use self::latecomers::Latecomers;
-use self::leader::lead::Lead;
 pub use self::leader::sender::Sender;
 use self::leader::transfer::Reluctance;
-use self::office::Office;
 pub use self::outbound::Outbound;
+use self::role::Role;
 use self::serve::Register;
 use self::sources::Sources;
-use self::standby::Pace;
+
 use self::steps::Steps;
 use self::votes::Votes;
 use crate::consensus::Consensus;
@@ -106,7 +107,7 @@ pub struct Replica {
     /// The furthest entry that a leader or a referral has said to be committed.
     told_committed: Position,
     damage: Damage,
-    office: Office,
+    timer: ElectionTimer,
     attendance: Attendance,
     clock: Clock,
     latecomers: Latecomers,
@@ -122,7 +123,7 @@ pub struct Replica {
     started: Position,
     gate: Gate,
     votes: Votes,
-    /// What its last testimony said of its vote.
+    /// What its last report said of its vote.
     told_vote: Vote,
     /// For how many heartbeats it has waited for another build's results to be confirmed.
     unconfirmed_ticks: u32,
@@ -132,24 +133,20 @@ pub struct Replica {
     /// How far a majority has archived, by the leader's count.
     archived: BatchIndex,
 
-    /// There is one exactly while Raft says that this replica leads.
-    lead: Option<Lead>,
-    pace: Pace,
+    role: Role,
     register: Register,
     reluctance: Reluctance,
-    /// How far the leader's gate was when it last said.
-    leader_released: Option<BatchIndex>,
+
     /// Why the leader could take no operation at its last heartbeat.
     blocked: Option<Obstacle>,
-    /// Whether the leader last said that it does not hear this replica.
-    is_unheard: bool,
+
     /// It has been out of touch or was called demoted, and no leader has since said that it has its vote.
     may_be_demoted: bool,
     /// The last revocation that the leader has said every door must know of.
     demanded_revocation: u64,
-    /// Whether there is news for the leader, and whether it has called the roll.
-    owes_testimony: bool,
-    called: bool,
+    /// Whether there is news for the leader.
+    owes_report: bool,
+
     /// Whether the operator has been told that the kernel is shut.
     reported_shut: bool,
     /// Where the log ended when an operator last vouched.
@@ -177,7 +174,7 @@ impl Replica {
             consensus: Consensus::new(me, label.members.clone(), label.raft, saved.entries),
             told_committed: Position::default(),
             damage: Damage::default(),
-            office: Office::new(cx, &label.members),
+            timer: ElectionTimer::new(cx, &label.members),
             attendance: Attendance::default(),
             members: Arc::default(),
             peers: Vec::new(),
@@ -203,17 +200,16 @@ impl Replica {
             stops_after: None,
             keeper: Keeper::default(),
             archived: BatchIndex::default(),
-            lead: None,
-            pace: Pace::default(),
+            role: Role::default(),
             register: Register::default(),
             reluctance: Reluctance::default(),
-            leader_released: None,
+
             blocked: None,
-            is_unheard: false,
+
             may_be_demoted: false,
             demanded_revocation: 0,
-            owes_testimony: false,
-            called: false,
+            owes_report: false,
+
             reported_shut: false,
             vouched_at: None,
             sources: Sources::default(),
@@ -245,7 +241,7 @@ impl Replica {
         }
 
         self.campaign_if_due(cx);
-        let is_tick = self.lead.as_ref().is_some_and(|lead| lead.next_heartbeat <= cx.now.steady);
+        let is_tick = self.role.lead().is_some_and(|lead| lead.next_heartbeat <= cx.now.steady);
         let roll_call = is_tick && self.heartbeat(cx);
         self.arrange_transfer(cx, is_tick);
         self.cut_batches(cx);
@@ -257,24 +253,26 @@ impl Replica {
 
         self.keep_kernel_loaded(cx);
         self.lend_kernel(cx);
-        self.pronounce(cx, roll_call, &spoken_to);
-        self.testify(cx, !spoken_to.is_empty());
-        if let Some(lead) = &mut self.lead {
+        self.send_notices(cx, roll_call, &spoken_to);
+        self.report_status(cx, !spoken_to.is_empty());
+        if let Some(lead) = self.role.lead_mut() {
             lead.streams.poll(cx);
         }
     }
 
     /// Whether inputs wait for its next batch. Further ones then need no poll, since that batch is already arranged.
     pub fn has_inputs_waiting(&self) -> bool {
-        self.lead.as_ref().is_some_and(|lead| !lead.intake.is_empty())
+        self.role.lead().is_some_and(|lead| !lead.intake.is_empty())
     }
 
     /// When to poll if nothing happens before, ticks aside.
     pub fn deadline(&self) -> Instant {
-        let own = match &self.lead {
-            Some(lead) => lead.deadline(),
-            None if self.is_retired() => Instant(std::time::Duration::MAX),
-            None => self.pace.deadline().into_iter().fold(self.office.campaign_at(), Ord::min),
+        let own = match &self.role {
+            Role::Leader(lead) => lead.deadline(),
+            Role::Follower(_) if self.is_retired() => Instant(std::time::Duration::MAX),
+            Role::Follower(following) => {
+                following.pace.deadline().into_iter().fold(self.timer.campaign_at(), Ord::min)
+            }
         };
         self.executor.deadline().map_or(own, |rested| own.min(rested))
     }
@@ -316,12 +314,12 @@ impl Replica {
         match self.executor.take_back(ran, cx.now.steady) {
             Ok(None) => {}
             Ok(Some(results)) => {
-                self.owes_testimony |= !results.batches.is_empty() || !results.answers.is_empty();
+                self.owes_report |= !results.batches.is_empty() || !results.answers.is_empty();
                 cx.tally.shared_views += results.shared;
                 let before = self.gate.ran();
                 for batch in results.batches {
                     self.keeper.ran(&batch);
-                    if let Some(lead) = &mut self.lead {
+                    if let Some(lead) = self.role.lead_mut() {
                         lead.backlog.ran(&batch.outputs, cx.now.steady);
                     }
                     self.gate.hold_batch(batch.outputs, batch.delta);
@@ -361,10 +359,9 @@ impl Replica {
 
     /// The leader that Raft knows of, and its term.
     pub fn leader(&self) -> Option<(NodeId, u64)> {
-        let is_real = if self.lead.is_some() {
-            self.leading().is_some()
-        } else {
-            self.leader_released.is_some()
+        let is_real = match &self.role {
+            Role::Leader(_) => self.leading().is_some(),
+            Role::Follower(following) => following.leader_released.is_some(),
         };
         self.consensus.leader().filter(|_| is_real).map(|node| (node, self.consensus.term()))
     }
@@ -428,11 +425,13 @@ impl Replica {
             history: self.keeper.checked_history(),
             stored: self.keeper.stored,
             unacknowledged: self.executor.pressure().unacknowledged,
-            stuck_streams: self.lead.iter().flat_map(|lead| lead.streams.stuck(cx)).collect(),
-            overload: self
-                .lead
-                .as_ref()
-                .and_then(|it| it.intake.overload(it.stopwatch.last_waits())),
+            stuck_streams: self
+                .role
+                .lead()
+                .into_iter()
+                .flat_map(|lead| lead.streams.stuck(cx))
+                .collect(),
+            overload: self.role.lead().and_then(|it| it.intake.overload(it.stopwatch.last_waits())),
         }
     }
 
@@ -469,21 +468,24 @@ impl Replica {
 
     fn lend_kernel(&mut self, cx: &mut Context) {
         for (round, batch) in self.consensus.take_confirmed() {
-            for (query, origin) in self.lead.iter_mut().flat_map(|lead| lead.reads.confirm(round)) {
+            for (query, origin) in
+                self.role.lead_mut().into_iter().flat_map(|lead| lead.reads.confirm(round))
+            {
                 self.executor.ask_for(batch, query, origin);
             }
         }
         self.executor.end_rests(cx.now.steady);
         let unrun = self.consensus.last().index.0.saturating_sub(self.gate.ran().0);
         let may_wait = self.executor.is_idle() && self.is_on_standby();
-        let waits =
-            self.pace.defers(if may_wait { unrun } else { 0 }, cx.now.steady, &cx.config.timing);
+        let unrun = if may_wait { unrun } else { 0 };
+        let pace = self.role.following_mut().map(|following| &mut following.pace);
+        let waits = pace.is_some_and(|pace| pace.defers(unrun, cx.now.steady, &cx.config.timing));
         if waits || !self.executor.is_idle() {
             return;
         }
         let most = match self.keeper.is_backed_up() {
             true => 0,
-            false if self.lead.is_some() && !self.is_behind() => BATCHES_A_LEADERS_RUN,
+            false if self.role.is_leader() && !self.is_behind() => BATCHES_A_LEADERS_RUN,
             false => BATCHES_A_FOLLOWERS_RUN,
         };
         // A log that ends in the current term is a stretch of the leader's, and will almost surely be

@@ -26,7 +26,7 @@ pub struct Outbound {
 impl Replica {
     /// Hands over calls that have passed the gate.
     pub(super) fn call_out(&mut self, cx: &mut Context, fetches: impl IntoIterator<Item = Fetch>) {
-        let Some(lead) = &mut self.lead else { return };
+        let Some(lead) = self.role.lead_mut() else { return };
         for fetch in fetches {
             lead.has_called_out = true;
             let is_inherited = fetch.may_be_repeat || fetch.delivery.batch < lead.first;
@@ -37,13 +37,13 @@ impl Replica {
 
     /// Takes over what was open at the start of a term. Later calls went out with their batches.
     pub(super) fn inherit_calls(&mut self, cx: &mut Context, open: Vec<Fetch>) {
-        let Some(first) = self.lead.as_ref().map(|lead| lead.first) else { return };
+        let Some(first) = self.role.lead().map(|lead| lead.first) else { return };
         self.call_out(cx, open.into_iter().filter(|fetch| fetch.opened < first));
     }
 
     /// Logs an answer. One that comes after its term is dropped: the next leader asks again, under the same key.
     pub fn take_fetched(&mut self, term: u64, fetched: Fetched) {
-        if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
+        if let Some(lead) = self.role.lead_mut().filter(|lead| lead.term == term) {
             lead.intake.push_sequel(Input::Fetched(Box::new(fetched)));
         }
     }

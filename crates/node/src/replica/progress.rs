@@ -7,14 +7,10 @@ use std::time::Duration;
 use crank_kernel::BatchIndex;
 
 use super::Replica;
-use super::leader::jury::Juror;
+use super::leader::quorum::Follower;
 use crate::context::Context;
 use crate::message::Obstacle;
 use crate::{Instant, Remark};
-
-/// In election timeouts: for how long nothing may move before a leader steps down. Slow disks and large
-/// batches take far less.
-const STUCK_FOR: u32 = 8;
 
 /// Measures for how long a leader has waited with nothing moving.
 #[derive(Default)]
@@ -36,21 +32,21 @@ impl Standstill {
 impl Replica {
     /// Why this leader can take no new operation, if it cannot.
     pub(super) fn obstacle(&self, cx: &Context, writes: bool) -> Option<Obstacle> {
-        let lead = self.lead.as_ref()?;
+        let lead = self.role.lead()?;
         let with_us =
-            |test: fn(&Juror) -> bool| self.members.is_quorum(|it| lead.has(cx, it, test));
+            |test: fn(&Follower) -> bool| self.members.is_quorum(|it| lead.has(cx, it, test));
         // The map takes little room, and no room can be freed until it names the shared store.
         let needs_room = writes && !cx.config.placement.is_control(self.id);
-        if !self.executor.has_kernel() || !with_us(|juror| !juror.said.halted) {
+        if !self.executor.has_kernel() || !with_us(|follower| !follower.said.halted) {
             Some(Obstacle::NotRunning)
         } else if self.why_unconfirmed().is_some() {
             Some(Obstacle::Unconfirmed)
-        } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
+        } else if cx.since(lead.progressed) > cx.config.timing.blocked_after() {
             let is_saved = self.consensus.committed() > self.gate.released();
             Some(if is_saved { Obstacle::NotAgreed } else { Obstacle::NotSaved })
         } else if self.clock.kept(cx.now).is_none() && writes {
             Some(Obstacle::NoTime)
-        } else if needs_room && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
+        } else if needs_room && (cx.disk_full || !with_us(|follower| !follower.said.disk_full)) {
             Some(Obstacle::DisksFull)
         } else if writes && self.is_group_stopping(cx) && !self.owes_checkpoint(cx) {
             Some(Obstacle::Stopping)
@@ -62,10 +58,10 @@ impl Replica {
     /// Steps down if nothing has moved for long, and another leader might do better. None would where
     /// the replicas disagree on a hash, or all take long over a batch.
     pub(super) fn step_down_if_stuck(&mut self, cx: &mut Context) {
-        let Some(lead) = &mut self.lead else { return };
-        let (me, ran, election) = (cx.config.me, self.gate.ran(), cx.config.timing.election);
+        let Some(lead) = self.role.lead_mut() else { return };
+        let (me, ran) = (cx.config.me, self.gate.ran());
         let is_unsaved = self.consensus.committed() < self.consensus.last().index;
-        let is_ahead = |node| node != me && lead.jury.juror(node).said.hashes.last() > ran;
+        let is_ahead = |node| node != me && lead.quorum.follower(node).said.hashes.last() > ran;
         let why = if is_unsaved {
             "its followers answer, but do not save its batches"
         } else if self.members.is_quorum(is_ahead) {
@@ -75,7 +71,7 @@ impl Replica {
             return;
         };
         let reached = (self.consensus.saved_by_followers(), ran);
-        if lead.standstill.measure(reached, cx.now.steady) > election * STUCK_FOR {
+        if lead.standstill.measure(reached, cx.now.steady) > cx.config.timing.stuck_after() {
             cx.remark(self.id, Remark::Stuck(why));
             self.reluctance.begin(cx);
             self.resign(cx);

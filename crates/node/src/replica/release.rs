@@ -14,7 +14,7 @@ impl Replica {
     /// that a kernel computed leaves the replica.
     pub(super) fn pass_gate(&mut self, cx: &mut Context) {
         while let Some((batch, held)) = self.gate.pass() {
-            let held = match &mut self.lead {
+            let held = match self.role.lead_mut() {
                 Some(lead) if heeds_fences(&held) => lead.fences.admit(batch, held),
                 _ => Some(held),
             };
@@ -23,7 +23,8 @@ impl Replica {
             }
         }
         let now = cx.now.steady;
-        while let Some((batch, held)) = self.lead.as_mut().and_then(|lead| lead.fences.pass(now)) {
+        while let Some((batch, held)) = self.role.lead_mut().and_then(|lead| lead.fences.pass(now))
+        {
             self.let_go(cx, batch, held);
         }
     }
@@ -34,7 +35,7 @@ impl Replica {
             Held::Checkpoint(delta) => self.seal(cx, delta),
             Held::Answer(Asker::Fence(origin, wish), answer @ Answer::Branch(_)) => {
                 // After a batch of an earlier term, another leader may have let later ones go.
-                let lead = self.lead.as_mut().filter(|lead| batch >= lead.first);
+                let lead = self.role.lead_mut().filter(|lead| batch >= lead.first);
                 match lead.map(|lead| lead.fences.raise(*wish, batch, cx.now.steady)) {
                     Some(true) => self.send_answer(cx, origin, answer, batch),
                     Some(false) => {
@@ -49,7 +50,7 @@ impl Replica {
                 answer,
             ) => self.send_answer(cx, origin, answer, batch),
             Held::Answer(Asker::Streams { term }, answer) => {
-                let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) else {
+                let Some(lead) = self.role.lead_mut().filter(|lead| lead.term == term) else {
                     return;
                 };
                 match answer {

@@ -7,13 +7,10 @@
 use crank_kernel::BatchIndex;
 
 use super::Replica;
-use super::leader::jury::Juror;
+use super::leader::quorum::Follower;
 use crate::context::Context;
 use crate::message::{Obstacle, Vote};
 use crate::{Remark, Stop};
-
-/// In heartbeats: during a stop, a leader takes a follower that is silent for longer to be down.
-const FOLLOWER_AWAITED_FOR: u32 = 3;
 
 impl Replica {
     pub fn prepare_to_stop(&mut self, step: Stop) {
@@ -21,7 +18,7 @@ impl Replica {
             Stop::Checkpoint => self.stops_after = Some(self.consensus.last_with_work()),
             Stop::Close => self.votes.close(&self.gate, &self.consensus),
         }
-        self.owes_testimony = true;
+        self.owes_report = true;
     }
 
     /// Whether the step is done, or cannot be.
@@ -39,29 +36,29 @@ impl Replica {
         let is_last = self.is_group_stopping(cx) || self.blocked == Some(Obstacle::Stopping);
         let wanted = if is_last { self.consensus.last_with_work() } else { own };
         if self.keeper.kept_batch() < wanted {
-            let is_leaderless = self.lead.is_none() && self.office.last_leader().is_none()
+            let is_leaderless = !self.role.is_leader() && self.timer.last_leader().is_none()
                 || self.leaderless_for(cx).is_some();
             return !is_leaderless || self.keeper.is_keeping();
         }
         // Only a leader can tell its followers that a checkpoint is agreed on, and there will be no other.
-        let patience = cx.config.timing.heartbeat * FOLLOWER_AWAITED_FOR;
-        let lacks_it = |juror: &Juror| {
-            juror.heard.is_some_and(|heard| cx.since(heard) < patience)
-                && juror.said.kept.is_some_and(|kept| kept.batch < wanted)
+        let patience = cx.config.timing.stopping_patience();
+        let lacks_it = |follower: &Follower| {
+            follower.heard.is_some_and(|heard| cx.since(heard) < patience)
+                && follower.said.kept.is_some_and(|kept| kept.batch < wanted)
         };
-        is_last && self.jurors().any(lacks_it)
+        is_last && self.followers().any(lacks_it)
     }
 
     /// Whether this leader's group will have no majority once those that are stopping have gone.
     pub(super) fn is_group_stopping(&self, cx: &Context) -> bool {
-        let Some(lead) = self.lead.as_ref().filter(|_| self.last_stop().is_some()) else {
+        let Some(lead) = self.role.lead().filter(|_| self.last_stop().is_some()) else {
             return false;
         };
         let is_new = self.awaits_first_reports(cx);
-        let stays = |juror: &Juror| {
-            (is_new || juror.heard.is_some())
-                && juror.said.stops_after.is_none()
-                && !juror.said.halted
+        let stays = |follower: &Follower| {
+            (is_new || follower.heard.is_some())
+                && follower.said.stops_after.is_none()
+                && !follower.said.halted
         };
         !self.members.is_quorum(|node| match node == cx.config.me {
             true => self.stops_after.is_none(),
@@ -71,7 +68,7 @@ impl Replica {
 
     /// Whether a replica that is stopping needs a checkpoint that this leader has yet to order.
     pub(super) fn owes_checkpoint(&self, cx: &Context) -> bool {
-        let (Some(lead), Some(asked)) = (&self.lead, self.last_stop()) else { return false };
+        let (Some(lead), Some(asked)) = (self.role.lead(), self.last_stop()) else { return false };
         let wanted =
             if self.is_group_stopping(cx) { self.consensus.last_with_work() } else { asked };
         wanted > lead.checkpoint.max(self.keeper.handed()) && !self.awaits_first_reports(cx)
@@ -79,17 +76,21 @@ impl Replica {
 
     /// Whether this leader is too new to know which of its followers are up.
     fn awaits_first_reports(&self, cx: &Context) -> bool {
-        let patience = cx.config.timing.heartbeat * FOLLOWER_AWAITED_FOR;
-        self.lead.as_ref().is_some_and(|lead| cx.since(lead.elected) < patience)
-            && self.jurors().any(|juror| juror.heard.is_none())
+        let patience = cx.config.timing.stopping_patience();
+        self.role.lead().is_some_and(|lead| cx.since(lead.elected) < patience)
+            && self.followers().any(|follower| follower.heard.is_none())
     }
 
     fn last_stop(&self) -> Option<BatchIndex> {
-        self.jurors().map(|juror| juror.said.stops_after).fold(self.stops_after, Ord::max)
+        self.followers().map(|follower| follower.said.stops_after).fold(self.stops_after, Ord::max)
     }
 
-    fn jurors(&self) -> impl Iterator<Item = &Juror> {
-        self.lead.iter().flat_map(|lead| lead.jury.jurors()).map(|(_, juror)| juror)
+    fn followers(&self) -> impl Iterator<Item = &Follower> {
+        self.role
+            .lead()
+            .into_iter()
+            .flat_map(|lead| lead.quorum.followers())
+            .map(|(_, follower)| follower)
     }
 
     /// What this replica's hashes count for.
@@ -150,7 +151,7 @@ impl Replica {
     pub(super) fn report_if_unconfirmed(&mut self, cx: &mut Context) {
         let Some(why) = self.why_unconfirmed() else { return self.unconfirmed_ticks = 0 };
         let timing = cx.config.timing;
-        let is_long = |ticks| timing.heartbeat * ticks > timing.election * 2;
+        let is_long = |ticks| timing.heartbeat * ticks > timing.blocked_after();
         if !is_long(self.unconfirmed_ticks) {
             self.unconfirmed_ticks += 1;
             if is_long(self.unconfirmed_ticks) {

@@ -30,8 +30,8 @@ impl Replica {
 
     /// Asks the leader whether it is still a member, if no leader speaks to it.
     pub(super) fn ask_if_needed(&mut self, cx: &mut Context) {
-        let is_lonely = self.office.silence(cx) > cx.config.timing.election * 2;
-        if is_lonely && self.lead.is_none() && !self.is_left_out() {
+        let is_lonely = self.timer.silence(cx) > cx.config.timing.out_of_touch_after();
+        if is_lonely && !self.role.is_leader() && !self.is_left_out() {
             cx.routes.want(self.id, cx.now.steady);
             if let Some(leader) = cx.routes.live_leader(self.id, cx.now.steady) {
                 cx.send(leader.node, self.id, Body::AmINeeded { boot: cx.config.boot });
@@ -40,14 +40,14 @@ impl Replica {
     }
 
     pub fn consider_dismissal(&mut self, cx: &mut Context, asker: NodeId, boot: u64) {
-        let (Some(lead), members) = (&self.lead, &self.members) else { return };
+        let (Some(lead), members) = (self.role.lead(), &self.members) else { return };
         let is_coming = |wanted: &crate::Wanted| {
             wanted.epoch > members.epoch && wanted.members.contains(&asker)
         };
         let is_needed =
             members.contains(asker) || cx.config.placement.wanted(self.id).is_some_and(is_coming);
         let as_of = self.consensus.last_committed();
-        let held = lead.jury.history(self.keeper.checked_history());
+        let held = lead.quorum.history(self.keeper.checked_history());
         if !is_needed && as_of.index >= lead.first.max(members.since) && held >= members.since {
             let index = members.since.max(self.consensus.base());
             let start = Position { term: self.consensus.term_near(index), index };
@@ -81,7 +81,7 @@ impl Replica {
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Whole);
         self.gate = Gate::new(BatchIndex(0), Default::default());
         self.votes = Votes::new(cx.config.build, Default::default(), true);
-        (self.archived, self.leader_released, self.unpreserved) = (BatchIndex(0), None, None);
+        (self.archived, self.role, self.unpreserved) = (BatchIndex(0), Default::default(), None);
         self.placed(cx);
         self.follow_members(cx);
         self.erase(cx);
@@ -104,7 +104,7 @@ impl Replica {
         if self.is_retired() {
             cx.remark(self.id, Remark::Recalled);
             (self.label.retired, self.label_changed) = (false, true);
-            self.office = super::Office::new(cx, &self.members);
+            self.timer = super::ElectionTimer::new(cx, &self.members);
         }
     }
 

@@ -46,10 +46,10 @@ impl Register {
 impl Replica {
     /// Whether this replica can answer a read of that freshness without anyone's help.
     pub fn can_read(&self, at_least: BatchIndex) -> bool {
-        let verdicts_come = self.consensus.leader().is_some();
+        let notices_come = self.consensus.leader().is_some();
         self.is_serving()
             && self.gate.released() >= at_least
-            && (verdicts_come || self.gate.released() >= self.consensus.committed())
+            && (notices_come || self.gate.released() >= self.consensus.committed())
     }
 
     /// Refuses a client of this node for load, if it leads and would do so anyway. That spares the door its bookkeeping.
@@ -59,7 +59,7 @@ impl Replica {
         operation: &Operation,
         patience: Duration,
     ) -> Option<Problem> {
-        let intake = &mut self.lead.as_mut()?.intake;
+        let intake = &mut self.role.lead_mut()?.intake;
         let is_refused = intake.is_crowded()
             && !intake.is_known_repeat(operation)
             && !intake.admits(operation, patience, &cx.config.limits, cx.now.steady);
@@ -77,7 +77,7 @@ impl Replica {
     pub fn take_forward(&mut self, cx: &mut Context, from: NodeId, forward: Forward) {
         let until = Instant(cx.now.steady.0.saturating_add(forward.wait));
         let origin = Origin { node: from, slip: forward.slip, until };
-        let told = self.lead.is_none().then_some(self.demanded_revocation);
+        let told = (!self.role.is_leader()).then_some(self.demanded_revocation);
         let demanded = told.unwrap_or_else(|| cx.revocations.demanded(cx.now.steady));
         let is_ignorant = is_missed_by(&forward, demanded);
         let operation = Arc::unwrap_or_clone(forward.operation);
@@ -90,7 +90,7 @@ impl Replica {
             (Some(term), _) if term == self.register.term && !self.register.is_new(origin) => {
                 return cx.remark(self.id, Remark::ForwardRepeated);
             }
-            (Some(term), _) if term == self.register.term && self.lead.is_none() => {
+            (Some(term), _) if term == self.register.term && !self.role.is_leader() => {
                 Response::NotTaken
             }
             (Some(term), operation)
@@ -120,7 +120,7 @@ impl Replica {
     /// Tells a door which of its calls will yet be answered. No earlier try is taken from now on, so all others are lost.
     pub fn take_inquiry(&mut self, cx: &mut Context, from: NodeId, slip: Slip, term: u64) {
         let origin = Origin { node: from, slip, until: cx.now.steady };
-        let held = match self.lead.as_ref().filter(|lead| lead.term == term) {
+        let held = match self.role.lead().filter(|lead| lead.term == term) {
             Some(_) if !self.register.is_new(origin) => return,
             Some(lead) => lead.intake.held_for(origin),
             None => Vec::new(),
@@ -129,7 +129,7 @@ impl Replica {
     }
 
     pub(super) fn respond(&self, cx: &mut Context, origin: Origin, response: Response) {
-        let time = self.lead.as_ref().and(self.clock.kept(cx.now));
+        let time = self.role.lead().and(self.clock.kept(cx.now));
         cx.respond((origin.node, origin.slip), self.id, response, (self.leading(), time));
     }
 
@@ -174,7 +174,7 @@ impl Replica {
         }
         let has_too_many_reads =
             matches!(&operation, Operation::Read(query, _) if self.has_too_many_reads(cx, query));
-        let intake = &mut self.lead.as_mut().expect("only a leader admits").intake;
+        let intake = &mut self.role.lead_mut().expect("only a leader admits").intake;
         let (mark, method) = match &operation {
             Operation::Call(request, until) => {
                 (intake.mark(request, *until), Sender::of_method(request))
@@ -193,7 +193,7 @@ impl Replica {
         }
 
         let last = self.consensus.last().index;
-        let lead = self.lead.as_mut().expect("only a leader admits");
+        let lead = self.role.lead_mut().expect("only a leader admits");
         match operation {
             Operation::Call(request, until) => {
                 lead.intake.push(Input::Request(request), waiter(until))
@@ -231,7 +231,7 @@ impl Replica {
                 self.executor.ask(batch, query, Asker::Client(origin));
             }
             Operation::Read(query, Freshness::News(seen)) if seen <= last => {
-                self.listen(seen, cx.now.steady + cx.config.timing.election / 2, query, origin);
+                self.listen(seen, cx.now.steady + cx.config.timing.listening(), query, origin);
             }
             Operation::Read(_, Freshness::AtLeast(batch) | Freshness::News(batch)) => {
                 return Err(self.unavailable(format!("it has not reached batch {batch}")));
@@ -250,8 +250,8 @@ impl Replica {
     /// There is room in reserve for those who are crowded out by somebody else.
     fn has_too_many_reads(&self, cx: &Context, query: &Query) -> bool {
         let confirming = self
-            .lead
-            .as_ref()
+            .role
+            .lead()
             .map_or(0, |lead| lead.reads.len() + lead.listeners.len() + lead.fences.waiting());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
         let limit = cx.config.limits.queued_requests;

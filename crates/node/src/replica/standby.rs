@@ -61,7 +61,7 @@ impl Pace {
     /// Whether to leave these batches for later, given that there are so many.
     pub fn defers(&mut self, unrun: u64, now: Instant, timing: &Timing) -> bool {
         let Self::Standby(due) = self else { return false };
-        let at = due.unwrap_or(now + timing.heartbeat / 2);
+        let at = due.unwrap_or(now + timing.standby_delay());
         *due = Some(at).filter(|&at| (1..BATCHES_GATHERED).contains(&unrun) && now < at);
         due.is_some()
     }

@@ -5,16 +5,14 @@
 //! way a command that was held up could undo a later one. So its date is put back by as far as the time has strayed since.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use crank_kernel::Time;
 
 use crate::Instant;
+use crate::timing::CLOCK_STEPS_KEPT_FOR;
 
 /// A smaller step is within the margin by which commands may take effect in either order.
 const STEP_MS_MIN: u64 = 50;
-/// Longer than a door waits for an answer by default.
-const KEPT_FOR: Duration = Duration::from_secs(60);
 const STEPS_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -37,7 +35,7 @@ impl Steps {
     pub fn note(&mut self, time: Time, now: Instant) {
         let (last, at) = *self.since.get_or_insert((time, now));
         let expected = Time(last.0.saturating_add((now - at).as_millis() as u64));
-        while self.steps.pop_front_if(|step| now - step.at > KEPT_FOR).is_some() {}
+        while self.steps.pop_front_if(|step| now - step.at > CLOCK_STEPS_KEPT_FOR).is_some() {}
         if expected.0.abs_diff(time.0) < STEP_MS_MIN {
             return;
         }

@@ -30,9 +30,6 @@ const TRICKLE_BYTES: usize = 8 << 10;
 /// A smaller repeat costs the log next to nothing, and is left to the kernel.
 const REPEAT_BYTES_MIN: usize = 1 << 10;
 
-/// A stream is reported once it has had no ack for so many election timeouts. A change of leader takes less.
-const STUCK_AFTER: u32 = 4;
-
 pub struct Streams {
     me: KernelId,
     term: u64,
@@ -124,7 +121,7 @@ impl Streams {
         let bare = packet.count == 0 && !packet.resend;
         if bare && stream.received - stream.told < URGENT_ACK {
             stream.owes_ack = true;
-            self.acks_due.get_or_insert(cx.now.steady + cx.config.timing.heartbeat / 2);
+            self.acks_due.get_or_insert(cx.now.steady + cx.config.timing.ack_delay());
         } else {
             self.transmit(cx, packet);
         }
@@ -247,7 +244,7 @@ impl Streams {
     }
 
     pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = StuckStream> {
-        let is_long = |since| cx.since(since) > cx.config.timing.election * STUCK_AFTER;
+        let is_long = |since| cx.since(since) > cx.config.timing.stream_stuck_after();
         let stuck = self.peers(|stream| stream.acked < stream.sent && is_long(stream.waits_since));
         stuck.into_iter().map(|to| {
             let reason = match cx.routes.live_leader(to, cx.now.steady) {
@@ -326,7 +323,7 @@ impl Stream {
     /// The last message that the kernel has or is about to get. One that it is long in taking, it may have turned down.
     fn queued_through(&self, cx: &Context) -> u64 {
         let (through, since) = self.queued;
-        let is_believed = cx.since(since) < cx.config.timing.election * 2;
+        let is_believed = cx.since(since) < cx.config.timing.queued_believed_for();
         self.received.max(if is_believed { through } else { 0 })
     }
 

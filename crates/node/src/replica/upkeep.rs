@@ -11,9 +11,6 @@ use crate::context::Context;
 use crate::message::Body;
 use crate::{Effect, Entry, Position, Remark, ReplicaState};
 
-/// In election timeouts: for how long a replica that was outvoted waits for its evidence to be saved.
-const EVIDENCE_AWAITED_FOR: u32 = 10;
-
 impl Replica {
     pub fn order(&self, cx: &mut Context, order: Order) {
         cx.effects.push(Effect::Archive(self.id, order));
@@ -68,7 +65,7 @@ impl Replica {
             // The rest speak of a kernel that has been dropped since.
             _ if !has_kernel => {}
             Report::Searched(asker, finding) => {
-                if let Some(lead) = &mut self.lead {
+                if let Some(lead) = self.role.lead_mut() {
                     lead.streams.send_finding(cx, asker, finding);
                 }
             }
@@ -160,7 +157,7 @@ impl Replica {
 
     /// Passes a reopened peer's question to the archive, once all that earlier leaders took in has been released.
     pub(super) fn search_history(&self, cx: &mut Context, packet: &Packet) {
-        if self.lead.as_ref().is_some_and(|lead| lead.first <= self.gate.released())
+        if self.role.lead().is_some_and(|lead| lead.first <= self.gate.released())
             && let Some(search) = Search::asked_by(packet)
             && let Some(tail) = self.tail()
         {
@@ -219,7 +216,7 @@ impl Replica {
         cx: &Context,
         halt: &Halt,
     ) -> (ReplicaState, Option<String>) {
-        let (reason, patience) = (&halt.reason, cx.config.timing.election * EVIDENCE_AWAITED_FOR);
+        let (reason, patience) = (&halt.reason, cx.config.timing.evidence_awaited_for());
         let waited = self.unpreserved.map(|(_, since)| cx.since(since));
         if self.halt_mark != Mark::Settled || waited.is_some_and(|it| it < patience) {
             let reason = format!("has stopped, and is saving its halt: {reason}");
@@ -271,6 +268,6 @@ impl Replica {
         self.started = Position::default();
         self.resign(cx);
         self.disappoint(cx, askers);
-        self.owes_testimony = true;
+        self.owes_report = true;
     }
 }

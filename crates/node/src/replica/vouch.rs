@@ -93,7 +93,7 @@ impl Replica {
         (self.label.disk, self.label.is_hollow, self.mark) = (Disk::Damaged, false, Mark::Settled);
         // As after a restart, so that nobody goes on counting the log that it has dropped.
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Damaged);
-        (self.archived, self.leader_released, self.loading) = (BatchIndex(0), None, false);
+        (self.archived, self.role, self.loading) = (BatchIndex(0), Default::default(), false);
         self.placed(cx);
     }
 

@@ -23,12 +23,10 @@ use crate::cluster::control::Control;
 use crate::cluster::desk::{Question, Response};
 use crate::peer::Peers;
 use crate::pulse::Reading;
+use crate::timeouts::survey::{FETCH_PATIENCE, SHELF_LIFE};
 
 /// The most nodes in a squad. A cluster of one squad is asked directly.
 pub const SQUAD: usize = 32;
-/// In a larger one, a squad's answers serve all who ask within this time.
-const SHELF_LIFE: Duration = Duration::from_millis(250);
-const FETCH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The nodes that answered.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

@@ -1,7 +1,6 @@
 //! Who gave a command, when, and under which key.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -13,9 +12,7 @@ use super::error::ApiError;
 use super::guard::Visit;
 use super::key::{key_in, key_of};
 use crate::absence::Arrival;
-
-/// An operator who has had no answer for this long may have given up, and gone on to something else.
-const ABSENCE_MAX: Duration = Duration::from_secs(1);
+use crate::timeouts::http_author::ABSENCE_MAX;
 
 /// The sender of a command. Every handler of a command names it as an argument, which refuses a command
 /// that may have waited while this node was away.

@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
@@ -17,9 +16,10 @@ use tokio::time::{Instant, timeout_at};
 
 use super::error::ApiError;
 
+use crate::timeouts::http_body::DISCARD_LIMIT;
+
 /// The most JSON in one call, or in one line of a stream.
 pub const JSON_BYTES_MAX: usize = 1 << 20;
-const DISCARD_LIMIT: Duration = Duration::from_secs(2);
 
 /// The body, if it has at most `limit` bytes and all of them come before the deadline.
 pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec<u8>, ApiError> {

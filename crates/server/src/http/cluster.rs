@@ -23,9 +23,7 @@ use super::route::{Route, list_of, number, object, shared, text};
 use super::{ApiState, Author, Shared};
 use crate::cluster::desk::{Permit, Question, Response};
 use crate::cluster::survey::Survey;
-
-/// Clients look for a new leader here, so a paused node must not hold up the answer for long.
-const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);
+use crate::timeouts::http_cluster::SURVEY_LIMIT_MIN;
 
 /// What `crank vouch` adds to its orders.
 #[derive(Deserialize)]

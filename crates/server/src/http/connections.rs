@@ -7,7 +7,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Router;
 use axum::http::Version;
@@ -32,6 +32,7 @@ use super::{ApiState, body};
 use crate::absence::Mark;
 use crate::listen::{Backlog, open_files_max};
 use crate::porch::{Porch, Seat};
+use crate::timeouts::http_connections::{DEAF_LIMIT, IDLE_LIMIT, STRANGER_LIMIT};
 
 /// Requests in progress on one HTTP/2 connection.
 const STREAMS_MAX: u32 = 4096;
@@ -39,14 +40,9 @@ const STREAMS_MAX: u32 = 4096;
 const HEAD_BYTES_MAX: u32 = 64 << 10;
 /// Twice the listener's backlog, so that clients who all come back at once do not push each other out.
 const STRANGERS_MAX: usize = 8192;
-const STRANGER_LIMIT: Duration = Duration::from_secs(10);
 /// Over HTTP/2 a request can take a dozen bytes, and its answer stays in memory until the client pleases.
 /// After so many a stranger is asked to leave, and after twice as many it is cut off.
 const STRANGER_ANSWERS: u32 = 64;
-/// For the head of a connection's next request over HTTP/1.1.
-const IDLE_LIMIT: Duration = Duration::from_secs(300);
-/// A client that takes no byte of what waits for it, for this long, is cut off.
-const DEAF_LIMIT: Duration = Duration::from_secs(60);
 
 /// What all connections share.
 struct Host {

@@ -5,7 +5,6 @@
 //! and with the asker's token, in a child that yields to everything else and dies first.
 
 use std::process::Stdio;
-use std::time::Duration;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
@@ -24,6 +23,7 @@ use super::guard::bearer;
 use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Shared};
 use crate::Explaining;
+use crate::timeouts::http_explain::PATIENCE;
 use crate::trial::own_program;
 
 /// One question is worked on, and eight wait.
@@ -32,8 +32,6 @@ static ADMITTED: Semaphore = Semaphore::const_new(9);
 /// The child finds the authority's certificate in the data folder.
 static AUTHORITY_WRITTEN: OnceCell<()> = OnceCell::const_new();
 
-/// From a question's arrival, unless other requests may wait longer.
-const PATIENCE: Duration = Duration::from_secs(30);
 const ANSWER_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(Deserialize)]

@@ -1,6 +1,6 @@
 //! This node's own history: the hash of any batch, and the files and signatures that go into an export.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
@@ -20,9 +20,7 @@ use super::error::ApiError;
 use super::route::{Route, number, object, text};
 use super::{ApiState, Shared};
 
-/// How long a replica tries to make sure that it is up to date. That is time enough to replace a leader.
-const CATCH_UP_LIMIT: Duration = Duration::from_secs(4);
-const CATCH_UP_PAUSE: Duration = Duration::from_millis(5);
+use crate::timeouts::http_history::{CATCH_UP_LIMIT, CATCH_UP_PAUSE};
 
 /// Reads of the disk that may be under way. Each holds a thread and a whole file.
 static READS: Semaphore = Semaphore::const_new(4);

@@ -20,10 +20,10 @@ use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Shared};
 use crate::cluster::control::issuers::{seeds, spare_last_issuer};
 use crate::cluster::control::{Unamended, sightings};
+use crate::timeouts::http_nodes::EXPEL_PAUSE;
 
 /// How often, and how far apart, the nodes are asked before an expulsion is refused.
 const EXPEL_SURVEYS: u32 = 4;
-const EXPEL_PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
 
 type Node = Result<Path<u64>, PathRejection>;
 

@@ -2,8 +2,6 @@
 //!
 //! However many consoles are open on a node, they share one survey and one copy of its JSON.
 
-use std::time::Duration;
-
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -17,9 +15,7 @@ use tokio::time::Instant;
 use super::route::{Route, number, object};
 use super::{ApiState, Shared, cluster};
 use crate::pulse::Rates;
-
-/// A little less than a console's pause, so that one alone never sees the same answer twice.
-const SHELF_LIFE: Duration = Duration::from_millis(900);
+use crate::timeouts::http_overview::SHELF_LIFE;
 
 pub fn routes() -> Vec<Route> {
     let (rate, wait) = (json!({"type": "number"}), json!({"type": ["number", "null"]}));

@@ -1,7 +1,5 @@
 //! Waiting until a pause or a resume has reached the branches of a vat's actors.
 
-use std::time::Duration;
-
 use crank_abi::VatId;
 use crank_kernel::{Answer, Code, KernelId, Problem, Query, StreamPosition};
 use futures_util::stream::{self, StreamExt};
@@ -10,8 +8,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::ApiState;
 use super::error::ApiError;
 
+use crate::timeouts::http_pauses::BETWEEN_LOOKS;
+
 const KERNELS_AT_ONCE: usize = 256;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
 
 impl ApiState {
     /// How many kernels have a branch that the pause of this vat covers.

@@ -1,7 +1,5 @@
 //! For monitors and load balancers.
 
-use std::time::Duration;
-
 use axum::extract::State;
 use axum::http::{Version, header};
 use axum::response::IntoResponse;
@@ -15,8 +13,7 @@ use super::error::ApiError;
 use super::route::{Route, text};
 use super::{ApiState, Phase, Shared};
 use crate::metrics::Scrape;
-
-const LOOK_SPACING: Duration = Duration::from_millis(2);
+use crate::timeouts::http_probes::LOOK_SPACING;
 
 pub fn routes() -> Vec<Route> {
     vec![

@@ -3,7 +3,6 @@
 //! So an export needs only one address. The node that is asked checks the token, and its peer trusts it.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -20,10 +19,7 @@ use tokio::sync::Semaphore;
 use super::ApiState;
 use super::error::ApiError;
 use crate::cluster::desk::{self, NodeRoutes, Question, Relayed};
-
-/// How long a peer has to show that it is up, and then to send its answer.
-const PING_LIMIT: Duration = Duration::from_secs(3);
-const ANSWER_LIMIT: Duration = Duration::from_secs(25);
+use crate::timeouts::http_relay::{ANSWER_LIMIT, PING_LIMIT};
 
 /// Relays that may be under way. Each can put a whole file into a peer's queue.
 static RELAYS: Semaphore = Semaphore::const_new(4);

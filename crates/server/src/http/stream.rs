@@ -12,7 +12,6 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -41,6 +40,7 @@ use super::{ApiState, Pass, Shared};
 use crate::absence::Arrival;
 use crate::runtime::inbox::{Errand, LineReply, ReplyTo};
 use crate::runtime::packed::Packed;
+use crate::timeouts::http_stream::{LAPSE_NOTICE, PENALTY};
 use crank_json::Argument;
 
 const NDJSON: &str = "application/x-ndjson";
@@ -52,10 +52,6 @@ const UNANSWERED_MAX: usize = 32 << 10;
 const UNREAD_BYTES_MAX: usize = 32 << 20;
 /// The same for a principal with an allowance, which holds places for that much.
 const LIMITED_UNREAD_BYTES_MAX: usize = JSON_BYTES_MAX;
-/// After lines that were over the allowance or came too late, so that being refused is not free.
-const PENALTY: Duration = Duration::from_millis(10);
-/// How long lines are still told that their token has lapsed, before the stream is ended.
-const LAPSE_NOTICE: Duration = Duration::from_secs(2);
 /// Lines or replies handled at a go, so that the first of a large chunk do not wait for the last.
 const STRIDE: usize = 512;
 

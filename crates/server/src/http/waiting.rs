@@ -5,7 +5,6 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
@@ -30,6 +29,7 @@ use crate::cluster::join::Lobby;
 use crate::cluster::trust::Trust;
 use crate::listen::{accept, open_files_max};
 use crate::porch::Porch;
+use crate::timeouts::http_waiting::CONNECTION_LIMIT;
 
 const INIT_PATH: &str = "/v1/init";
 
@@ -37,8 +37,6 @@ const INIT_PATH: &str = "/v1/init";
 const CONNECTIONS_MAX: usize = 256;
 const STREAMS_MAX: u32 = 16;
 const HEAD_BYTES_MAX: u32 = 64 << 10;
-/// After this long a client is asked to leave, and after twice as long it is cut off.
-const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
 
 /// What a request to a waiting node may touch.
 pub struct Waiting {

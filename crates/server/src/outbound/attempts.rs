@@ -16,15 +16,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Allowed;
 
-/// How long a call is tried, unless its actor says; and the most that it may say.
-const PATIENCE: Duration = Duration::from_secs(30);
-const PATIENCE_MAX: Duration = Duration::from_secs(600);
-/// An attempt gets half of its call's patience, so that one dead connection does not use it all; but at least this.
-const ATTEMPT_LIMIT_MIN: Duration = Duration::from_secs(5);
-pub const CONNECT_LIMIT: Duration = Duration::from_secs(3);
-/// Pauses double from the first to the last.
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LAST_PAUSE: Duration = Duration::from_secs(10);
+pub use crate::timeouts::outbound_attempts::CONNECT_LIMIT;
+use crate::timeouts::outbound_attempts::{
+    ATTEMPT_LIMIT_MIN, FIRST_PAUSE, LAST_PAUSE, PATIENCE, PATIENCE_MAX,
+};
+
 const HEADER_BYTES_MAX: usize = 16 << 10;
 // Twice, for the encoding of many small headers.
 const _: () =

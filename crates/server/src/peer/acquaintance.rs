@@ -1,7 +1,6 @@
 //! How a node makes itself known, and decides whether a peer is the process that it should hear.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_control::Profile;
 use crank_node::sizes::encoded_bytes;
@@ -14,14 +13,7 @@ use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed, with
 use crate::cluster::control::Latest;
 use crate::cluster::join::knock::{self, Knock, Member, Purpose, Reception};
 use crate::cluster::survey::SQUAD;
-
-/// Between one node's calls on a seed, in a cluster of one squad. Wiped seeds wait several times as long
-/// before they found a cluster.
-const CALL_PAUSE: Duration = Duration::from_millis(500);
-/// Between rounds of questions about a peer whose rumours are unsettled.
-const RUMOUR_PAUSE: Duration = Duration::from_secs(2);
-/// This bounds how many calls on one seed are open at once.
-const CALL_LIMIT: Duration = Duration::from_secs(5);
+use crate::timeouts::peer_acquaintance::{CALL_LIMIT, CALL_PAUSE, RUMOUR_PAUSE};
 
 impl Peers {
     /// Keeps calling on the seeds that this node has no connection to, so that wiped ones join this cluster

@@ -20,6 +20,7 @@ use super::socket::{Reading, Writing};
 use super::watchdog::{Promise, Watchdog, Word};
 use super::{Frame, PeerError};
 use crate::cluster::control::Incarnations;
+use crate::timeouts::peer_connection::{BEAT, SLOW_FRAME};
 
 /// A queue this long takes no more frames. A peer so far behind is better served by a later retry.
 const QUEUE_BYTES_MAX: usize = 16 << 20;
@@ -27,11 +28,6 @@ const QUEUE_BYTES_MAX: usize = 16 << 20;
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
 const READ_BYTES: usize = 32 << 10;
 
-/// While one frame takes longer than this to arrive, that is reported as often.
-const SLOW_FRAME: Duration = Duration::from_millis(100);
-
-/// A connection that sent nothing for one beat sends a ping.
-const BEAT: Duration = Duration::from_secs(1);
 /// One that heard nothing for this many is dead, whatever TCP thinks. Counting beats and not time
 /// keeps a process that was paused from blaming its peers.
 const SILENT_BEATS_MAX: u32 = 4;

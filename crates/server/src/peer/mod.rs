@@ -46,15 +46,9 @@ use crate::cluster::trust::{self, Trust};
 use crate::listen::{accept, open_files_max};
 use crate::metrics::Metrics;
 use crate::porch::Porch;
+pub use crate::timeouts::peer::HANDSHAKE_LIMIT;
+use crate::timeouts::peer::{COMPLAINT_PAUSE, CONNECT_LIMIT, DIAL_GRACE, IDLE_LIMIT, REDIAL_PAUSE};
 
-/// TCP sends a lost SYN again after a second, and then after longer and longer. Starting afresh
-/// finds a healed network sooner.
-const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
-pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
-/// Between dials to a peer that does not answer. One that comes back usually dials us first.
-const REDIAL_PAUSE: Duration = Duration::from_millis(100);
-/// Nodes that are founded or restarted together take a while to answer, which is not worth a warning.
-const DIAL_GRACE: Duration = Duration::from_secs(15);
 /// Callers that have yet to say who they are, or to be told.
 const HANDSHAKES_MAX: usize = 4096;
 /// Peers' questions that are being answered. One more is dropped.
@@ -62,9 +56,6 @@ const QUESTIONS_MAX: usize = 256;
 /// Each connection costs a ping a second, so a node with more than this many closes those that are idle.
 /// Otherwise a burst of traffic between all kernels would leave all nodes pinging each other for ever.
 const CONNECTIONS_KEPT: u64 = 128;
-const IDLE_LIMIT: Duration = Duration::from_secs(15);
-/// Between log lines about callers that were turned away.
-const COMPLAINT_PAUSE: Duration = Duration::from_secs(1);
 /// Far above any number that is given out, and still exact in JSON.
 const NODE_MAX: NodeId = NodeId(1 << 53);
 

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, onesho
 use crate::absence::Arrival;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::packed::Packed;
+use crate::timeouts::inbox::STOP_POLL;
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
 const ALLOWANCE_BYTES: usize = 32 << 20;
@@ -175,7 +176,7 @@ impl Inbox {
         self.announce(|| Event::Stop(step));
         for shard in 0..self.mail.len() {
             while !self.inspect_shard(shard, move |node| node.has_done(step)).await {
-                tokio::time::sleep(Duration::from_millis(5)).await;
+                tokio::time::sleep(STOP_POLL).await;
             }
         }
     }

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crank_control::Map;
 use crank_kernel::{BatchIndex, KernelId};
@@ -21,15 +21,7 @@ use crate::crash::fail;
 use crate::metrics::Metrics;
 use crate::runtime::inbox::Inbox;
 use crate::runtime::usage::time_sync;
-
-/// Between looks at the free space, and between tries at a write that found none.
-const SPACE_PAUSE: Duration = Duration::from_millis(250);
-
-/// After so long without a write, the last is sealed.
-const SEAL_AFTER: Duration = Duration::from_millis(250);
-
-/// Between tries at freeing old files, while the disk is short of room.
-const FREEING_PAUSE: Duration = Duration::from_secs(5);
+use crate::timeouts::log_writer::{FREEING_PAUSE, SEAL_AFTER, SPACE_PAUSE};
 
 /// Hands work to the log's thread.
 #[derive(Clone)]

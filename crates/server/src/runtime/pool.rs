@@ -7,12 +7,11 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 
-/// A job that has waited for this long is behind a slow one, and is worth a thread of its own.
-pub const PATIENCE: Duration = Duration::from_millis(10);
+pub use crate::timeouts::pool::PATIENCE;
 
 /// How far these threads' priority is below that of the node's own, the log's and the sockets'. Those do little
 /// at a time, and every request waits for them, so they should not have to wait for a core.

@@ -8,21 +8,20 @@ use crank_kernel::{
 use rand_core::Rng;
 
 use super::intake::{Intake, Waiter};
-use super::jury::{Finding, Juror, Jury};
+use super::quorum::{Finding, Follower, HashQuorum};
 use super::transfer::Transfer;
 use crate::beat::Backlog;
 use crate::context::Context;
-use crate::door::LONGEST_RETRY;
 use crate::id::era_of;
-use crate::message::{Response, Speech, Verdict};
+use crate::message::{ReleaseNotice, Response, Speech};
 use crate::replica::Replica;
 use crate::replica::executor::Asker;
 use crate::replica::fences::Fences;
-use crate::replica::follow::OUT_OF_TOUCH_AFTER;
 use crate::replica::gate::Held;
 use crate::replica::listeners::Listeners;
 use crate::replica::progress::Standstill;
 use crate::replica::reads::Reads;
+use crate::replica::role::Role;
 use crate::replica::serve::Register;
 use crate::replica::standby::{Patience, Release};
 use crate::replica::stopwatch::{Progress, Stopwatch};
@@ -46,7 +45,7 @@ pub struct Lead {
     pub reads: Reads,
     pub fences: Fences<Held>,
     pub listeners: Listeners,
-    pub jury: Jury,
+    pub quorum: HashQuorum,
     pub streams: Streams,
     pub transfer: Transfer,
     pub stopwatch: Stopwatch,
@@ -72,8 +71,10 @@ pub struct Lead {
 
 impl Lead {
     pub fn deadline(&self) -> Instant {
-        let late =
-            self.patience.deadline().filter(|_| self.jury.jurors().any(|it| it.1.is_standby()));
+        let late = self
+            .patience
+            .deadline()
+            .filter(|_| self.quorum.followers().any(|it| it.1.is_standby()));
         [self.wake, late, self.streams.deadline(), self.fences.deadline()]
             .into_iter()
             .flatten()
@@ -85,10 +86,11 @@ impl Lead {
     }
 
     /// Whether a member is this one, or was heard from lately and passes a test.
-    pub fn has(&self, cx: &Context, node: NodeId, test: impl Fn(&Juror) -> bool) -> bool {
+    pub fn has(&self, cx: &Context, node: NodeId, test: impl Fn(&Follower) -> bool) -> bool {
         node == cx.config.me || {
-            let juror = self.jury.juror(node);
-            cx.since(juror.heard.unwrap_or(self.elected)) < cx.config.timing.election && test(juror)
+            let follower = self.quorum.follower(node);
+            cx.since(follower.heard.unwrap_or(self.elected)) < cx.config.timing.election
+                && test(follower)
         }
     }
 }
@@ -96,18 +98,18 @@ impl Lead {
 impl Replica {
     /// The term in which this replica leads. A caretaker, which has no kernel, does not count.
     pub fn leading(&self) -> Option<u64> {
-        self.lead.as_ref().filter(|_| self.executor.has_kernel()).map(|lead| lead.term)
+        self.role.lead().filter(|_| self.executor.has_kernel()).map(|lead| lead.term)
     }
 
-    pub(in crate::replica) fn take_office(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn become_leader(&mut self, cx: &mut Context) {
         let (term, first, now) =
             (self.consensus.term(), self.consensus.last().index, cx.now.steady);
         self.register = Register::new(term);
         self.rejoin.led();
         self.sources.led();
-        self.is_unheard = false;
+
         self.may_be_demoted = false;
-        self.lead = Some(Lead {
+        self.role = Role::Leader(Box::new(Lead {
             term,
             first,
             elected: now,
@@ -116,7 +118,7 @@ impl Replica {
             reads: Reads::default(),
             fences: Fences::new(),
             listeners: Listeners::new(first),
-            jury: Jury::new(cx.config.me, cx.config.build, &self.members),
+            quorum: HashQuorum::new(cx.config.me, cx.config.build, &self.members),
             streams: Streams::new(self.id, term),
             transfer: Transfer::default(),
             stopwatch: Stopwatch::default(),
@@ -131,7 +133,7 @@ impl Replica {
             has_cut: false,
             has_called_out: false,
             has_named_members: false,
-        });
+        }));
         // The votes have brought readings, so it is known at once whether they tell the time.
         self.group_time(cx);
         if self.executor.has_kernel() {
@@ -144,12 +146,12 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn leave_office(&mut self, cx: &mut Context) {
-        let Some(mut lead) = self.lead.take() else { return };
+    pub(in crate::replica) fn become_follower(&mut self, cx: &mut Context) {
+        let Some(mut lead) = self.role.step_down() else { return };
         cx.remark(self.id, Remark::SteppedDown(lead.term));
         cx.routes.ended(self.id, lead.term);
         cx.effects.extend(lead.has_called_out.then_some(Effect::HangUp(self.id)));
-        self.office.heard(cx, cx.config.me);
+        self.timer.heard(cx, cx.config.me);
         let readers = lead.reads.into_origins().chain(lead.listeners.into_origins());
         for origin in lead.intake.drop_queued().chain(readers) {
             self.respond(cx, origin, Response::NotTaken);
@@ -164,10 +166,10 @@ impl Replica {
 
     /// Stops leading, and says so.
     pub(in crate::replica) fn resign(&mut self, cx: &mut Context) {
-        let Some(term) = self.lead.as_ref().map(|lead| lead.term) else { return };
+        let Some(term) = self.role.lead().map(|lead| lead.term) else { return };
         self.flush(cx);
         self.consensus.stand_down();
-        self.leave_office(cx);
+        self.become_follower(cx);
         for &peer in &self.peers {
             self.say(cx, peer, Speech::Resigned { term });
         }
@@ -181,7 +183,7 @@ impl Replica {
             return self.search_history(cx, &packet);
         }
         let blocked = self.obstacle(cx, true).is_some();
-        let Some(lead) = &mut self.lead else { return };
+        let Some(lead) = self.role.lead_mut() else { return };
         // Clients are refused at half of this. The sender still has what is dropped, and will ask.
         if blocked || lead.intake.queued_bytes() >= 2 * cx.config.limits.queued_bytes() {
             return cx.remark(self.id, Remark::PacketDropped(packet.from));
@@ -196,24 +198,26 @@ impl Replica {
     }
 
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
-        if let Some(lead) = &mut self.lead {
+        if let Some(lead) = self.role.lead_mut() {
             lead.streams.peer_found(cx, peer);
         }
     }
 
     /// Opens the gate as far as a majority agrees, or finds that it is this replica that does not.
     pub(in crate::replica) fn count_votes(&mut self, cx: &mut Context) {
-        let Some(lead) = self.lead.as_mut().filter(|_| self.executor.has_kernel()) else { return };
+        let Some(lead) = self.role.lead_mut().filter(|_| self.executor.has_kernel()) else {
+            return;
+        };
         // Where the results are known to be the released ones, nobody can have voted for others.
         let is_proven = self.gate.released() < lead.first
             && self.votes.has_repeated_all_before(lead.first, &self.gate, &self.consensus);
         let proven = if is_proven { lead.first } else { BatchIndex(0) };
         let vote = self.votes.vote(&self.gate, &self.consensus);
         let committed = self.consensus.committed();
-        let agreed = match lead.jury.count(&self.gate, vote, proven) {
+        let agreed = match lead.quorum.count(&self.gate, vote, proven) {
             Finding::Agreed(batch) => batch.min(committed),
             Finding::Outvoted(batch) if batch <= committed => return self.outvoted(cx, batch),
-            Finding::Outvoted(_) => return lead.jury.recall(),
+            Finding::Outvoted(_) => return lead.quorum.recall(),
         };
         if agreed > self.gate.released() || self.gate.released() >= self.consensus.last().index {
             lead.progressed = cx.now.steady;
@@ -224,9 +228,9 @@ impl Replica {
         let can_spare =
             cx.beat.deadline(cx.now.steady).is_some() && self.consensus.synced() >= released;
         match lead.patience.note(ran, released, cx.now.steady) {
-            _ if lead.transfer.is_under_way() => lead.jury.recall(),
-            Release::Late => lead.jury.recall(),
-            Release::InTime if can_spare => lead.jury.stand_by(),
+            _ if lead.transfer.is_under_way() => lead.quorum.recall(),
+            Release::Late => lead.quorum.recall(),
+            Release::InTime if can_spare => lead.quorum.stand_by(),
             Release::InTime | Release::Pending => {}
         }
         let progress = Progress { saved: committed, ran, released };
@@ -235,7 +239,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
-        let Some(lead) = self.lead.as_mut().filter(|lead| outputs.batch >= lead.first) else {
+        let Some(lead) = self.role.lead_mut().filter(|lead| outputs.batch >= lead.first) else {
             return;
         };
         cx.tally.batches += 1;
@@ -270,7 +274,7 @@ impl Replica {
 
     /// Cuts a batch on the node's [beat](crate::beat), if there is something to do and room in the pipeline.
     pub(in crate::replica) fn cut_batches(&mut self, cx: &mut Context) {
-        let Some(lead) = &mut self.lead else { return };
+        let Some(lead) = self.role.lead_mut() else { return };
         lead.wake = None;
         if lead.has_cut && !self.may_cut(cx) {
             return;
@@ -278,7 +282,7 @@ impl Replica {
         let time = self.group_time(cx);
         let blocked = self.obstacle(cx, true).is_some();
         let is_owed = self.owes_checkpoint(cx);
-        let lead = self.lead.as_mut().expect("it leads");
+        let lead = self.role.lead_mut().expect("it leads");
         let Some(time) = time.filter(|_| !blocked && !lead.transfer.is_under_way()) else {
             return;
         };
@@ -299,7 +303,8 @@ impl Replica {
             if !has_room || (lead.intake.is_empty() && !due && !pressure.runnable && !is_owed) {
                 break;
             }
-            let allowed = lead.last_cut + self.keeper.pause(&limits, cx.config.timing.election / 2);
+            let allowed =
+                lead.last_cut + self.keeper.pause(&limits, cx.config.timing.longest_batch_pause());
             if now < allowed {
                 wake = Some(allowed);
                 break;
@@ -363,13 +368,13 @@ impl Replica {
 
     /// Starts a round of heartbeats for the reads that no batch is coming to confirm.
     pub(in crate::replica) fn confirm_reads(&mut self, cx: &mut Context) {
-        if !self.lead.as_ref().is_some_and(|lead| lead.reads.wants_round()) {
+        if !self.role.lead().is_some_and(|lead| lead.reads.wants_round()) {
             return;
         }
         let has_input = |lead: &Lead| !lead.intake.is_empty() && !lead.transfer.is_under_way();
         let batch_is_coming =
-            self.lead.as_ref().is_some_and(has_input) && self.obstacle(cx, true).is_none();
-        if let Some(lead) = &mut self.lead
+            self.role.lead().is_some_and(has_input) && self.obstacle(cx, true).is_none();
+        if let Some(lead) = self.role.lead_mut()
             && !batch_is_coming
             && self.consensus.committed() >= lead.first
             && self.consensus.can_confirm_leadership()
@@ -388,16 +393,16 @@ impl Replica {
     pub(in crate::replica) fn heartbeat(&mut self, cx: &mut Context) -> bool {
         let (now, timing) = (cx.now.steady, cx.config.timing);
         let is_resting = self.is_resting(cx) || self.is_in_touch(cx);
-        let lead = self.lead.as_mut().expect("it leads");
+        let lead = self.role.lead_mut().expect("it leads");
         if !self.members.is_quorum(|node| lead.has(cx, node, |_| true)) {
             cx.remark(self.id, Remark::LostMajority);
             self.resign(cx);
-            self.office.was_deserted(cx);
+            self.timer.was_deserted(cx);
             return false;
         }
         lead.next_heartbeat = cx.next_tick();
         if cx.since(lead.stirred) > timing.heartbeat {
-            lead.jury.recall();
+            lead.quorum.recall();
         }
         let calls = !is_resting || cx.is_resting_heartbeat();
         if calls {
@@ -405,13 +410,17 @@ impl Replica {
         }
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();
-        lead.intake.tick(now, timing.election * LONGEST_RETRY * 2);
+        lead.intake.tick(now, timing.waiter_kept_for());
         if let Some(term) = self.leading() {
             cx.routes.heard(self.id, Leader { node: cx.config.me, term }, Way::Direct, now);
         }
         if let Some(why) = self.obstacle(cx, true) {
-            let queued: Vec<_> =
-                self.lead.iter_mut().flat_map(|lead| lead.intake.drop_queued()).collect();
+            let queued: Vec<_> = self
+                .role
+                .lead_mut()
+                .into_iter()
+                .flat_map(|lead| lead.intake.drop_queued())
+                .collect();
             for origin in queued {
                 self.respond(cx, origin, Response::Reply(Reply::Refused(self.unavailable(why))));
             }
@@ -426,24 +435,27 @@ impl Replica {
     /// Whether batches have done a heartbeat's work since the last: every follower has had one, and has answered.
     fn is_in_touch(&self, cx: &Context) -> bool {
         let is_recent = |at| cx.since(at) < cx.config.timing.heartbeat;
-        let has_answered = |juror: &Juror| juror.said.fit && juror.heard.is_some_and(is_recent);
-        self.lead.as_ref().is_some_and(|lead| {
+        let has_answered =
+            |follower: &Follower| follower.said.fit && follower.heard.is_some_and(is_recent);
+        self.role.lead().is_some_and(|lead| {
             is_recent(lead.last_cut)
                 && is_recent(lead.progressed)
                 && self.blocked.is_none()
                 && lead.has_cut
-                && lead.jury.jurors().all(|(_, juror)| has_answered(juror))
+                && lead.quorum.followers().all(|(_, follower)| has_answered(follower))
         })
     }
 
     /// Whether heartbeats are all that this group has to do: every follower has been level with us for a
     /// while, and nobody else is meant to lead.
     fn is_resting(&self, cx: &Context) -> bool {
-        let (Some(lead), released) = (&self.lead, self.gate.released()) else { return false };
+        let (Some(lead), released) = (self.role.lead(), self.gate.released()) else { return false };
         // A beat that was missed, on a crowded machine, is made up for at once.
-        let is_recent = |heard| cx.since(heard) < cx.config.timing.election * 7 / 16;
-        let is_level = |juror: &Juror| {
-            juror.said.fit && juror.said.released == released && juror.heard.is_some_and(is_recent)
+        let is_recent = |heard| cx.since(heard) < cx.config.timing.resting_answer();
+        let is_level = |follower: &Follower| {
+            follower.said.fit
+                && follower.said.released == released
+                && follower.heard.is_some_and(is_recent)
         };
         cx.since(lead.stirred) > cx.config.timing.election
             && released == self.consensus.last().index
@@ -454,19 +466,19 @@ impl Replica {
 
     /// Finds which checkpoints and how much history a majority stands behind.
     pub(in crate::replica) fn agree_on_archive(&mut self, cx: &mut Context) {
-        let Some(lead) = &mut self.lead else { return };
-        lead.jury.count_checkpoints(self.keeper.kept(), self.keeper.sealed());
-        self.archived = lead.jury.held(self.keeper.held()).min(self.keeper.kept_batch());
+        let Some(lead) = self.role.lead_mut() else { return };
+        lead.quorum.count_checkpoints(self.keeper.kept(), self.keeper.sealed());
+        self.archived = lead.quorum.held(self.keeper.held()).min(self.keeper.kept_batch());
         // A peer could load a checkpoint that is kept, and show what a fence hides.
-        let agreed = lead.jury.agreed_among(self.keeper.sealed());
+        let agreed = lead.quorum.agreed_among(self.keeper.sealed());
         if let Some(agreed) = agreed.filter(|it| it.batch <= lead.fences.limit()) {
             self.checkpoint_agreed(cx, agreed);
         }
     }
 
-    /// Sends verdicts: to all on a roll call, and otherwise where one is news and is either wanted at
+    /// Sends notices: to all on a roll call, and otherwise where one is news and is either wanted at
     /// once or can ride with Raft's messages.
-    pub(in crate::replica) fn pronounce(
+    pub(in crate::replica) fn send_notices(
         &mut self,
         cx: &mut Context,
         roll_call: bool,
@@ -474,20 +486,23 @@ impl Replica {
     ) {
         for index in 0..self.peers.len() {
             let peer = self.peers[index];
-            let Some(lead) = &mut self.lead else { return };
+            let Some(lead) = self.role.lead_mut() else { return };
             // A follower answers reads of whatever it is told is agreed on.
             let through = self.gate.released().min(lead.fences.limit());
-            let juror = lead.jury.juror(peer);
-            let welcome = juror.said.eager || spoken_to.contains(&peer);
-            if !(roll_call || juror.is_recalled() || (welcome && juror.awaits_verdict(through))) {
+            let follower = lead.quorum.follower(peer);
+            let welcome = follower.said.eager || spoken_to.contains(&peer);
+            if !(roll_call
+                || follower.is_recalled()
+                || (welcome && follower.awaits_notice(through)))
+            {
                 continue;
             }
-            let silence = cx.since(juror.heard.unwrap_or(lead.elected));
-            let verdict = Verdict {
-                is_unheard: silence > cx.config.timing.election * OUT_OF_TOUCH_AFTER,
-                checkpoint: lead.jury.agreed_among(&juror.said.sealed),
-                hashes: lead.jury.hashes_for(peer, &self.gate, through),
-                is_standby: lead.jury.tell_standby(peer),
+            let silence = cx.since(follower.heard.unwrap_or(lead.elected));
+            let notice = ReleaseNotice {
+                is_unheard: silence > cx.config.timing.out_of_touch_after(),
+                checkpoint: lead.quorum.agreed_among(&follower.said.sealed),
+                hashes: lead.quorum.hashes_for(peer, &self.gate, through),
+                is_standby: lead.quorum.tell_standby(peer),
                 is_demoted: self.is_demoted(peer),
                 leading: self.leading(),
                 released: self.gate.released(),
@@ -498,12 +513,12 @@ impl Replica {
                 revocation: cx.revocations.demanded(cx.now.steady),
                 roll_call,
             };
-            self.say(cx, peer, Speech::Verdict(Box::new(verdict)));
+            self.say(cx, peer, Speech::ReleaseNotice(Box::new(notice)));
         }
     }
 
     pub(in crate::replica) fn group_time(&mut self, cx: &Context) -> Option<Time> {
-        self.lead.as_ref()?;
+        self.role.lead()?;
         let time =
             self.clock.read(cx.now, (cx.config.me, &self.members), cx.config.timing.election);
         time.inspect(|&time| self.steps.note(time, cx.now.steady))

@@ -11,7 +11,7 @@ impl Lead {
     pub(super) fn memory(&self, cx: &Context, members: &Members) -> Memory {
         let is_at = |node, level| match node == cx.config.me {
             true => cx.memory >= level,
-            false => self.has(cx, node, |juror| juror.said.memory >= level),
+            false => self.has(cx, node, |follower| follower.said.memory >= level),
         };
         if cx.memory == Memory::Full || !members.is_quorum(|node| !is_at(node, Memory::Full)) {
             Memory::Full

@@ -3,9 +3,9 @@
 pub mod credits;
 mod fair_queue;
 pub mod intake;
-pub mod jury;
 pub mod lead;
 mod memory;
+pub mod quorum;
 mod refusals;
 pub mod sender;
 pub mod transfer;

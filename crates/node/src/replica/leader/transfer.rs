@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use rand_core::Rng;
 
-use super::jury::Juror;
 use super::lead::Lead;
+use super::quorum::Follower;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::speed::Speed;
@@ -23,12 +23,7 @@ use crate::{Instant, Members, NodeId, Remark};
 /// A successor may be this many batches behind the leader's kernel, and no more.
 const NEAR_ENOUGH: u64 = 16;
 
-/// In election timeouts: for how long a replica that has failed as a leader declines to lead again, the first time.
-const RELUCTANT_FOR: u32 = 30;
 const RELUCTANCE_DOUBLINGS_MAX: u32 = 6;
-
-/// In election timeouts: for how long a leader that is hemmed in waits for followers that load or catch up.
-const AWAITED_FOR: u32 = 30;
 
 #[derive(Default)]
 pub struct Transfer {
@@ -78,7 +73,7 @@ impl Reluctance {
     }
 
     pub fn begin(&mut self, cx: &Context) {
-        let first = cx.config.timing.election * RELUCTANT_FOR;
+        let first = cx.config.timing.first_reluctance();
         let is_repeat = cx.since(self.until) < self.span;
         self.span = match is_repeat {
             true => (self.span * 2).min(first * (1 << RELUCTANCE_DOUBLINGS_MAX)),
@@ -100,7 +95,7 @@ impl Replica {
     /// The preferred leader looks for reasons that can wait only at a heartbeat.
     pub(in crate::replica) fn arrange_transfer(&mut self, cx: &mut Context, is_tick: bool) {
         let (now, timing) = (cx.now.steady, cx.config.timing);
-        let Some(Lead { transfer, stopwatch, .. }) = &mut self.lead else { return };
+        let Some(Lead { transfer, stopwatch, .. }) = self.role.lead_mut() else { return };
         transfer.longest_wait = transfer.longest_wait.max(stopwatch.last_waits().followers);
         let mut stage = transfer.stage;
         if matches!(stage, Stage::Idle(not_before) if now >= not_before)
@@ -109,17 +104,18 @@ impl Replica {
         {
             stage = Stage::Draining { successor, began: now };
         }
-        let lead = self.lead.as_mut().expect("it leads");
+        let lead = self.role.lead_mut().expect("it leads");
         let (Stage::Draining { successor, began } | Stage::Announced { successor, began }) = stage
         else {
             return;
         };
-        let is_stopping = |(it, juror): (_, &Juror)| it == successor && juror.is_stopping();
+        let is_stopping =
+            |(it, follower): (_, &Follower)| it == successor && follower.is_stopping();
         let is_drained = self.gate.released() >= self.consensus.last().index;
-        if lead.jury.jurors().any(is_stopping) || now - began > timing.election {
+        if lead.quorum.followers().any(is_stopping) || now - began > timing.election {
             self.consensus.cancel_handover();
             lead.transfer = Transfer::default();
-            stage = Stage::Idle(now + timing.election * 4);
+            stage = Stage::Idle(now + timing.transfer_pause());
             cx.remark(self.id, Remark::HandoverFailed);
         } else if matches!(stage, Stage::Draining { .. })
             && (is_drained || now - began >= timing.heartbeat)
@@ -143,18 +139,18 @@ impl Replica {
         let (now, timing, me) = (cx.now.steady, cx.config.timing, cx.config.me);
         let (has_kernel, is_hemmed_in) = (self.executor.has_kernel(), self.is_hemmed_in(cx));
         let can_lead = has_kernel && self.is_fit(cx) && !is_hemmed_in;
-        let (Lead { jury, transfer, .. }, members) = (self.lead.as_mut()?, &self.members);
+        let (Lead { quorum, transfer, .. }, members) = (self.role.lead_mut()?, &self.members);
 
-        let is_ready = |&(node, juror): &(NodeId, &Juror)| {
+        let is_ready = |&(node, follower): &(NodeId, &Follower)| {
             let is_near =
-                juror.said.hashes.last().0.saturating_add(NEAR_ENOUGH) >= self.gate.ran().0;
+                follower.said.hashes.last().0.saturating_add(NEAR_ENOUGH) >= self.gate.ran().0;
             // Not one that is about to be removed, unless there is no leading from here.
             (members.voters.contains(&node) || (members.is_voter(node) && !can_lead))
-                && juror.said.fit
+                && follower.said.fit
                 && (is_near || !has_kernel)
-                && juror.heard.is_some_and(|heard| now - heard < timing.heartbeat * 2)
+                && follower.heard.is_some_and(|heard| now - heard < timing.successor_heard_within())
         };
-        let mut ready = jury.jurors().filter(is_ready);
+        let mut ready = quorum.followers().filter(is_ready);
         if !can_lead {
             // Any of them, so that one node does not inherit them all.
             let pick = (cx.random.next_u32() as usize).checked_rem(ready.clone().count())?;
@@ -169,14 +165,17 @@ impl Replica {
 
         // Followers whose kernels keep this leader waiting would lead no better, however soon they write.
         let (ours, behind) = (cx.speed(), std::mem::take(&mut transfer.longest_wait));
-        let speeds = |juror: &Juror| ours.zip(juror.said.speed).filter(|_| !juror.said.reluctant);
-        let is_quicker = |(_, juror): &(NodeId, &Juror)| {
-            speeds(juror)
+        let speeds = |follower: &Follower| {
+            ours.zip(follower.said.speed).filter(|_| !follower.said.reluctant)
+        };
+        let is_quicker = |(_, follower): &(NodeId, &Follower)| {
+            speeds(follower)
                 .is_some_and(|(ours, its)| ours.is_much_slower_than(its.delayed_by(behind)))
         };
         // A slow leader hears its followers late, so only the successor need have been heard just now.
-        let is_slow = jury.jurors().any(|it| is_quicker(&it) && members.voters.contains(&it.0));
-        if has_lasted(&mut transfer.slow_since, is_slow, now, timing.election * 3 / 2)
+        let is_slow =
+            quorum.followers().any(|it| is_quicker(&it) && members.voters.contains(&it.0));
+        if has_lasted(&mut transfer.slow_since, is_slow, now, timing.slow_for())
             && let Some(successor) = most_preferred(members, ready.clone().filter(is_quicker))
         {
             self.reluctance.begin(cx);
@@ -186,19 +185,19 @@ impl Replica {
 
         // A node that has only just come back may be about to go again.
         let preferred = members.wanted[0];
-        let is_back = ready.any(|(node, juror)| {
-            let is_slower = speeds(juror).is_some_and(|(ours, its)| its.is_slower_than(ours));
-            node == preferred && !juror.said.reluctant && !is_slower
+        let is_back = ready.any(|(node, follower)| {
+            let is_slower = speeds(follower).is_some_and(|(ours, its)| its.is_slower_than(ours));
+            node == preferred && !follower.said.reluctant && !is_slower
         });
-        has_lasted(&mut transfer.preferred_since, is_back, now, timing.election * 2)
+        has_lasted(&mut transfer.preferred_since, is_back, now, timing.preferred_back_for())
             .then_some(preferred)
     }
 
     /// Whether this leader can take no input, and cannot hear some followers that another might. It
     /// stays leader on the word of replicas that are halted or full, so no election would help.
     fn is_hemmed_in(&self, cx: &Context) -> bool {
-        self.lead.as_ref().is_some_and(|lead| {
-            cx.since(lead.elected) > cx.config.timing.election * 2
+        self.role.lead().is_some_and(|lead| {
+            cx.since(lead.elected) > cx.config.timing.blocked_after()
                 && self.members.halves().flatten().any(|&voter| !lead.has(cx, voter, |_| true))
                 && self.obstacle(cx, true).is_some()
                 && !self.awaits_followers(cx, lead)
@@ -207,10 +206,10 @@ impl Replica {
 
     /// Whether it hears a sound majority, of which some are only not ready yet, as after their restart.
     fn awaits_followers(&self, cx: &Context, lead: &Lead) -> bool {
-        let is_sound = |juror: &Juror| !juror.said.halted && !juror.said.disk_full;
-        let is_coming = |juror: &Juror| is_sound(juror) && !juror.said.fit;
+        let is_sound = |follower: &Follower| !follower.said.halted && !follower.said.disk_full;
+        let is_coming = |follower: &Follower| is_sound(follower) && !follower.said.fit;
         let mut followers = self.members.halves().flatten().filter(|&&it| it != cx.config.me);
-        cx.since(lead.progressed) < cx.config.timing.election * AWAITED_FOR
+        cx.since(lead.progressed) < cx.config.timing.followers_awaited_for()
             && self.members.is_quorum(|it| lead.has(cx, it, is_sound))
             && followers.any(|&it| lead.has(cx, it, is_coming))
     }
@@ -218,7 +217,7 @@ impl Replica {
 
 fn most_preferred<'a>(
     members: &Members,
-    candidates: impl Iterator<Item = (NodeId, &'a Juror)> + Clone,
+    candidates: impl Iterator<Item = (NodeId, &'a Follower)> + Clone,
 ) -> Option<NodeId> {
     members.all().find(|&member| candidates.clone().any(|(node, _)| node == member))
 }

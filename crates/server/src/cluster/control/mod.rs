@@ -26,11 +26,10 @@ pub use self::incarnations::{Incarnation, Incarnations, Latest};
 pub use self::rounds::{Rounds, sightings};
 use crate::http::Author;
 use crate::runtime::inbox::Inbox;
+use crate::timeouts::control::{SAVE_AGAIN_PAUSE, SAVE_PATIENCE};
 
 /// The longest pause between tries at an amendment that another has overtaken.
 const RETRY_PAUSE_MS: u64 = 100;
-const SAVE_PATIENCE: Duration = Duration::from_secs(5);
-const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The map, as far as this node knows it.
 pub struct Control {

@@ -4,7 +4,6 @@
 //! other node only sees that the map describes it rightly, and asks around if nobody has surveyed it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_control::{Decisions, Fact, Map, Profile, Sighting, Steward, is_outage};
 use crank_kernel::BatchIndex;
@@ -20,14 +19,8 @@ use crate::cluster::survey::{SQUAD, Survey, Surveyor};
 use crate::cluster::trust::Trust;
 use crate::metrics::{Census, Metrics};
 use crate::peer::Peers;
+use crate::timeouts::control_rounds::{BRISK_ROUND, NEGLECT, ROUND, SURVEY_PATIENCE};
 
-const ROUND: Duration = Duration::from_secs(1);
-/// For a cluster that is small enough to survey often, while its map is changing.
-const BRISK_ROUND: Duration = Duration::from_millis(200);
-/// Nothing hangs on one survey, so it can wait longer than a client would.
-const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
-/// A node that has not been surveyed for this long may be missing news.
-const NEGLECT: Duration = Duration::from_secs(5);
 /// How many it then asks. News reaches a thousand nodes in a few such rounds.
 const GOSSIPS: usize = 3;
 

@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_kernel::KernelId;
 use crank_node::SavedLog;
@@ -25,10 +24,9 @@ use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, within};
 use crate::runtime::inbox::Inbox;
+use crate::timeouts::join_comeback::ELSEWHERE_PATIENCE;
 use crate::{Settings, StartError};
 
-/// How long a disk listens at another address than its successor's, in case the node has moved here since.
-const ELSEWHERE_PATIENCE: Duration = Duration::from_secs(5);
 /// Callers that have yet to say who they are.
 const CALLS_MAX: usize = 64;
 

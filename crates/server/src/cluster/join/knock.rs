@@ -8,8 +8,6 @@
 //! A node whose address is in the map is welcomed from the member's own copy, so a lost disk can be
 //! replaced while the control plane is down. Only a new node needs the map to be amended.
 
-use std::time::Duration;
-
 use crank_control::{Map, Profile};
 use crank_kernel::Code;
 use crank_node::NodeId;
@@ -21,9 +19,8 @@ use crate::cluster::control::{Control, Incarnation, Latest, Unamended};
 use crate::cluster::trust::{self, Trust};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, PeerError, Socket, connect, is_removed, within};
+use crate::timeouts::join_knock::PATIENCE;
 
-/// Longer than a lobby keeps anyone waiting, and than an amendment takes.
-const PATIENCE: Duration = Duration::from_secs(30);
 /// A map of a thousand nodes takes about a hundred kilobytes.
 const RECEPTION_BYTES_MAX: usize = 32 << 20;
 

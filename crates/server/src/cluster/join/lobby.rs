@@ -11,7 +11,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_control::{Charter, Map, Profile};
 use crank_node::NodeId;
@@ -30,13 +29,11 @@ use crate::listen::{accept, open_files_max};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, Socket, within};
 use crate::porch::{Porch, Seat};
+use crate::timeouts::join_lobby::{FOUNDING_PAUSE, WAIT_MAX};
 
-/// A guest whose machine has died is counted for no longer than this.
-const WAIT_MAX: Duration = Duration::from_secs(10);
 /// The founders are all here for so many pauses first, so that a running cluster has time to call on its
 /// seeds. Counting pauses and not time keeps a process that was stopped from founding as it wakes.
 const FOUNDING_PAUSES: u32 = 30;
-const FOUNDING_PAUSE: Duration = Duration::from_millis(100);
 /// Connections whose callers have yet to show that they may knock.
 const STRANGERS_MAX: usize = 4096;
 /// Those that have shown it, and wait. One more is hung up on.

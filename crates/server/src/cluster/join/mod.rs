@@ -33,16 +33,9 @@ use crate::cluster::trust::Trust;
 use crate::http::Waiting;
 use crate::peer::{PeerError, Socket};
 use crate::restoring::note_origin;
+use crate::timeouts::join::{PAUSE_MAX, PAUSE_MIN, PROGRESS_PAUSE, STAGGER, WARNING_PAUSE};
 use crate::{Settings, StartError, listen};
 
-/// One seed usually answers at once, and spares the others sending a map too.
-const STAGGER: Duration = Duration::from_millis(50);
-const PAUSE_MIN: Duration = Duration::from_millis(10);
-const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// Between log lines about what the node waits for.
-const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
-/// Machines that are started together come up within about this long of each other.
-const WARNING_PAUSE: Duration = Duration::from_secs(60);
 /// Members that are knocked at besides the seeds.
 const CALLERS_MAX: usize = 8;
 

@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_control::Map;
 use crank_kernel::{Code, Problem};
@@ -22,9 +21,8 @@ use tokio::time::timeout;
 use super::witnesses::Confirmed;
 use super::{Caller, Revoked, Triggers, Trust, Witnesses, secure};
 use crate::peer::Socket;
+use crate::timeouts::trust_issuing::PETITION_LIMIT;
 
-/// For one seed to answer. Several must fit in the time that a client's request may take.
-const PETITION_LIMIT: Duration = Duration::from_secs(3);
 /// Several times what the longest token takes. Every caller on the peer port may hold this much.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
 

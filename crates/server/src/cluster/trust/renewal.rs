@@ -14,10 +14,9 @@ use tokio::time::sleep;
 use super::Trust;
 use super::issuing::{Issued, Petition};
 
+use crate::timeouts::trust_renewal::{PAUSE_MAX, PAUSE_MIN, RETRY_PAUSE_MIN};
+
 const IDENTITY_FILE: &str = "identity.pem";
-const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
-/// Also how long the clock goes unwatched: it may be set forward, or the machine suspended.
-const PAUSE_MAX: Duration = Duration::from_secs(5);
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
@@ -50,7 +49,7 @@ impl Trust {
             let due = Duration::from_secs(if is_useless { 0 } else { identity.renew_at_s() });
             let wait = due.saturating_sub(Duration::from_millis(now_ms()));
             // Never at once: where an issuer's clock is far behind, every certificate comes due.
-            sleep(wait.clamp(Duration::from_millis(500), PAUSE_MAX)).await;
+            sleep(wait.clamp(PAUSE_MIN, PAUSE_MAX)).await;
             if wait <= PAUSE_MAX {
                 identity = self.obtain(me, &path).await;
                 self.show(&identity);

@@ -6,7 +6,6 @@
 //! the control plane has.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::RwLock;
 use tokio::time::sleep;
@@ -14,14 +13,7 @@ use tokio::time::sleep;
 use super::Witnesses;
 use crate::absence::{Mark, Moment};
 use crate::cluster::control::Control;
-
-const BEAT: Duration = Duration::from_millis(500);
-/// A node that has missed its beats for this long has been away.
-const ABSENCE: Duration = Duration::from_secs(2);
-/// How long it goes on asking. The others may be starting too, or waking from the same pause.
-const ASKING_LIMIT: Duration = Duration::from_secs(2);
-const ASKING_PAUSE: Duration = Duration::from_millis(100);
-const LOOK_PAUSE: Duration = Duration::from_millis(5);
+use crate::timeouts::trust_vigil::{ABSENCE, ASKING_LIMIT, ASKING_PAUSE, BEAT, LOOK_PAUSE};
 
 /// Knows when this node was last present.
 pub struct Vigil(RwLock<Option<Moment>>);

@@ -27,15 +27,8 @@ use crate::absence::Moment;
 use crate::cluster::control::Control;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{PeerError, Socket, connect, is_removed};
+use crate::timeouts::trust_witnesses::{BELIEF, FRESH, LONG_PATIENCE, PATIENCE};
 
-/// For one round of questions. Two fit in the time that a peer gives a handshake.
-const PATIENCE: Duration = Duration::from_millis(1200);
-/// For a round that no handshake waits for. A question takes three round trips, and this allows for links on which a handshake only just ends.
-const LONG_PATIENCE: Duration = Duration::from_secs(9);
-/// How long testimony serves for peers. News of a removal takes about as long to spread.
-const FRESH: Duration = Duration::from_secs(2);
-/// How long a peer is believed without asking again. It may be expelled while this node is paused or cut off.
-const BELIEF: Duration = Duration::from_secs(5);
 /// Besides the control kernel's replicas and the seeds, which may all be down.
 const BYSTANDERS: usize = 5;
 const NEWS_BYTES_MAX: usize = 32 << 20;

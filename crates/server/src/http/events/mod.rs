@@ -8,7 +8,6 @@ mod frame;
 mod tail;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
@@ -34,9 +33,9 @@ use super::guard::{Places, weight};
 use super::route::{Route, number, text};
 use super::{ApiState, Pass, Shared};
 
+use crate::timeouts::http_events::SILENCE_MAX;
+
 const EVENT_STREAM: &str = "text/event-stream";
-/// The longest silence, so that clients and proxies can tell a quiet kernel from a dead node.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 struct ActorRequest {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use crank_kernel::{Answer, BatchIndex, Cursor, KernelId, Query, Since};
 use crank_node::{Freshness, Operation, Reply};
@@ -16,11 +15,10 @@ use super::frame::Frame;
 use crate::http::ApiState;
 use crate::http::answer::turned_away;
 use crate::http::error::ApiError;
+use crate::timeouts::http_events_tail::BREATHER;
 
 /// How much a tail keeps for those who are a moment late.
 const TAIL_BYTES_MAX: usize = 1 << 20;
-/// Between two reads that reach the end, so that a busy kernel's events come in pages and not one by one.
-const BREATHER: Duration = Duration::from_millis(5);
 
 /// One read of a feed.
 pub struct Page {

@@ -16,9 +16,7 @@ use super::allowance::Allowance;
 use super::{token_expired, unauthorized};
 use crate::cluster::trust::Triggers;
 use crate::http::error::ApiError;
-
-/// How long a pass that waits for its end goes without looking at the clock, which may be set forward.
-const GLANCE: Duration = Duration::from_secs(10);
+use crate::timeouts::http_guard_pass::GLANCE;
 
 /// What the guard has made of a request's token. A handler gets it by naming it as an argument.
 ///

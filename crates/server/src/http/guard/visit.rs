@@ -15,12 +15,10 @@ use super::{Pass, too_many};
 use crate::Settings;
 use crate::absence::{Arrival, GAP_MIN, Mark, Unread};
 use crate::http::error::ApiError;
+use crate::timeouts::http_guard_visit::{FORGERY_PERIOD, GRACE};
 
 /// Signatures that one connection may have checked in vain, in each period.
 const FORGERIES_MAX: u32 = 32;
-const FORGERY_PERIOD: Duration = Duration::from_secs(1);
-/// How long a connection outlives a token, so that its client can be told why it ends.
-const GRACE: Duration = Duration::from_secs(10);
 
 /// One connection.
 #[derive(Default)]

@@ -11,7 +11,7 @@ use rand_core::Rng;
 use crate::context::Context;
 use crate::{Instant, Members, NodeId};
 
-pub struct Office {
+pub struct ElectionTimer {
     me: NodeId,
     /// The voters, in order of preference.
     group: Vec<NodeId>,
@@ -25,10 +25,10 @@ pub struct Office {
     campaigns: u32,
 }
 
-impl Office {
+impl ElectionTimer {
     pub fn new(cx: &Context, members: &Members) -> Self {
         let (me, now, group) = (cx.config.me, cx.now.steady, Vec::new());
-        let mut office = Self {
+        let mut timer = Self {
             me,
             group,
             last_leader: None,
@@ -37,8 +37,8 @@ impl Office {
             campaign_at: now,
             campaigns: 0,
         };
-        office.seat(members);
-        office
+        timer.seat(members);
+        timer
     }
 
     pub fn seat(&mut self, members: &Members) {
@@ -84,7 +84,7 @@ impl Office {
     pub fn wait(&mut self, cx: &mut Context, pause: Duration) {
         let contenders = self.group.iter().filter(|&&node| Some(node) != self.last_leader);
         let turn = contenders.take_while(|&&node| node != self.me).count() as u32;
-        let slot = cx.config.timing.heartbeat / 3;
+        let slot = cx.config.timing.campaign_turn();
         let jitter = slot / 4 * (cx.random.next_u32() % 256) / 256;
         self.campaign_at = cx.now.steady + pause + slot * turn + jitter;
     }
@@ -93,7 +93,7 @@ impl Office {
     /// distant peers.
     pub fn campaigned(&mut self, cx: &mut Context) {
         let timing = cx.config.timing;
-        let pause = timing.heartbeat / 2 * (1 << self.campaigns.min(8));
+        let pause = timing.first_campaign_pause() * (1 << self.campaigns.min(8));
         self.campaigns = self.campaigns.saturating_add(1);
         let pause = pause.min(timing.election);
         let spread = pause / 2 * (cx.random.next_u32() % 256) / 256;

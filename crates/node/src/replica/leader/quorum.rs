@@ -10,38 +10,38 @@ use std::sync::Arc;
 use crank_kernel::BatchIndex;
 
 use crate::archive::Checkpoint;
-use crate::message::{Hashes, Testimony, Vote};
+use crate::message::{Hashes, StatusReport, Vote};
 use crate::replica::gate::Gate;
 use crate::{Build, Instant, Members, NodeId};
 
 /// How many agreed checkpoints are remembered, for followers that are that many behind.
 const CHECKPOINTS_REMEMBERED: usize = 16;
 
-/// The most hashes in one verdict.
-const VERDICT_HASHES: usize = 1024;
+/// The most hashes in one notice.
+const NOTICE_HASHES: usize = 1024;
 
-pub struct Jury {
+pub struct HashQuorum {
     me: NodeId,
     build: Build,
     members: Arc<Members>,
     /// One for each of the other members.
-    jurors: BTreeMap<NodeId, Juror>,
+    followers: BTreeMap<NodeId, Follower>,
     /// Oldest first.
     agreed: VecDeque<Checkpoint>,
 }
 
 /// What the leader knows of one follower.
 #[derive(Default)]
-pub struct Juror {
+pub struct Follower {
     /// The latest that it said.
-    pub said: Testimony,
+    pub said: StatusReport,
     /// When, if ever.
     pub heard: Option<Instant>,
     /// It has computed the leader's hashes up to here.
     agrees_through: BatchIndex,
     /// The same, for the hashes that it has said count.
     voted_through: BatchIndex,
-    /// The verdicts sent to it so far reach up to here.
+    /// The notices sent to it so far reach up to here.
     told_through: BatchIndex,
     /// Whether it is to be on standby, and whether it was last told so.
     is_standby: bool,
@@ -57,81 +57,86 @@ pub enum Finding {
     Outvoted(BatchIndex),
 }
 
-impl Jury {
+impl HashQuorum {
     pub fn new(me: NodeId, build: Build, members: &Arc<Members>) -> Self {
-        let (jurors, agreed) = Default::default();
-        let mut jury = Self { me, build, members: Arc::default(), jurors, agreed };
-        jury.seat(members);
-        jury
+        let (followers, agreed) = Default::default();
+        let mut quorum = Self { me, build, members: Arc::default(), followers, agreed };
+        quorum.seat(members);
+        quorum
     }
 
     /// Counts among these from now on.
     pub fn seat(&mut self, members: &Arc<Members>) {
         self.members = Arc::clone(members);
-        self.jurors.retain(|&node, _| members.contains(node));
+        self.followers.retain(|&node, _| members.contains(node));
         for node in members.all().filter(|&node| node != self.me) {
-            self.jurors.entry(node).or_default();
+            self.followers.entry(node).or_default();
         }
     }
 
-    pub fn jurors(&self) -> impl Iterator<Item = (NodeId, &Juror)> + Clone {
-        self.jurors.iter().map(|(&node, juror)| (node, juror))
+    pub fn followers(&self) -> impl Iterator<Item = (NodeId, &Follower)> + Clone {
+        self.followers.iter().map(|(&node, follower)| (node, follower))
     }
 
-    pub fn juror(&self, node: NodeId) -> &Juror {
-        &self.jurors[&node]
+    pub fn follower(&self, node: NodeId) -> &Follower {
+        &self.followers[&node]
     }
 
-    pub fn hear(&mut self, from: NodeId, said: Testimony, gate: &Gate, now: Instant) {
-        let Some(juror) = self.jurors.get_mut(&from) else { return };
-        juror.tally(gate);
-        (juror.said, juror.heard) = (said, Some(now));
+    pub fn hear(&mut self, from: NodeId, said: StatusReport, gate: &Gate, now: Instant) {
+        let Some(follower) = self.followers.get_mut(&from) else { return };
+        follower.tally(gate);
+        (follower.said, follower.heard) = (said, Some(now));
     }
 
-    /// A follower is there, though a large message keeps it from testifying.
+    /// A follower is there, though a large message keeps it from reporting.
     pub fn excuse(&mut self, node: NodeId, now: Instant) {
-        self.jurors.entry(node).and_modify(|juror| juror.heard = juror.heard.and(Some(now)));
+        self.followers
+            .entry(node)
+            .and_modify(|follower| follower.heard = follower.heard.and(Some(now)));
     }
 
     /// Puts on standby those that a majority does not need, unless some are already. Those that are furthest stay.
     pub fn stand_by(&mut self) {
-        if self.jurors.values().any(|juror| juror.is_standby) {
+        if self.followers.values().any(|follower| follower.is_standby) {
             return;
         }
         let mut ranked = Vec::from_iter(self.members.all().filter(|&node| node != self.me));
-        ranked.sort_by_key(|node| Reverse(self.jurors[node].voted_through));
+        ranked.sort_by_key(|node| Reverse(self.followers[node].voted_through));
         let suffice = |&count: &usize| {
             self.members.is_quorum(|node| node == self.me || ranked[..count].contains(&node))
         };
         let needed = (0..ranked.len()).find(suffice).unwrap_or(ranked.len());
         for node in &ranked[needed..] {
-            self.jurors.entry(*node).and_modify(|juror| juror.is_standby = juror.said.fit);
+            self.followers
+                .entry(*node)
+                .and_modify(|follower| follower.is_standby = follower.said.fit);
         }
     }
 
     /// Ends every follower's standby.
     pub fn recall(&mut self) {
-        self.jurors.values_mut().for_each(|juror| juror.is_standby = false);
+        self.followers.values_mut().for_each(|follower| follower.is_standby = false);
     }
 
     /// Whether a follower is on standby, which it is about to be told.
     pub fn tell_standby(&mut self, node: NodeId) -> bool {
-        let juror = self.jurors.get_mut(&node).expect("a follower");
-        juror.told_standby = juror.is_standby;
-        juror.is_standby
+        let follower = self.followers.get_mut(&node).expect("a follower");
+        follower.told_standby = follower.is_standby;
+        follower.is_standby
     }
 
     /// Forgets what a follower said before it restarted.
     pub fn dismiss(&mut self, node: NodeId) {
-        self.jurors
-            .entry(node)
-            .and_modify(|juror| *juror = Juror { heard: juror.heard, ..Juror::default() });
+        self.followers.entry(node).and_modify(|follower| {
+            *follower = Follower { heard: follower.heard, ..Follower::default() }
+        });
     }
 
     /// `ours` is the leader's own vote. Up to batch `proven`, whoever agrees is counted.
     pub fn count(&mut self, gate: &Gate, ours: Vote, proven: BatchIndex) -> Finding {
-        let dissent = |(&node, juror): (&NodeId, &mut Juror)| Some((node, juror.tally(gate)?));
-        let dissents: BTreeMap<_, _> = self.jurors.iter_mut().filter_map(dissent).collect();
+        let dissent =
+            |(&node, follower): (&NodeId, &mut Follower)| Some((node, follower.tally(gate)?));
+        let dissents: BTreeMap<_, _> = self.followers.iter_mut().filter_map(dissent).collect();
         // The first that enough of them contest. They must also agree with each other.
         // No majority overturns what was released, so there it is they who halt.
         if !dissents.is_empty()
@@ -139,8 +144,11 @@ impl Jury {
                 self.members.reached(|node| dissents.get(&node).map(Reverse))
             && contested > gate.released()
         {
-            for (batch, hash) in self.jurors.values().flat_map(|juror| juror.said.hashes.iter()) {
-                let voter = |node| self.jurors.get(&node).filter(|it| it.said.vote == Vote::Counts);
+            for (batch, hash) in
+                self.followers.values().flat_map(|follower| follower.said.hashes.iter())
+            {
+                let voter =
+                    |node| self.followers.get(&node).filter(|it| it.said.vote == Vote::Counts);
                 let hash_of = |node| voter(node)?.said.hashes.get(batch);
                 let against_us = gate.hash(batch).is_some_and(|ours| ours != hash);
                 if against_us && self.members.is_quorum(|node| hash_of(node) == Some(hash)) {
@@ -153,34 +161,34 @@ impl Jury {
             Vote::IfSameAs(build) => through.min(self.computed_by(build, gate).max(proven)),
             Vote::Withheld => through.min(proven),
         };
-        let theirs = |it: &Juror| counted(it.said.vote, it.last_agreed()).max(it.voted_through);
+        let theirs = |it: &Follower| counted(it.said.vote, it.last_agreed()).max(it.voted_through);
         Finding::Agreed(self.reached_by_majority(counted(ours, gate.ran()), theirs))
     }
 
     /// How far a replica that runs this build has computed the leader's hashes.
     fn computed_by(&self, build: Build, gate: &Gate) -> BatchIndex {
-        let jurors = self.jurors.values().filter(|juror| juror.said.build == build);
+        let followers = self.followers.values().filter(|follower| follower.said.build == build);
         let ours = (self.build == build).then(|| gate.ran());
-        jurors.map(|juror| juror.agrees_through).chain(ours).max().unwrap_or_default()
+        followers.map(|follower| follower.agrees_through).chain(ours).max().unwrap_or_default()
     }
 
     /// How far a majority's histories are whole.
     pub fn history(&self, ours: BatchIndex) -> BatchIndex {
-        self.reached_by_majority(ours, |juror| juror.said.history)
+        self.reached_by_majority(ours, |follower| follower.said.history)
     }
 
     /// How far they are whole apart from gaps that nobody can fill.
     pub fn held(&self, ours: BatchIndex) -> BatchIndex {
-        self.reached_by_majority(ours, |juror| juror.said.held)
+        self.reached_by_majority(ours, |follower| follower.said.held)
     }
 
     /// Finds the checkpoints whose root and history a majority has computed. One that anyone has kept was among
     /// them under an earlier count.
     pub fn count_checkpoints(&mut self, kept: Option<Checkpoint>, sealed: &[Checkpoint]) {
-        let said = || self.jurors.values().map(|juror| &juror.said);
+        let said = || self.followers.values().map(|follower| &follower.said);
         let all_sealed = || said().flat_map(|said| &said.sealed).chain(sealed);
         let has_majority = |checkpoint: &&Checkpoint| {
-            let sealed_by = |node| self.jurors.get(&node).map_or(sealed, |it| &it.said.sealed);
+            let sealed_by = |node| self.followers.get(&node).map_or(sealed, |it| &it.said.sealed);
             self.members.is_quorum(|node| sealed_by(node).contains(checkpoint))
         };
         let all_kept = said().filter_map(|said| said.kept).chain(kept);
@@ -201,25 +209,25 @@ impl Jury {
 
     /// The released hashes that a follower can check its own against, up to a released batch.
     pub fn hashes_for(&mut self, node: NodeId, gate: &Gate, through: BatchIndex) -> Hashes {
-        let juror = self.jurors.get_mut(&node).expect("a follower");
-        juror.told_through = juror.said.hashes.last().min(through);
-        let mut hashes = gate.hashes(juror.said.released, juror.told_through);
-        hashes.hashes.truncate(VERDICT_HASHES);
+        let follower = self.followers.get_mut(&node).expect("a follower");
+        follower.told_through = follower.said.hashes.last().min(through);
+        let mut hashes = gate.hashes(follower.said.released, follower.told_through);
+        hashes.hashes.truncate(NOTICE_HASHES);
         hashes
     }
 
     fn reached_by_majority(
         &self,
         ours: BatchIndex,
-        theirs: impl Fn(&Juror) -> BatchIndex,
+        theirs: impl Fn(&Follower) -> BatchIndex,
     ) -> BatchIndex {
         self.members
-            .reached(|node| self.jurors.get(&node).map_or(ours, &theirs))
+            .reached(|node| self.followers.get(&node).map_or(ours, &theirs))
             .unwrap_or_default()
     }
 }
 
-impl Juror {
+impl Follower {
     /// Whether its standby has ended, and it has yet to hear of that.
     pub fn is_recalled(&self) -> bool {
         self.told_standby && !self.is_standby
@@ -233,17 +241,17 @@ impl Juror {
         self.said.stops_after.is_some()
     }
 
-    /// Whether it has run batches up to this one that no verdict has covered.
-    pub fn awaits_verdict(&self, through: BatchIndex) -> bool {
+    /// Whether it has run batches up to this one that no notice has covered.
+    pub fn awaits_notice(&self, through: BatchIndex) -> bool {
         self.said.hashes.last().min(through) > self.told_through
     }
 
-    /// How far its latest testimony agrees. An earlier one may have gone further, with another vote.
+    /// How far its latest report agrees. An earlier one may have gone further, with another vote.
     fn last_agreed(&self) -> BatchIndex {
         self.agrees_through.min(self.said.hashes.last())
     }
 
-    /// Counts its latest testimony, and returns where that first disagrees.
+    /// Counts its latest report, and returns where that first disagrees.
     fn tally(&mut self, gate: &Gate) -> Option<BatchIndex> {
         let dissent = self.compare(gate);
         if self.said.vote == Vote::Counts {

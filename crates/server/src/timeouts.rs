@@ -1,0 +1,459 @@
+//! Every timeout and pause of the server, and the reason for each, by the file that uses it.
+//!
+//! Those of consensus, doors and streams follow from `--heartbeat-ms` and `--election-ms`, and are in the node's `timing.rs`.
+
+use std::time::Duration;
+
+/// For `absence.rs`.
+pub mod absence {
+    use super::Duration;
+
+    /// Between looks at the clocks. It is well below the shortest absence.
+    pub const LOOK_PAUSE: Duration = Duration::from_millis(50);
+    /// A shorter gap is the scheduler's doing.
+    pub const GAP_MIN: Duration = Duration::from_millis(250);
+}
+
+/// For `catalog.rs`.
+pub mod catalog {
+    use super::Duration;
+
+    /// Between the starts of two reads.
+    pub const SPACING: Duration = Duration::from_millis(10);
+    /// A kernel that has not answered in this time may be dead, so twice as many others are asked too.
+    pub const HEDGE: Duration = Duration::from_millis(50);
+    /// Long enough for an election.
+    pub const PATIENCE_MAX: Duration = Duration::from_secs(2);
+    /// Long enough for a few waves.
+    pub const LISTING_PATIENCE: Duration = Duration::from_millis(300);
+}
+
+/// For `checkpoint_queue.rs`.
+pub mod checkpoint_queue {
+    use super::Duration;
+
+    /// The longest that a checkpoint waits for each one that is running, however far apart its own are.
+    pub const PATIENCE_MAX: Duration = Duration::from_millis(500);
+}
+
+/// For `cluster/control/mod.rs`.
+pub mod control {
+    use super::Duration;
+
+    /// A map counts as saved after this long, since a disk that hangs must not hold up a revocation.
+    pub const SAVE_PATIENCE: Duration = Duration::from_secs(5);
+    /// After a save that failed, which is also logged.
+    pub const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(1);
+}
+
+/// For `cluster/control/rounds.rs`.
+pub mod control_rounds {
+    use super::Duration;
+
+    /// Between rounds of the control plane, each of which asks every node.
+    pub const ROUND: Duration = Duration::from_secs(1);
+    /// For a cluster that is small enough to survey often, while its map is changing.
+    pub const BRISK_ROUND: Duration = Duration::from_millis(200);
+    /// Nothing hangs on one survey, so it can wait longer than a client would.
+    pub const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
+    /// A node that has not been surveyed for this long may be missing news.
+    pub const NEGLECT: Duration = Duration::from_secs(5);
+}
+
+/// For `cluster/join/comeback.rs`.
+pub mod join_comeback {
+    use super::Duration;
+
+    /// How long a disk listens at another address than its successor's, in case the node has moved here since.
+    pub const ELSEWHERE_PATIENCE: Duration = Duration::from_secs(5);
+}
+
+/// For `cluster/join/knock.rs`.
+pub mod join_knock {
+    use super::Duration;
+
+    /// Longer than a lobby keeps anyone waiting, and than an amendment takes.
+    pub const PATIENCE: Duration = Duration::from_secs(30);
+}
+
+/// For `cluster/join/lobby.rs`.
+pub mod join_lobby {
+    use super::Duration;
+
+    /// A guest whose machine has died is counted for no longer than this.
+    pub const WAIT_MAX: Duration = Duration::from_secs(10);
+    /// The founders wait for so many of these, and not for a time, so that a process that was stopped does not found as it wakes.
+    pub const FOUNDING_PAUSE: Duration = Duration::from_millis(100);
+}
+
+/// For `cluster/join/mod.rs`.
+pub mod join {
+    use super::Duration;
+
+    /// One seed usually answers at once, and spares the others sending a map too.
+    pub const STAGGER: Duration = Duration::from_millis(50);
+    /// Pauses between calls to the seeds double from this, so that nodes which start together meet at once.
+    pub const PAUSE_MIN: Duration = Duration::from_millis(10);
+    /// And stay at this, for seeds that are long in coming.
+    pub const PAUSE_MAX: Duration = Duration::from_secs(1);
+    /// Between log lines about what the node waits for.
+    pub const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+    /// Machines that are started together come up within about this long of each other.
+    pub const WARNING_PAUSE: Duration = Duration::from_secs(60);
+}
+
+/// For `cluster/survey.rs`.
+pub mod survey {
+    use super::Duration;
+
+    /// In a cluster of several squads, a squad's answers serve all who ask within this time.
+    pub const SHELF_LIFE: Duration = Duration::from_millis(250);
+    /// For news of the map from one peer. The next survey can try another.
+    pub const FETCH_PATIENCE: Duration = Duration::from_secs(2);
+}
+
+/// For `cluster/trust/issuing.rs`.
+pub mod trust_issuing {
+    use super::Duration;
+
+    /// For one seed to answer. Several must fit in the time that a client's request may take.
+    pub const PETITION_LIMIT: Duration = Duration::from_secs(3);
+}
+
+/// For `cluster/trust/renewal.rs`.
+pub mod trust_renewal {
+    use super::Duration;
+
+    /// The least between looks at a certificate, so that one which cannot be renewed does not make the loop spin.
+    pub const PAUSE_MIN: Duration = Duration::from_millis(500);
+    /// After a renewal that failed. It is short, since a node that starts waits for its certificate.
+    pub const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
+    /// Also how long the clock goes unwatched: it may be set forward, or the machine suspended.
+    pub const PAUSE_MAX: Duration = Duration::from_secs(5);
+}
+
+/// For `cluster/trust/vigil.rs`.
+pub mod trust_vigil {
+    use super::Duration;
+
+    /// How often a node notes that it is present, well within an absence.
+    pub const BEAT: Duration = Duration::from_millis(500);
+    /// A node that has missed its beats for this long has been away.
+    pub const ABSENCE: Duration = Duration::from_secs(2);
+    /// How long it goes on asking. The others may be starting too, or waking from the same pause.
+    pub const ASKING_LIMIT: Duration = Duration::from_secs(2);
+    /// Between its tries, so that it does not flood peers that are starting.
+    pub const ASKING_PAUSE: Duration = Duration::from_millis(100);
+    /// Between the looks of a request that waits for this.
+    pub const LOOK_PAUSE: Duration = Duration::from_millis(5);
+}
+
+/// For `cluster/trust/witnesses.rs`.
+pub mod trust_witnesses {
+    use super::Duration;
+
+    /// For one round of questions. Two fit in the time that a peer gives a handshake.
+    pub const PATIENCE: Duration = Duration::from_millis(1200);
+    /// For a round that no handshake waits for. A question takes three round trips, and this allows for links on which a handshake only just ends.
+    pub const LONG_PATIENCE: Duration = Duration::from_secs(9);
+    /// How long testimony serves for peers. News of a removal takes about as long to spread.
+    pub const FRESH: Duration = Duration::from_secs(2);
+    /// How long a peer is believed without asking again. It may be expelled while this node is paused or cut off.
+    pub const BELIEF: Duration = Duration::from_secs(5);
+}
+
+/// For `compiler.rs`.
+pub mod compiler {
+    use super::Duration;
+
+    /// A node that has not taken the module in this time is taken to be down.
+    pub const HANDOVER: Duration = Duration::from_secs(1);
+}
+
+/// For `custody.rs`.
+pub mod custody {
+    use super::Duration;
+
+    /// Between rounds of uploads. The shared store lags by about as much.
+    pub const ROUND: Duration = Duration::from_secs(1);
+    /// How long a node whose map names no store waits for a later map, before it uses the place that it was given.
+    pub const MAP_PATIENCE: Duration = Duration::from_secs(3);
+    /// Over how long a round may spread the packing of a large part of a tail. The next rounds wait for it.
+    pub const PACKING_TIME: Duration = Duration::from_secs(3);
+}
+
+/// For `http/author.rs`.
+pub mod http_author {
+    use super::Duration;
+
+    /// An operator who has had no answer for this long may have given up, and gone on to something else.
+    pub const ABSENCE_MAX: Duration = Duration::from_secs(1);
+}
+
+/// For `http/body.rs`.
+pub mod http_body {
+    use super::Duration;
+
+    /// How long the rest of an unwanted body is read, so that its client gets the answer and not a reset.
+    pub const DISCARD_LIMIT: Duration = Duration::from_secs(2);
+}
+
+/// For `http/cluster.rs`.
+pub mod http_cluster {
+    use super::Duration;
+
+    /// Clients look for a new leader here, so a paused node must not hold up the answer for long.
+    pub const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);
+}
+
+/// For `http/connections.rs`.
+pub mod http_connections {
+    use super::Duration;
+
+    /// A connection that has shown nothing for this long is closed, so that it cannot hold a place.
+    pub const STRANGER_LIMIT: Duration = Duration::from_secs(10);
+    /// For the head of a connection's next request over HTTP/1.1.
+    pub const IDLE_LIMIT: Duration = Duration::from_secs(300);
+    /// A client that takes no byte of what waits for it, for this long, is cut off.
+    pub const DEAF_LIMIT: Duration = Duration::from_secs(60);
+}
+
+/// For `http/events/mod.rs`.
+pub mod http_events {
+    use super::Duration;
+
+    /// The longest silence, so that clients and proxies can tell a quiet kernel from a dead node.
+    pub const SILENCE_MAX: Duration = Duration::from_secs(10);
+}
+
+/// For `http/events/tail.rs`.
+pub mod http_events_tail {
+    use super::Duration;
+
+    /// Between two reads that reach the end, so that a busy kernel's events come in pages and not one by one.
+    pub const BREATHER: Duration = Duration::from_millis(5);
+}
+
+/// For `http/explain.rs`.
+pub mod http_explain {
+    use super::Duration;
+
+    /// From a question's arrival, unless other requests may wait longer.
+    pub const PATIENCE: Duration = Duration::from_secs(30);
+}
+
+/// For `http/guard/pass.rs`.
+pub mod http_guard_pass {
+    use super::Duration;
+
+    /// How long a pass that waits for its end goes without looking at the clock, which may be set forward.
+    pub const GLANCE: Duration = Duration::from_secs(10);
+}
+
+/// For `http/guard/visit.rs`.
+pub mod http_guard_visit {
+    use super::Duration;
+
+    /// Signatures that were checked in vain are counted over this time, which bounds the CPU that a forger takes.
+    pub const FORGERY_PERIOD: Duration = Duration::from_secs(1);
+    /// How long a connection outlives a token, so that its client can be told why it ends.
+    pub const GRACE: Duration = Duration::from_secs(10);
+}
+
+/// For `http/history.rs`.
+pub mod http_history {
+    use super::Duration;
+
+    /// How long a replica tries to make sure that it is up to date. That is time enough to replace a leader.
+    pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(4);
+    /// Between its looks, about the time of one batch.
+    pub const CATCH_UP_PAUSE: Duration = Duration::from_millis(5);
+}
+
+/// For `http/nodes.rs`.
+pub mod http_nodes {
+    use super::Duration;
+
+    /// Between the surveys before an expulsion is refused, so that one late answer does not decide.
+    pub const EXPEL_PAUSE: Duration = Duration::from_millis(500);
+}
+
+/// For `http/overview.rs`.
+pub mod http_overview {
+    use super::Duration;
+
+    /// A little less than a console's pause, so that one alone never sees the same answer twice.
+    pub const SHELF_LIFE: Duration = Duration::from_millis(900);
+}
+
+/// For `http/pauses.rs`.
+pub mod http_pauses {
+    use super::Duration;
+
+    /// Between looks at whether a pause has reached a kernel, about the time of one batch.
+    pub const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+}
+
+/// For `http/probes.rs`.
+pub mod http_probes {
+    use super::Duration;
+
+    /// Before a look at the node's thread, so that a crowd of probes shares one.
+    pub const LOOK_SPACING: Duration = Duration::from_millis(2);
+}
+
+/// For `http/relay.rs`.
+pub mod http_relay {
+    use super::Duration;
+
+    /// How long a peer has to show that it is up.
+    pub const PING_LIMIT: Duration = Duration::from_secs(3);
+    /// And then to send its answer, which may take a replay.
+    pub const ANSWER_LIMIT: Duration = Duration::from_secs(25);
+}
+
+/// For `http/stream.rs`.
+pub mod http_stream {
+    use super::Duration;
+
+    /// After lines that were over the allowance or came too late, so that being refused is not free.
+    pub const PENALTY: Duration = Duration::from_millis(10);
+    /// How long lines are still told that their token has lapsed, before the stream is ended.
+    pub const LAPSE_NOTICE: Duration = Duration::from_secs(2);
+}
+
+/// For `http/waiting.rs`.
+pub mod http_waiting {
+    use super::Duration;
+
+    /// After this long a client is asked to leave, and after twice as long it is cut off.
+    pub const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
+}
+
+/// For `listen.rs`.
+pub mod listen {
+    use super::Duration;
+
+    /// After an accept that failed, as for lack of file descriptors, so that the loop does not spin.
+    pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+}
+
+/// For `outbound/attempts.rs`.
+pub mod outbound_attempts {
+    use super::Duration;
+
+    /// How long a call is tried, unless its actor says.
+    pub const PATIENCE: Duration = Duration::from_secs(30);
+    /// The most that an actor may say, since its task waits meanwhile.
+    pub const PATIENCE_MAX: Duration = Duration::from_secs(600);
+    /// An attempt gets half of its call's patience, so that one dead connection does not use it all; but at least this.
+    pub const ATTEMPT_LIMIT_MIN: Duration = Duration::from_secs(5);
+    /// Time for TCP to send a lost SYN again, and for TLS.
+    pub const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+    /// Pauses between attempts double from this.
+    pub const FIRST_PAUSE: Duration = Duration::from_millis(100);
+    /// And stay at this, so that a server which is back is soon found.
+    pub const LAST_PAUSE: Duration = Duration::from_secs(10);
+}
+
+/// For `peer/acquaintance.rs`.
+pub mod peer_acquaintance {
+    use super::Duration;
+
+    /// Between one node's calls on a seed, in a cluster of one squad. Wiped seeds wait several times as long
+    /// before they found a cluster.
+    pub const CALL_PAUSE: Duration = Duration::from_millis(500);
+    /// Between rounds of questions about a peer whose rumours are unsettled.
+    pub const RUMOUR_PAUSE: Duration = Duration::from_secs(2);
+    /// This bounds how many calls on one seed are open at once.
+    pub const CALL_LIMIT: Duration = Duration::from_secs(5);
+}
+
+/// For `peer/connection.rs`.
+pub mod peer_connection {
+    use super::Duration;
+
+    /// While one frame takes longer than this to arrive, that is reported as often.
+    pub const SLOW_FRAME: Duration = Duration::from_millis(100);
+    /// A connection that sent nothing for one beat sends a ping.
+    pub const BEAT: Duration = Duration::from_secs(1);
+}
+
+/// For `peer/mod.rs`.
+pub mod peer {
+    use super::Duration;
+
+    /// TCP sends a lost SYN again after a second, and then after longer and longer. Starting afresh
+    /// finds a healed network sooner.
+    pub const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
+    /// For each step of a handshake, so that a mute caller does not hold its place.
+    pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+    /// Between dials to a peer that does not answer. One that comes back usually dials us first.
+    pub const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+    /// Nodes that are founded or restarted together take a while to answer, which is not worth a warning.
+    pub const DIAL_GRACE: Duration = Duration::from_secs(15);
+    /// A node with many connections closes those that were unused for this long. Dialling again is cheap.
+    pub const IDLE_LIMIT: Duration = Duration::from_secs(15);
+    /// Between log lines about callers that were turned away.
+    pub const COMPLAINT_PAUSE: Duration = Duration::from_secs(1);
+}
+
+/// For `pulse.rs`.
+pub mod pulse {
+    use super::Duration;
+
+    /// A reading is taken this often and covers two of these, so one who asks as often misses nothing.
+    pub const BEAT: Duration = Duration::from_secs(1);
+}
+
+/// For `runtime/inbox.rs`.
+pub mod inbox {
+    use super::Duration;
+
+    /// Between looks at whether a step of a clean stop is over, about the time of one batch.
+    pub const STOP_POLL: Duration = Duration::from_millis(5);
+}
+
+/// For `runtime/log_writer.rs`.
+pub mod log_writer {
+    use super::Duration;
+
+    /// Between looks at the free space, and between tries at a write that found none.
+    pub const SPACE_PAUSE: Duration = Duration::from_millis(250);
+    /// After so long without a write, the last is sealed.
+    pub const SEAL_AFTER: Duration = Duration::from_millis(250);
+    /// Between tries at freeing old files, while the disk is short of room.
+    pub const FREEING_PAUSE: Duration = Duration::from_secs(5);
+}
+
+/// For `runtime/pool.rs`.
+pub mod pool {
+    use super::Duration;
+
+    /// A job that has waited for this long is behind a slow one, and is worth a thread of its own.
+    pub const PATIENCE: Duration = Duration::from_millis(10);
+}
+
+/// For `server.rs`.
+pub mod server {
+    use super::Duration;
+
+    /// Between looks at whether others lead, about the time of one transfer.
+    pub const HANDOVER_POLL: Duration = Duration::from_millis(10);
+    /// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.
+    pub const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
+    /// For the requests in progress to get their answers.
+    pub const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
+    /// A checkpoint that takes longer is finished after the next start.
+    pub const CHECKPOINT_LIMIT: Duration = Duration::from_secs(5);
+    /// A disk that hangs must not keep the process from ending. The log recovers at the next start.
+    pub const LOG_CLOSE_LIMIT: Duration = Duration::from_secs(5);
+}
+
+/// For `stderr.rs`.
+pub mod stderr {
+    use super::Duration;
+
+    /// How long a process that is ending waits for its last lines to be taken.
+    pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+}
