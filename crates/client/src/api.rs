@@ -229,6 +229,11 @@ impl Problem {
         Self { status: 503, code, detail: detail.into(), outcome, request: None }
     }
 
+    /// The problem of an attempt that never left, because it would only have added to an overload.
+    pub(crate) fn held_back(detail: &str) -> Self {
+        Self { status: 429, code: "overloaded".to_owned(), ..Self::unsent(detail) }
+    }
+
     /// The problem of an attempt that left, and got no answer that could be read.
     pub(crate) fn unanswered(detail: impl Into<String>) -> Self {
         let (code, outcome) = ("unanswered".to_owned(), Outcome::Unknown);

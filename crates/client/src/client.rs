@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
+use crate::hot_actors::HotActors;
 use crate::pipeline::Told;
 use crate::probe::{Probe, watched};
 use crate::routes::Routes;
@@ -54,6 +55,7 @@ pub struct Config {
 pub struct Client {
     routes: Arc<Routes>,
     throttle: Arc<Throttle>,
+    hot_actors: Arc<HotActors>,
     timeout: Duration,
     /// They end with the last clone.
     _tasks: Arc<JoinSet<()>>,
@@ -98,7 +100,8 @@ impl Client {
         tasks.spawn(routes.clone().keep_fresh());
         tasks.spawn(routes.clone().await_stragglers(stragglers));
         let throttle = Arc::new(Throttle::new(Instant::now()));
-        Ok(Self { routes, throttle, timeout: config.timeout, _tasks: Arc::new(tasks) })
+        let hot_actors = Arc::new(HotActors::new());
+        Ok(Self { routes, throttle, hot_actors, timeout: config.timeout, _tasks: Arc::new(tasks) })
     }
 
     /// The same client and connections, with another limit on how long it keeps trying.
@@ -111,7 +114,7 @@ impl Client {
     /// If this ends [unknown](Outcome::Unknown), or is dropped, send the same request
     /// again to learn what became of it.
     pub async fn send(&self, request: &Request) -> Result<Answer, Error> {
-        let attempt = |failures, deadline| self.attempt(request, failures, deadline);
+        let attempt = |failures, deadline| self.attempt_unless_hot(request, failures, deadline);
         match self.retry(ATTEMPT_LIMIT, attempt).await {
             Ok((answer, attempts)) => Ok(Answer { attempts, ..answer }),
             Err(error) => Err(Error { may_have_others: request.may_be_saved(), ..error }),
@@ -122,6 +125,30 @@ impl Client {
     pub async fn send_once(&self, request: &Request) -> Result<Answer, Problem> {
         let deadline = Instant::now() + self.timeout.min(ATTEMPT_LIMIT);
         self.attempt(request, 0, deadline).await
+    }
+
+    async fn attempt_unless_hot(
+        &self,
+        request: &Request,
+        failures: u32,
+        deadline: Instant,
+    ) -> Told {
+        // While nothing is being refused, no actor is looked up.
+        let lately = || Some(Instant::now()).filter(|&now| self.throttle.has_debt(now));
+        if lately().is_some_and(|now| !self.hot_actors.admit(request.actor(), now)) {
+            return Err(Problem::held_back("this actor is sent far more than it can do"));
+        }
+        let told = self.attempt(request, failures, deadline).await;
+        match &told {
+            Err(problem) if problem.status == 429 => {
+                self.hot_actors.note_refusal(request.actor(), Instant::now())
+            }
+            Err(problem) if problem.outcome != Outcome::Failed => {}
+            _ => lately()
+                .into_iter()
+                .for_each(|now| self.hot_actors.note_answer(request.actor(), now)),
+        }
+        told
     }
 
     async fn attempt(&self, request: &Request, failures: u32, deadline: Instant) -> Told {

@@ -160,8 +160,9 @@ impl Link {
     pub async fn attempt(&self, request: &Request, deadline: Instant) -> Told {
         let told = match &mut *self.line.pipeline.lock() {
             Some(pipeline) if pipeline.unsent_bytes() >= self.line.unsent_bytes_max() => {
-                let slow = Problem::unsent("the node takes requests more slowly than they come");
-                return Err(Problem { status: 429, code: "overloaded".to_owned(), ..slow });
+                return Err(Problem::held_back(
+                    "the node takes requests more slowly than they come",
+                ));
             }
             Some(pipeline) => pipeline.push(request, deadline),
             None => {

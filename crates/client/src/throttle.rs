@@ -2,8 +2,8 @@
 //!
 //! Pauses alone do not: a request that is refused for 30 seconds still comes ten times. So, as in gRPC's retry
 //! throttling, refusals run up a debt that answers and time pay off, and no refused request is sent again while
-//! the debt is high. A retry counts as refused until it is answered, or all that wait would leave together. First attempts are never held back. A lasting overload therefore sees about one attempt for
-//! each request, while a few refusals among many answers are all retried.
+//! the debt is high. A retry counts as refused until it is answered, or all that wait would leave together.
+//! A lasting overload therefore sees about one attempt for each request, while a few refusals among many answers are all retried.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -41,6 +41,11 @@ impl Throttle {
         let (sent_us, paid_us) = (self.us(sent), ANSWER_US + u64::from(was_retry) * REFUSAL_US);
         let pay = |it: u64| (it > sent_us).then(|| it.saturating_sub(paid_us));
         let _ = self.paid_at_us.fetch_update(Relaxed, Relaxed, pay);
+    }
+
+    /// Whether anything has been refused lately.
+    pub fn has_debt(&self, now: Instant) -> bool {
+        self.paid_at_us.load(Relaxed) > self.us(now)
     }
 
     /// Whether a refused request may be sent again now. If so, that is added to the debt.
