@@ -56,6 +56,8 @@ const RETURN_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// While a link is down, each probe has twice as long as one that ran out of time, so that a slow node is
 /// reached in the end. At this limit they start over, since a lost packet is soon worth sending again.
 const PROBE_LIMIT_MAX: Duration = Duration::from_secs(10);
+/// How long a few lines wait for more. It matters only where answers take sixteen times as long, or many never come.
+const GATHERING_MAX: Duration = Duration::from_millis(3);
 /// Lines that may wait for a node that has stopped reading. Further requests back off instead.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 
@@ -246,7 +248,7 @@ impl Line {
             return proxied::send(self).await;
         }
         let (mut sender, connection) = self.endpoint.dial().await?;
-        let lines = Lines { line: self.clone(), turn: None };
+        let lines = Lines { line: self.clone(), gathering: None, turn: None };
         let answer = |index, told| self.with_pipeline(|pipeline| pipeline.answer(index, told));
         drive(connection, self.exchange(&mut sender, lines, answer)).await?;
         Err(self.lost("the node ended it"))
@@ -363,6 +365,8 @@ impl Line {
 /// The body of the stream's request, which never ends.
 struct Lines {
     line: Arc<Line>,
+    /// Until when the lines so far wait for more.
+    gathering: Option<Pin<Box<Sleep>>>,
     /// The turn that the lines so far are waiting for.
     turn: Option<Pin<Box<Sleep>>>,
 }
@@ -377,6 +381,12 @@ impl Body for Lines {
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         if self.turn.is_none() {
             ready!(self.line.with_pipeline(|pipeline| pipeline.poll_unsent(context)));
+            if self.line.with_pipeline(|pipeline| pipeline.poll_gathered(context)).is_pending() {
+                let gathering =
+                    self.gathering.get_or_insert_with(|| Box::pin(sleep(GATHERING_MAX)));
+                ready!(gathering.as_mut().poll(context));
+            }
+            self.gathering = None;
             let turn = self.line.shared.metronome.book(Instant::now());
             self.turn = turn.map(|turn| Box::pin(sleep_until(turn)));
         }

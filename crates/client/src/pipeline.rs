@@ -1,8 +1,8 @@
 //! The requests in flight on one `/v1/batch` stream.
 //!
 //! Requests append their lines to one buffer, and the connection takes whatever has gathered each
-//! time that it can write. So a lone request leaves at once, and under load one system call carries
-//! hundreds.
+//! time that it can write. A write costs both ends as much as a dozen lines do. So, as with Nagle's
+//! algorithm, a few lines wait a moment for more while many are unanswered. A lone request leaves at once.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
@@ -13,6 +13,10 @@ use tokio::time::Instant;
 
 use crate::api::Problem;
 use crate::{Answer, Request};
+
+/// Lines have gathered once they are this part of those that are unanswered. By Little's law, that takes
+/// the same part of the time that an answer takes.
+const GATHERED_SHARE: u64 = 16;
 
 /// What one attempt was told.
 pub(crate) type Told = Result<Answer, Problem>;
@@ -28,6 +32,8 @@ pub(crate) struct Pipeline {
     /// How many lines the node has answered, in time or not.
     answered: u64,
     writer: Option<Waker>,
+    /// Whether the writer knows of the unsent lines, and waits for more.
+    is_gathering: bool,
     /// No attempt that waits has an earlier deadline.
     first_deadline: Option<Instant>,
 }
@@ -45,7 +51,8 @@ impl Pipeline {
         request.write_line(&mut self.unsent);
         self.waiting.push_back(Some(Waiting { deadline, tell }));
         self.first_deadline = Some(self.first_deadline.map_or(deadline, |it| it.min(deadline)));
-        if let Some(writer) = self.writer.take() {
+        let is_news = !self.is_gathering || self.has_gathered();
+        if let Some(writer) = self.writer.take_if(|_| is_news) {
             writer.wake();
         }
         told
@@ -64,9 +71,24 @@ impl Pipeline {
         Poll::Ready(())
     }
 
+    /// Waits until the unsent lines are worth a write. More may never come, so the caller must not wait for long.
+    pub fn poll_gathered(&mut self, context: &Context<'_>) -> Poll<()> {
+        if self.has_gathered() {
+            return Poll::Ready(());
+        }
+        (self.writer, self.is_gathering) = (Some(context.waker().clone()), true);
+        Poll::Pending
+    }
+
+    fn has_gathered(&self) -> bool {
+        let unsent = self.first + self.waiting.len() as u64 - self.first_unsent;
+        unsent >= self.first_unsent.saturating_sub(self.answered) / GATHERED_SHARE
+    }
+
     /// Hands over the lines that have gathered.
     pub fn take_unsent(&mut self) -> Bytes {
         self.first_unsent = self.first + self.waiting.len() as u64;
+        self.is_gathering = false;
         let room = Vec::with_capacity(self.unsent.len().min(1 << 16));
         std::mem::replace(&mut self.unsent, room).into()
     }
@@ -127,6 +149,21 @@ impl Pipeline {
 mod tests {
     use super::*;
     use crate::api::Outcome;
+
+    #[test]
+    fn a_few_lines_wait_for_more_only_while_many_are_unanswered() {
+        let lines_for_a_write = |unanswered| {
+            let (mut pipeline, request) =
+                (Pipeline::default(), Request::view("firm", "f1", "cash"));
+            (0..unanswered).for_each(|_| drop(pipeline.push(&request, Instant::now())));
+            pipeline.take_unsent();
+            (1..).find(|_| {
+                drop(pipeline.push(&request, Instant::now()));
+                pipeline.poll_gathered(&Context::from_waker(Waker::noop())).is_ready()
+            })
+        };
+        assert_eq!([0, 31, 32, 1_600].map(lines_for_a_write), [1, 1, 2, 100].map(Some));
+    }
 
     #[test]
     fn when_a_stream_ends_only_the_lines_that_never_left_are_refused() {
