@@ -26,13 +26,18 @@ On top comes a cost for each wake-up and write, and not for each request. It is 
 | One thread for five cores, so two here in place of four: half the writes and a third of the wake-ups | 9.2 |
 
 In two alternating pairs against the same nodes, at about 45,000 requests a second, the old generator took 18.6 and 18.2 µs, and the new one 8.1 and 7.2.
+Then the nodes' new admission made replies come in smaller batches, and wake-ups doubled: 17.7 and 18.2 µs against 10.6 and 9.9. **So the aim of a third is missed at this
+rate, by the cost of being woken.** At a set rate of 15,000 a second, where nearly every request has a wake-up of its own, it takes 28 µs.
+
+A second design has a few lines wait for more while many are unanswered, as in Nagle's algorithm. It made a quarter as many writes, and took the nodes' HTTP threads from 9.0 to
+7.3 µs, so it stayed. The generator's own CPU did not change beyond the noise, since it is woken as often. Waits at a set rate were no longer, in two pairs.
 
 No check was dropped. The digest that the checker keeps of a batch's hash went from 64 bits to 40, and a gap may be reported 0.1 ms too long.
 
 What is left is flat: the operating system 19%, the books 16%, JSON 15%, and futures and channels 12%. The next step would be an interface without a future
 for each request, which only this generator would use.
 
-**The generator's limits.** At 7 µs a thread sends 140,000 requests a second, and 32 cores give it six. `saturate-wide` keeps 8,192 in flight, which allows 350,000
+**The generator's limits.** At 10 µs a thread sends 100,000 requests a second, and 32 cores give it six. `saturate-wide` keeps 8,192 in flight, which allows 350,000
 settlements a second only if the mean wait is under 21 ms. If the nodes have idle cores at that wait, give both builds a larger `--in-flight`.
 
 ## The server
@@ -44,9 +49,9 @@ settlements a second only if the mean wait is under 21 ms. If the nodes have idl
 | **Lost:** answers gather for a sixteenth of their wait, 1 to 4 ms | Streams wrote no less often, and throughput fell by up to a tenth |
 | Operations go to the node's thread encoded, so that no block is freed by another thread | 0.6 µs less while opening contracts, of which the node's thread may have gained 0.35 |
 | All that stayed, with the generator's two threads | 5.7 µs a settlement at 34,000 a second |
+| The same with the nodes' new admission, and lines that gather in the client | 7.3 µs at 33,000 a second, which misses the aim. It is 3.5 µs for each contract opened at 115,000 a second |
 
-Gathering lost because replies already come in batches. The commit "Let a busy stream's slow answers leave together" has it. Its twin in the client, which would hold lines
-as Nagle's algorithm does, was not built: at 150,000 a second a write already carries 24 lines.
+Gathering lost because replies already come in batches. The commit "Let a busy stream's slow answers leave together" has it. That was before the new admission, so it may be worth trying again.
 
 A wrong guess: `perf report --comm clients --sort sym` showed a fifth of the time in the allocator's collection of blocks that other threads had freed. That
 command adds other threads' samples to a symbol. With `--sort comm,sym` it is 5%, and the largest cost is being woken.
