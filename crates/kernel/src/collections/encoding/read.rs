@@ -93,17 +93,16 @@ fn long_number(bytes: &[u8]) -> (u64, usize) {
 
 #[inline(always)]
 fn is_short_ascii(bytes: &[u8]) -> bool {
-    fn both_ends<const N: usize>(bytes: &[u8]) -> bool {
-        let ends = bytes.first_chunk::<N>().zip(bytes.last_chunk::<N>());
-        ends.is_some_and(|(first, last)| {
-            (0..N).fold(0, |all, at| all | first[at] | last[at]) < 0x80
-        })
+    #[inline(always)]
+    fn ends<const N: usize>(bytes: &[u8]) -> [[u8; N]; 2] {
+        [bytes.first_chunk(), bytes.last_chunk()].map(|end| *end.expect("it is that long"))
     }
+    let words = |[first, last]: [u128; 2]| (first | last) & u128::from_ne_bytes([0x80; 16]) == 0;
     match bytes.len() {
         1..=3 => bytes[0] | bytes[bytes.len() / 2] | bytes[bytes.len() - 1] < 0x80,
-        4..=8 => both_ends::<4>(bytes),
-        9..=16 => both_ends::<8>(bytes),
-        17..=32 => both_ends::<16>(bytes),
+        4..=8 => words(ends(bytes).map(|it| u32::from_ne_bytes(it).into())),
+        9..=16 => words(ends(bytes).map(|it| u64::from_ne_bytes(it).into())),
+        17..=32 => words(ends(bytes).map(u128::from_ne_bytes)),
         length => length == 0,
     }
 }
