@@ -37,6 +37,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
+- [A shorter path for a delivery](direct-delivery.md): local calls without the queue, live tasks, and fixed headers.
 - [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
 - [Plain codecs](plain-codecs.md): the same bytes without serde, why not a positional layout, and what a call costs in the guest.
 - [What filled the modules](module-size.md): schemas that are now derived when an app is built.
