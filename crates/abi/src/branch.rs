@@ -25,11 +25,14 @@ pub const BRANCH_SUFFIX_BYTES_MAX: usize = MARK.len() + 5;
 /// If this is a branch's id, the id of its actor and the number of its kernel.
 #[inline(always)]
 pub fn parse_branch_id(id: &str) -> Option<(&str, u32)> {
-    // Every call and every caller is asked this, and nearly all end here: a branch's id has a hyphen in its last eight bytes.
+    // Every call and every caller is asked this, and nearly all end here: a branch's id has an `h` and a hyphen in its last eight bytes.
     const ONES: u64 = u64::from_le_bytes([1; 8]);
-    let end = u64::from_le_bytes(*id.as_bytes().last_chunk()?) ^ (ONES * b'-' as u64);
-    let has_hyphen = end.wrapping_sub(ONES) & !end & ONES << 7 != 0;
-    has_hyphen.then(|| split_branch_id(id))?
+    let end = u64::from_le_bytes(*id.as_bytes().last_chunk()?);
+    let has = |byte: u8| {
+        let others = end ^ (ONES * u64::from(byte));
+        others.wrapping_sub(ONES) & !others & ONES << 7 != 0
+    };
+    (has(b'h') && has(b'-')).then(|| split_branch_id(id))?
 }
 
 #[inline(never)]

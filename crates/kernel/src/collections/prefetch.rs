@@ -7,10 +7,21 @@ const BYTES_MAX: usize = 4096;
 /// Starts to bring a value into the cache, and does not wait for it.
 #[inline(always)]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    prefetch_up_to(value, BYTES_MAX);
+}
+
+/// The same for all of a value whose fields are read in no order.
+#[inline(always)]
+pub(crate) fn prefetch_whole<T>(value: &T) {
+    prefetch_up_to(value, usize::MAX);
+}
+
+#[inline(always)]
+fn prefetch_up_to<T: ?Sized>(value: &T, bytes_max: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     let skew = start.addr() % LINE_BYTES;
     let mut offset = 0;
-    while offset < skew + size_of_val(value).min(BYTES_MAX) {
+    while offset < skew + size_of_val(value).min(bytes_max) {
         line(start.wrapping_sub(skew).wrapping_add(offset));
         offset += LINE_BYTES;
     }

@@ -12,7 +12,7 @@ use crank_abi::{Address, VatId};
 use crate::actors::ActorName;
 use crate::admission::keys::Claim;
 use crate::api::id::TaskId;
-use crate::collections::prefetch::{prefetch, prefetch_shared};
+use crate::collections::prefetch::{prefetch, prefetch_shared, prefetch_whole};
 use crate::crank::task::Task;
 use crate::queue::message::{Body, Handle, Waiter};
 use crate::state::State;
@@ -53,7 +53,7 @@ impl Needs {
 impl State {
     /// Fetches what taking in these inputs will touch. Returns the claims of those that are requests.
     pub fn look_at_inputs(&mut self, inputs: &[Input]) -> (Vec<Claim>, Needs) {
-        prefetch(self);
+        prefetch_whole(self);
         self.actors.prefetch_tables();
         let packets = inputs.iter().filter_map(|input| match input {
             Input::Packet(packet) => Some(packet),
@@ -61,6 +61,7 @@ impl State {
         });
         let messages = inputs.len() + packets.clone().map(|it| it.count as usize).sum::<usize>();
         self.mail.streams.prefetch(packets.clone(), messages);
+        packets.clone().for_each(|packet| prefetch(&packet.messages[..]));
         let mut claims = Vec::with_capacity(inputs.len());
         for input in inputs {
             if let Input::Request(request) = input {
@@ -68,6 +69,7 @@ impl State {
             }
         }
         claims.iter().for_each(|claim| self.keys.prefetch(claim.digest));
+        self.mail.streams.recent.prefetch(packets.clone().map(|packet| packet.from));
         self.mail.streams.prefetch_acknowledged(packets);
         self.mail.make_room(messages.min(NEEDS_MAX));
         (claims, Needs::with_room_for(messages))

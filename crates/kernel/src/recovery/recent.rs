@@ -18,6 +18,7 @@ use crate::api::rules::{RECENT_BYTES_MAX, RECENT_ENTRY_BYTES};
 use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::per_kernel::PerKernel;
+use crate::collections::prefetch::prefetch;
 use crate::queue::message::Message;
 use crate::streams::parcel::{Frame, Parcel};
 use crate::{Fault, KernelId, Time};
@@ -115,6 +116,15 @@ impl Recent {
             self.parcels.remove(&(peer, way, oldest.last), oldest);
         }
         tail.parcels.push_back(Tracked::young(parcel));
+    }
+
+    /// Fetches all that [`Self::keep`] will touch for packets from these peers. Each step leads to the next.
+    pub fn prefetch(&self, peers: impl Iterator<Item = KernelId> + Clone) {
+        let tails = peers.filter_map(|peer| self.tails.get(peer));
+        tails.clone().for_each(prefetch);
+        let parcels = tails.flatten().map(|tail| &tail.parcels);
+        parcels.clone().flat_map(|it| [it.front(), it.back()]).flatten().for_each(prefetch);
+        parcels.filter_map(VecDeque::front).for_each(|oldest| oldest.frames.prefetch());
     }
 
     /// Counts the frames that a batch sends to a peer, and says whether a [`Taken`](Frame::Taken) must go before them.
