@@ -60,7 +60,10 @@ Each was switched off at run time, in `node` with nine deliveries: eight variant
 |---|---|
 | Fetching busy pages, the kernel's own fields, the transcript's room, or all streams | 0.99 to 1.01 each |
 | Fetching a whole page when it is looked up | 0.96 to 1.01 |
-| Sampling heat | 0.93 to 0.98, so its rate is now even from the start of a period |
+| Sampling heat | 0.93 to 0.98, in a run so short that most cranks are samples |
+
+Two changes were committed and removed again. Sampling heat at an even rate from the start of a period missed a busy vat's count by a tenth, which a test forbids. Remembering
+the last 32 actors' pages instead of one saved 150 instructions in 110,000, and no time. Fetching all of the kernel's own 9 KiB, and the parcels that a packet will push out, gave about 0.98 together and stayed.
 
 - **I expected too much fetching to be a cost.** It is not, and under this much contention it was no gain either.
 - **Noting a write once gained almost nothing.** Its cost is in finding the row, and not in the journal.

@@ -1,7 +1,5 @@
 //! The names of actors, and of the places where each keeps its values.
 
-use std::num::NonZeroU32;
-
 use crank_abi::{Address, SLOTS, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -76,14 +74,6 @@ impl ActorName {
         let ([vat @ .., length], names) = self.bytes().split_first_chunk::<9>()?;
         let (actor_type, id) = names.split_at_checked(usize::from(*length))?;
         Some((*vat, actor_type, id))
-    }
-
-    /// A hash that costs next to nothing, and that a client could make collide.
-    #[inline(always)]
-    pub(super) fn hint(&self) -> NonZeroU32 {
-        let word = |bytes: Option<&[u8; 8]>| bytes.map_or(0, |it| u64::from_le_bytes(*it));
-        let ends = word(self.bytes().first_chunk()) ^ word(self.bytes().last_chunk()).swap_bytes();
-        NonZeroU32::MIN | (ends.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
     }
 
     /// All but its vat, which follows from the rest.

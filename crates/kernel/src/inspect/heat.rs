@@ -20,11 +20,9 @@ use crate::{NAME_BYTES_MAX, Time};
 
 /// A report covers the period under way and the one before.
 const PERIOD_MS: u64 = 5_000;
-/// A period aims for this many samples. A vat with a
+/// The stride doubles after this many samples in a period, and the next period aims for this many. A vat with a
 /// tenth of the load is then counted to within a few percent, where 1,000 samples would often miss by a tenth.
 const SAMPLES: u64 = 4_000;
-/// After each so many, the stride doubles if the period is more than as many ahead of that aim.
-const SAMPLES_AHEAD: u64 = 500;
 
 #[derive(Default)]
 pub(crate) struct Heat {
@@ -89,10 +87,7 @@ impl Heat {
             share.actor = Some(ActorName::new(vat, start.envelope.to));
         }
         self.current.samples += 1;
-        let due = SAMPLES * (now.0 - self.current.began.0) / PERIOD_MS;
-        if self.current.samples.is_multiple_of(SAMPLES_AHEAD)
-            && self.current.samples > due + SAMPLES_AHEAD
-        {
+        if self.current.samples.is_multiple_of(SAMPLES) {
             self.stride = 2 * self.stride.max(fuel);
         }
         let chance = xxh3_64(&self.current.samples.to_le_bytes());
