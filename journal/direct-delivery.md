@@ -29,7 +29,7 @@ Within a row the steps were not built one by one. These are the functions that e
 | Live tasks: images, marks and reset in `small` | 21,600 to 6,000 |
 | Fixed headers: all encoding and decoding, with nine deliveries | 29,500 to 20,200 |
 
-FINAL
+With the escrow in the kernel and the SDK's new codec, `small` takes 110,000 instructions, of which the guest has 30,000.
 
 ## Direct delivery
 

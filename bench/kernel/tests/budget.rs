@@ -16,13 +16,13 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("small", &Recorded { fuel: 157_000, instructions: 400_000 });
+    check("small", &Recorded { fuel: 84_200, instructions: 159_800 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("streams", &Recorded { fuel: 157_000, instructions: 400_000 });
+    check("streams", &Recorded { fuel: 85_000, instructions: 208_400 });
 }
 
 fn check(workload: &str, recorded: &Recorded) {
