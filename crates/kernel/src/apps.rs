@@ -33,23 +33,14 @@ use self::file::ModuleFile;
 pub(crate) use self::program::Program;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
-pub(crate) use self::route::ModuleTag;
 use self::route::StandIns;
 use crate::admin::obey::{Objection, require};
+use crate::api::id::ModuleTag;
 use crate::api::rules::OFFER_MS;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::crank::tasks::Tasks;
-use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Time};
-
-/// The word that a module is active, until a higher number says otherwise.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Release {
-    /// The hash of the `.wasm` file.
-    pub module: Hash,
-    /// Its place among its app's releases, from 1.
-    pub number: u64,
-}
+use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Release, Time};
 
 /// A module that a kernel keeps.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

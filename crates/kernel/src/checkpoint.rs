@@ -9,7 +9,8 @@ mod delta;
 pub mod root;
 #[cfg(test)]
 pub mod shadow;
-pub mod transcript;
+pub mod stored;
+pub mod table;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,7 +22,8 @@ use serde::de::DeserializeOwned;
 pub(crate) use self::delta::Sealer;
 pub use self::delta::{Delta, Records};
 use crate::Fault;
-use crate::collections::encoding::{append, decode_own};
+use crate::api::fault::decode_own;
+use crate::collections::encoding::append;
 
 /// One piece of a kernel's state.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -4,7 +4,5 @@ pub mod encoding;
 pub mod index;
 pub mod lookup;
 pub mod name;
-pub mod per_kernel;
+
 pub mod prefetch;
-pub mod stored;
-pub mod table;

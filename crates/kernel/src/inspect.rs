@@ -4,8 +4,10 @@ pub mod candidate;
 pub mod heat;
 pub mod observer;
 pub mod portrait;
+pub mod query;
 pub mod trace;
 pub mod traffic;
+pub mod transcript;
 
 use bytes::Bytes;
 use crank_abi::{Manifest, VatId};

@@ -10,27 +10,13 @@ use crate::admin::obey::Objection;
 use crate::checkpoint::{Listing, Part};
 use crate::state::State;
 use crate::{
-    Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, RULES,
+    Answer, Batch, BatchIndex, Delta, Fault, Hash, KernelId, Observer, Outputs, Pressure, Query,
     Restorer, Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.
 pub struct Kernel {
     pub(crate) state: State,
-}
-
-/// Something is wrong with this replica, not with any actor. The kernel must not be used again.
-#[derive(Debug, thiserror::Error)]
-pub enum Fault {
-    /// A stored value, a record or a batch is not what was written.
-    #[error("damaged state: {0}")]
-    Damaged(String),
-    /// The log has switched to rules that this build does not know.
-    #[error("the kernel now runs under rules {0}, and this build knows only {RULES}; upgrade it")]
-    UnknownRules(u8),
-    /// This machine could not run the guest.
-    #[error(transparent)]
-    Sandbox(#[from] crank_sandbox::Fault),
 }
 
 impl Kernel {

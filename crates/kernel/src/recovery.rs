@@ -30,9 +30,10 @@ use std::mem;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::api::id::Era;
 use crate::collections::encoding::{append, decode};
 use crate::crank::work::Work;
-use crate::recovery::era::{Era, Recovery, Tally};
+use crate::recovery::era::{Recovery, Tally};
 use crate::recovery::evidence::{ENTRIES_MAX, Sign};
 use crate::recovery::lost_splits::BRANCHED_MAX;
 use crate::recovery::lost_work::Loss;

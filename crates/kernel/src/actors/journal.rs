@@ -1,6 +1,6 @@
 //! The writes of the crank under way, so that they can be hashed, shown or taken back.
 //!
-//! Each is noted once, in the bytes that the [transcript](crate::checkpoint::transcript) gives it. So a commit is one copy,
+//! Each is noted once, in the bytes that the [transcript](crate::inspect::transcript) gives it. So a commit is one copy,
 //! and only a crank that fails or is observed reads them again.
 
 use std::ops::Range;
@@ -11,8 +11,8 @@ use super::page::Value;
 use super::place::{ActorName, Place, Sought, are_equal};
 use super::store::Held;
 use crate::checkpoint::chain::Link;
+use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
-use crate::collections::stored::Stored;
 
 /// One write of the crank under way.
 pub(crate) struct Written<'a> {

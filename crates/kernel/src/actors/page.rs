@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::place::{Path, Sought};
 use crate::Fault;
-use crate::collections::stored::Stored;
+use crate::checkpoint::stored::Stored;
 
 /// The longest name or path that a page can spell. Those that pass the rules are far shorter.
 pub(super) const SPELLING_BYTES_MAX: usize = (1 << LENGTH_BITS) - 1;

@@ -14,12 +14,13 @@ use std::sync::Arc;
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::usage::{Account, Calls, Usage, change_sum};
+use crate::admission::usage::{Usage, change_sum};
+use crate::api::origin::{Account, Calls};
 use crate::api::rules::{
     ADMITTED_LETTER_BYTES_MAX, LETTER_BYTES_MAX, TARGET_LETTER_BYTES, UNHEARD_BYTES_MAX,
 };
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::{Fault, Incident};
 
 /// Whose letters, or waiting messages, are over some limit.

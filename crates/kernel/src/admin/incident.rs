@@ -5,53 +5,31 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Envelope, Failure, VatId};
+use crank_abi::{Failure, VatId};
 use crank_json::{Argument, write_json};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admin::dead_letters::{Culprits, DeadLetters};
 use crate::admission::keys::Owner;
-use crate::admission::usage::{Account, Origin, Usage};
+use crate::admission::usage::Usage;
+use crate::api::id::ModuleTag;
+use crate::api::origin::{Account, Origin};
 use crate::api::rules::INCIDENT_ENTRY_BYTES;
-use crate::apps::ModuleTag;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
-use crate::collections::table::Table;
 use crate::outside::lineage::Lineage;
 use crate::queue::message::{Stamp, Waiter};
 use crate::recovery::lost_work::FirstRun;
 use crate::{
-    ActorId, Attempt, DeliveryId, Fault, Hash, OpenHold, Outcome, RequestId, Source, Time,
+    ActorId, Attempt, DeliveryId, Fault, Hash, Invocation, OpenHold, Outcome, RequestId, Source,
+    Time,
 };
 
 /// How many incidents one answer lists. It takes no further one once it has so many bytes.
 const LISTED_MAX: usize = 100;
 const LISTED_BYTES_MAX: u64 = 2 << 20;
-
-/// A method of an actor, with its argument.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Invocation {
-    /// The actor.
-    pub actor: ActorId,
-    /// The method.
-    pub method: String,
-    /// Its argument, as CBOR.
-    pub argument: Bytes,
-}
-
-impl From<Envelope<'_>> for Invocation {
-    fn from(Envelope { to, method, argument }: Envelope<'_>) -> Self {
-        let actor = ActorId::new(to.actor_type, to.id);
-        Self { actor, method: method.into(), argument: Bytes::copy_from_slice(argument) }
-    }
-}
-
-impl Invocation {
-    pub(crate) fn envelope(&self) -> Envelope<'_> {
-        Envelope { to: self.actor.address(), method: &self.method, argument: &self.argument }
-    }
-}
 
 /// A failure that nobody was there to hear of, or one that could not be undone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::keys::Owner;
 use crate::api::rules::LOGBOOK_ENTRIES_MAX;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::{Attempt, Command, Fault, Finished, Hash, RequestId, Time};
 
 /// One command that took effect.

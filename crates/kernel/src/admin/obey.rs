@@ -7,7 +7,7 @@
 use bytes::Bytes;
 
 use crate::admission::keys::{Claim, KeyHome};
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::api::rules::{OVERTAKING_MS, Rules};
 use crate::crank::work::Work;
 use crate::state::State;

@@ -5,31 +5,10 @@
 //! compare-and-set on the whole, and "what has changed since".
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
-use crate::{Code, Fault, Problem};
-
-/// What takes the registry from one version to a later one.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revision {
-    /// The version that it starts from. An empty registry is at 0.
-    pub after: u64,
-    /// The values that have been written since.
-    pub values: Vec<Versioned>,
-}
-
-/// One value in the registry.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Versioned {
-    /// Its name.
-    pub key: Bytes,
-    /// The version that wrote it.
-    pub version: u64,
-    /// Its content.
-    pub value: Bytes,
-}
+use crate::{Code, Fault, Problem, Revision, Versioned};
 
 /// Invariant: `version` is the highest among the values, none of which is ever removed.
 pub(crate) struct Registry {

@@ -6,7 +6,6 @@
 //! the books balance, the operator closes the incident, and may tell its client how things ended.
 
 use crank_abi::{Caller, FailureKind};
-use serde::{Deserialize, Serialize};
 
 use crate::admin::incident::Kind;
 use crate::admin::logbook::Decision;
@@ -21,37 +20,11 @@ use crate::recovery::doubt::GOES_ON;
 use crate::state::State;
 use crate::{
     ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
-    REMEDY_BYTES_MAX, Repair,
+    REMEDY_BYTES_MAX, Remedy, Repair,
 };
 
 /// An incident takes this many commands whose repairs have not all failed.
 const REPAIRS_MAX: usize = 100;
-
-/// One thing to do about an incident.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Remedy {
-    /// Deliver a dead letter again, which closes it if that succeeds. For a stalled task, make again
-    /// the undo calls that failed.
-    Retry,
-    /// Make a call in the name of a stalled task's actor, such as a commit that it still owes.
-    Call(Invocation),
-    /// Close a stalled task, and give this outcome to whoever asks after its request from now on. Its holds are
-    /// committed if that is a result, and otherwise released.
-    Decide(Outcome),
-    /// Close it, and release its holds.
-    Discard,
-}
-
-impl Remedy {
-    pub(crate) fn payload_bytes(&self) -> usize {
-        match self {
-            Self::Call(call) => call.argument.len(),
-            Self::Decide(Outcome::Returned(result)) => result.len(),
-            Self::Decide(Outcome::Failed(why) | Outcome::Stalled(why)) => why.message.len(),
-            Self::Retry | Self::Discard => 0,
-        }
-    }
-}
 
 impl State {
     pub fn resolve(

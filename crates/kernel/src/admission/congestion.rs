@@ -7,8 +7,8 @@
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::{Fault, KernelId};
 
 /// How a vat stands, as told to one peer.

@@ -10,8 +10,8 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::api::rules::{DRAIN_TIME_MS, VAT_CREDITS_MIN};
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::{Fault, Time};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
 use crate::admission::keys::{Claim, Known, Owner};
-use crate::admission::usage::{Account, Origin};
+use crate::api::origin::{Account, Origin};
 use crate::apps::Target;
 use crate::apps::shape::Lens;
 use crate::crank::work::Work;

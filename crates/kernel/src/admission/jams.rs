@@ -13,10 +13,10 @@
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::api::origin::{Likeness, Trail};
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::{Fault, KernelId, Quotas, Request};
 
 /// What the messages that pile up are for.
@@ -24,21 +24,6 @@ use crate::{Fault, KernelId, Quotas, Request};
 pub(crate) enum Jam {
     Vat(VatId),
     Kernel(KernelId),
-}
-
-/// A short hash of some parts of a request. A collision only has a request refused while a jam lasts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Likeness([u8; 4]);
-
-/// Where a request came in, and what it was like.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Trail {
-    pub kernel: KernelId,
-    /// Of its actor's type and its method. Each of the next three adds one part to the one before.
-    method: Likeness,
-    principal: Likeness,
-    actor: Likeness,
-    argument: Likeness,
 }
 
 /// What a kernel says of one of its jams.
@@ -59,18 +44,6 @@ pub(crate) struct Jams {
     counts: Table<(Jam, Likeness), u64>,
     /// What each kernel, this one too, has reported: its jams, and then the requests that feed them.
     heard: Table<(Option<Likeness>, KernelId, Jam), ()>,
-}
-
-impl Trail {
-    fn of(kernel: KernelId, Request { principal, actor, method, argument, .. }: &Request) -> Self {
-        let mut hash = xxh3_64_with_seed(actor.actor_type.as_bytes(), 0);
-        let parts = [method.as_bytes(), principal.as_bytes(), actor.id.as_bytes(), argument];
-        let [method, principal, actor, argument] = parts.map(|part| {
-            hash = xxh3_64_with_seed(part, hash);
-            Likeness((hash as u32).to_le_bytes())
-        });
-        Self { kernel, method, principal, actor, argument }
-    }
 }
 
 impl Jams {

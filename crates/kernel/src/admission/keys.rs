@@ -27,13 +27,13 @@ use self::holdings::{Holdings, large_bytes};
 pub(crate) use self::home::KeyHome;
 use self::items::{Item, Items};
 use self::volume::Volume;
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::checkpoint::changes::Register;
+use crate::checkpoint::stored::Stored;
+use crate::checkpoint::table::{HashedTable, Table};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::append;
 use crate::collections::index::{Index, Tag};
-use crate::collections::stored::Stored;
-use crate::collections::table::{HashedTable, Table};
 use crate::{BatchIndex, Fault, Hash, KeyDigest, Outcome, Time};
 
 /// A page is closed at this size. A repeat reads a whole page.

@@ -7,10 +7,10 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::dead_letters::Culprits;
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::checkpoint::changes::Register;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::state::State;
 use crate::streams::parcel::Frame;
 use crate::{Code, Fault, KernelId, Problem};

@@ -2,9 +2,9 @@
 
 use crank_abi::{Ask, Failure, FailureKind};
 
-use crate::admission::usage::Account;
+use crate::api::fault::decode_own;
+use crate::api::origin::Account;
 use crate::api::rules::SMALL_OUTCOME_BYTES;
-use crate::collections::encoding::decode_own;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::task::Task;

@@ -11,8 +11,8 @@ use crank_sandbox::Paused;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place};
-use crate::admission::usage::{Account, Origin};
-use crate::api::id::TaskId;
+use crate::api::id::{Due, TaskId};
+use crate::api::origin::{Account, Origin};
 use crate::api::rules::{
     FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS,
 };
@@ -22,7 +22,7 @@ use crate::crank::Crank;
 use crate::crank::alarms::timer_usage;
 use crate::crank::commit::Run;
 use crate::crank::effects::Effects;
-use crate::crank::task::{Due, Task};
+use crate::crank::task::Task;
 use crate::queue::message::Body;
 use crate::{Alarm, Fault, Time};
 

@@ -16,19 +16,16 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use crank_abi::{Envelope, Failure, FailureKind};
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteArray;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use crank_abi::{Failure, FailureKind};
 
-use crate::admission::jams::Trail;
+use crate::api::origin::{Account, Calls, Origin};
 use crate::api::rules::{
     ADMITTED_BYTES_MAX, HELD_BYTES_MAX, KEPT_FOR_SMALL_BYTES, REQUEST_BYTES, SMALL_REQUEST_BYTES,
     UNDOING_BYTES_MAX,
 };
 use crate::collections::lookup::Lookup;
 use crate::state::State;
-use crate::{Code, KernelId, KeyDigest, Problem};
+use crate::{Code, Problem};
 
 /// A request may hold this fraction of what is free.
 const REQUEST_SHARE: u64 = 8;
@@ -42,102 +39,6 @@ const ACTORS_PART: u64 = 32;
 const LITTLE_BYTES: u64 = *REQUEST_BYTES.start();
 const _: () = assert!(LITTLE_BYTES <= (HELD_BYTES_MAX - LITTLE_BYTES) / REQUEST_SHARE);
 const _: () = assert!(LITTLE_BYTES <= ADMITTED_BYTES_MAX / 2);
-
-/// The request that has caused something. What the kernel does of its own accord has the default.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Origin {
-    pub account: Account,
-    /// It is part of an undo or a repair, for which room is kept.
-    pub is_undo: bool,
-    /// It has one only if its kernel knew of a [jam](crate::admission::jams) when it came in.
-    pub trail: Option<Trail>,
-    /// The mark of the last restore, if the request is known to be younger than that, and not in doubt at both ends of a message.
-    pub mark: u32,
-}
-
-/// Short hashes of a request's principal, method, actor and key. Two that collide only share their limits.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[serde(from = "ByteArray<12>", into = "ByteArray<12>")]
-pub(crate) struct Account {
-    pub principal: [u8; 4],
-    method: [u8; 2],
-    actor: [u8; 2],
-    request: [u8; 4],
-}
-
-/// One principal's calls of one method.
-pub(crate) type Calls = ([u8; 4], [u8; 2]);
-
-impl Account {
-    pub fn new(
-        principal_hash: u64,
-        Envelope { to, method, .. }: Envelope<'_>,
-        key: KeyDigest,
-    ) -> Self {
-        let of_type = xxh3_64(to.actor_type.as_bytes());
-        let short = |name: &str| (xxh3_64_with_seed(name.as_bytes(), of_type) as u16).to_le_bytes();
-        Self {
-            principal: (principal_hash as u32).to_le_bytes(),
-            method: short(method),
-            actor: short(to.id),
-            request: *key.0.first_chunk().expect("a digest is longer"),
-        }
-    }
-
-    /// Stands for this account on another kernel.
-    pub fn on_kernel(self, kernel: KernelId) -> Self {
-        Self { principal: (u32::from_le_bytes(self.principal) ^ kernel.0).to_le_bytes(), ..self }
-    }
-
-    /// Stands for another request of the same principal, to the same method of the same actor.
-    pub fn apart(self) -> Self {
-        Self { request: self.request.map(|byte| !byte), ..self }
-    }
-
-    /// Stands for all of the principal's calls of this method of this actor.
-    pub fn target(self) -> Self {
-        Self { request: [0; 4], ..self }
-    }
-
-    pub fn calls(self) -> Calls {
-        (self.principal, self.method)
-    }
-}
-
-impl From<Account> for ByteArray<12> {
-    #[inline]
-    fn from(account: Account) -> Self {
-        let Account {
-            principal: [a, b, c, d],
-            method: [e, f],
-            actor: [g, h],
-            request: [i, j, k, l],
-        } = account;
-        Self::new([a, b, c, d, e, f, g, h, i, j, k, l])
-    }
-}
-
-impl From<ByteArray<12>> for Account {
-    #[inline]
-    fn from(bytes: ByteArray<12>) -> Self {
-        let [a, b, c, d, e, f, g, h, i, j, k, l] = bytes.into_array();
-        Self { principal: [a, b, c, d], method: [e, f], actor: [g, h], request: [i, j, k, l] }
-    }
-}
-
-impl From<Account> for Origin {
-    fn from(account: Account) -> Self {
-        Self { account, ..Self::default() }
-    }
-}
-
-impl Origin {
-    pub fn undoing(self) -> Self {
-        Self { is_undo: true, ..self }
-    }
-}
 
 /// The bytes of one table, by who caused them. It follows from that table, so it is not saved.
 pub(crate) struct Usage {

@@ -4,11 +4,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
-use crate::collections::encoding::{append, decode_own};
+use crate::collections::encoding::append;
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Release,
-    Remedy, Revision, Time, Vat,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy,
+    Revision, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -331,4 +332,13 @@ impl Batch {
             None => Err(Fault::Damaged("a batch does not match its checksum".into())),
         }
     }
+}
+
+/// The word that a module is active, until a higher number says otherwise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// The hash of the `.wasm` file.
+    pub module: Hash,
+    /// Its place among its app's releases, from 1.
+    pub number: u64,
 }

@@ -182,3 +182,72 @@ impl FromStr for RequestId {
         parse().ok_or(ParseError("a request id, as given in the `request` of an answer"))
     }
 }
+
+/// Names a module among the few that a cluster has ever had. The default stands for whichever is active.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ModuleTag(#[serde(with = "crank_abi::words")] pub [u8; 8]);
+
+impl ModuleTag {
+    pub fn of(module: Hash) -> Self {
+        Self(*module.0.first_chunk().expect("a hash is longer than a tag"))
+    }
+}
+
+/// As the start of its module's hash.
+impl fmt::Display for ModuleTag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+/// When a timer, sleep or timeout falls due, and a number that orders those of the same time.
+pub(crate) type Due = (Time, u64);
+
+/// The stretch of a kernel's life between two reopenings. The first is 0.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Era(pub u32);
+
+/// Names one crank in the whole cluster. It prints and parses as `kernel.batch.position`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DeliveryId {
+    /// The kernel that ran it.
+    pub kernel: KernelId,
+    /// The batch.
+    pub batch: BatchIndex,
+    /// Its place among that batch's cranks, from 0.
+    pub position: u64,
+}
+
+/// What caused a delivery.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Source {
+    /// A client's request or a command, in a kernel's log.
+    Request(Attempt),
+    /// The crank that sent the message, set the timer or timeout, or opened the incident that it is to mend.
+    Delivery(DeliveryId),
+}
+
+impl fmt::Display for DeliveryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}.{}", self.kernel, self.batch, self.position)
+    }
+}
+
+impl FromStr for DeliveryId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let parse = || {
+            let (kernel, rest) = text.split_once('.')?;
+            let (batch, position) = rest.split_once('.')?;
+            Some(Self {
+                kernel: KernelId(kernel.parse().ok()?),
+                batch: BatchIndex(batch.parse().ok()?),
+                position: position.parse().ok()?,
+            })
+        };
+        parse().ok_or(ParseError("a delivery, as `kernel.batch.position`"))
+    }
+}

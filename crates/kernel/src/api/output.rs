@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::fmt;
 
 use bytes::Bytes;
 use crank_abi::Failure;
@@ -9,9 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::rules::SMALL_OUTCOME_BYTES;
-use crate::{
-    ActorId, Attempt, BatchIndex, Era, Fetch, Hash, Packet, Problem, RequestId, Time, Transcript,
-};
+use crate::{ActorId, Attempt, BatchIndex, Era, Fetch, Hash, Packet, Problem, RequestId, Time};
 
 /// Everything that one batch produced.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -131,4 +130,14 @@ pub(crate) fn abridge(notices: &[Notice], batch: BatchIndex) -> (Cow<'_, [Notice
         }
     }
     (abridged, left_out)
+}
+
+/// One batch, as it was hashed: the hash before it, its inputs, each crank's steps, its outputs, and padding.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transcript(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+impl fmt::Debug for Transcript {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Transcript({} bytes)", self.0.len())
+    }
 }

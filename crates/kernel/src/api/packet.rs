@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::streams::parcel::Frame;
 use crate::{BatchIndex, Era, KernelId};
 
 /// A stretch of the stream from one kernel to another, and an ack for the stream the other way.
@@ -37,15 +36,6 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// Its numbered items, each as it is encoded. They end early in a packet that no kernel wrote.
-    pub fn frames(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        let mut rest = postcard::take_from_bytes::<(u8, u64)>(&self.messages).unwrap_or_default().1;
-        (self.first..).take(self.count as usize).map_while(move |number| {
-            let (_, after) = postcard::take_from_bytes::<Frame>(rest).ok()?;
-            Some((number, rest.split_off(..rest.len() - after.len())?))
-        })
-    }
-
     /// Whether it is no part of a stream, but asks for or gives an account of one, after a kernel
     /// was reopened. The kernel that asks repeats its question itself.
     pub fn is_tally(&self) -> bool {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Fault;
-use crate::collections::stored::Stored;
+use crate::checkpoint::stored::Stored;
 
 /// Every file that some kernel holds. Sharing changes no result, since only equal bytes are shared.
 static FILES: Mutex<Vec<Weak<[u8]>>> = Mutex::new(Vec::new());

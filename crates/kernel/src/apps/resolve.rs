@@ -14,7 +14,8 @@ use crank_abi::{
 
 use super::program::places;
 use super::route::Detours;
-use super::{Apps, ModuleTag, Program};
+use super::{Apps, Program};
+use crate::api::id::ModuleTag;
 use crate::apps::shape::Shape;
 use crate::{NAME_BYTES_MAX, Vat};
 

@@ -13,33 +13,15 @@
 //! stand in for all its methods. That release is its *heir*, and takes over the messages that name it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::sync::Arc;
 
 use crank_abi::{Address, Manifest, Method};
-use serde::{Deserialize, Serialize};
 
 use super::fit::stands_in;
 use super::{Apps, Career, Kept, Program, Role};
+use crate::api::id::ModuleTag;
 use crate::api::rules::{HEIRLESS_BYTES_MAX, MANIFEST_BYTES_LEAST};
 use crate::{Code, Hash, Problem};
-
-/// Names a module among the few that a cluster has ever had. The default stands for whichever is active.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ModuleTag(#[serde(with = "crank_abi::words")] pub [u8; 8]);
-
-impl ModuleTag {
-    pub fn of(module: Hash) -> Self {
-        Self(*module.0.first_chunk().expect("a hash is longer than a tag"))
-    }
-}
-
-/// As the start of its module's hash.
-impl fmt::Display for ModuleTag {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
-    }
-}
 
 /// By the module that a message was written for and its method: the module that must run it, where that is not
 /// the latest release to have the method.

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::read::{Reader, text};
 use self::write::Writer;
-use crate::Fault;
 
 /// A checksum, which is no shorter for being spelt as a number.
 #[derive(Serialize)]
@@ -48,12 +47,6 @@ pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
     let mut reader = Reader(bytes);
     T::deserialize(&mut reader).ok().filter(|_| reader.0.is_empty())
-}
-
-/// Reads what a kernel wrote itself, so that a failure means damage.
-pub(crate) fn decode_own<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Fault> {
-    decode(bytes)
-        .ok_or_else(|| Fault::Damaged(format!("not a valid {}", std::any::type_name::<T>())))
 }
 
 impl serde::ser::Error for Malformed {

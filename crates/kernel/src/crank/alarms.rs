@@ -5,11 +5,12 @@ use std::ops::Deref;
 
 use crank_abi::VatId;
 
-use crate::admission::usage::{Origin, Usage};
+use crate::admission::usage::Usage;
+use crate::api::id::Due;
+use crate::api::origin::Origin;
 use crate::api::rules::ALARM_ENTRY_BYTES;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
-use crate::crank::task::Due;
 use crate::queue::message::{Body, Message};
 use crate::{Fault, Time};
 

@@ -7,15 +7,16 @@ use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
 use crate::admission::room::Prospect;
+use crate::api::fault::decode_own;
+use crate::api::id::Due;
 use crate::api::rules::BYTE_FUEL;
 use crate::apps::Program;
 use crate::apps::shape::Lens;
 use crate::checkpoint::chain::Link;
-use crate::collections::encoding::decode_own;
 use crate::crank::Crank;
 use crate::crank::effects::Effects;
 use crate::crank::reader::{Halt, run_guest};
-use crate::crank::task::{Due, Phase, Task, Wait};
+use crate::crank::task::{Phase, Task, Wait};
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
 use crate::queue::message::{Manner, Start, Verdict, Waiter};

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use crank_abi::VatId;
 
+use crate::api::id::Due;
 use crate::crank::isolation::Access;
-use crate::crank::task::{Due, OpenCall};
+use crate::crank::task::OpenCall;
 use crate::crank::undo::CrankUndos;
 use crate::outside::lineage::Offspring;
 use crate::parts::claims::CrankClaims;

@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::actors::ActorName;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::crank::reader::Halt;
 use crate::crank::task::{Phase, Task, open_start};
 use crate::crank::tasks::Tasks;

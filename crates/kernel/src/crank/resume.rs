@@ -6,9 +6,9 @@ use crank_abi::{CallId, Cause, Failure, FailureKind};
 
 use crate::Fault;
 use crate::admission::room::Waker;
+use crate::api::fault::decode_own;
 use crate::api::id::TaskId;
 use crate::apps::upgrade::unconverted;
-use crate::collections::encoding::decode_own;
 use crate::crank::Crank;
 use crate::crank::live::image_of;
 use crate::crank::task::{OpenCall, Phase, Purpose, Task, Wait};

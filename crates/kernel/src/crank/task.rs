@@ -5,12 +5,12 @@ use crank_sandbox::Image;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::actors::ActorName;
-use crate::admission::usage::Origin;
-use crate::api::id::TaskId;
+use crate::api::id::{Due, TaskId};
+use crate::api::origin::Origin;
 use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_CALLS_MAX, TASK_ENTRY_BYTES};
+use crate::checkpoint::stored::Stored;
 use crate::collections::index::Tag;
 use crate::collections::prefetch::{prefetch, prefetch_shared};
-use crate::collections::stored::Stored;
 use crate::crank::effects::Effects;
 use crate::crank::isolation::Isolation;
 use crate::crank::undo::{Status, Undos};
@@ -19,9 +19,6 @@ use crate::parts::claims::Claims;
 use crate::queue::message::{Body, CallName, Handle, Message, Stamp, Start, Waiter};
 use crate::recovery::doubt::Past;
 use crate::{Fault, Hash, Time};
-
-/// When a timer, sleep or timeout falls due, and a number that orders those of the same time.
-pub(crate) type Due = (Time, u64);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Task {

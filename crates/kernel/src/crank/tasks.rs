@@ -9,10 +9,11 @@ use crank_abi::VatId;
 use crank_sandbox::Image;
 
 use crate::actors::ActorName;
-use crate::admission::usage::{Account, Origin, Usage};
+use crate::admission::usage::Usage;
 use crate::api::id::TaskId;
+use crate::api::origin::{Account, Origin};
+use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::HashedTable;
 use crate::crank::isolation::WriteCounters;
 use crate::crank::task::{Phase, Task};
 use crate::queue::message::{Body, Message, Waiter};

@@ -14,11 +14,12 @@
 use crank_abi::{CallId, Envelope};
 use serde::{Deserialize, Serialize};
 
+use crate::api::fault::decode_own;
+use crate::api::id::ModuleTag;
 use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
-use crate::apps::ModuleTag;
-use crate::collections::encoding::{append, decode_own};
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::append;
 use crate::collections::prefetch::prefetch;
-use crate::collections::stored::Stored;
 use crate::crank::task::{OpenCall, Purpose};
 use crate::outside::lineage::Lineage;
 use crate::queue::message::{Handover, Verdict};

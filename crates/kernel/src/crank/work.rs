@@ -2,7 +2,7 @@
 
 use crate::admission::floods::Floods;
 use crate::admission::keys::Claim;
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::checkpoint::chain::Chain;
 use crate::crank::effects::Effects;
 use crate::crank::live::LiveTasks;

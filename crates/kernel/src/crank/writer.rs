@@ -6,12 +6,13 @@ use crank_abi::{
 };
 
 use crate::actors::{ActorName, Place};
+use crate::api::fault::decode_own;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::apps::Program;
 use crate::apps::old_writes::{check_new_map, check_old_writes, has_newer_root};
 use crate::apps::shape::Lens;
-use crate::collections::encoding::{append, decode_own, encode};
-use crate::collections::stored::Stored;
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::{append, encode};
 use crate::crank::Crank;
 use crate::crank::isolation::{self, Isolation};
 use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};

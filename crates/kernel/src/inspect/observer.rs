@@ -3,9 +3,9 @@
 use crank_abi::VatId;
 
 use crate::actors::ActorName;
+use crate::api::id::Due;
 use crate::apps::shape::bare;
 use crate::crank::Crank;
-use crate::crank::task::Due;
 use crate::crank::work::Work;
 use crate::queue::message::Message;
 use crate::state::State;

@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place, Span};
 use crate::admin::obey::{Objection, require};
+use crate::api::fault::decode_own;
+use crate::api::id::Due;
 use crate::apps::shape::unmark;
 use crate::apps::unknown_type;
-use crate::collections::encoding::decode_own;
-use crate::crank::task::{Due, Phase, Task, open_start};
+use crate::crank::task::{Phase, Task, open_start};
 use crate::parts::rows::{is_escrows, shown_value, stored_name};
 use crate::state::State;
 use crate::{ActorId, Code, Fault, Hash, Invocation, NAME_BYTES_MAX, Problem, Time, Vat};

@@ -4,43 +4,20 @@
 //! [`Kernel::run_observed`](crate::Kernel::run_observed). Each message carries the few bytes of its
 //! [`Source`], which is enough to join the deliveries of all kernels into one tree per request.
 
-use std::fmt;
 use std::ops::Range;
-use std::str::FromStr;
 
 use bytes::Bytes;
 use crank_abi::{Caller, Failure, LogLevel, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{Place, Value, Written};
-use crate::api::id::ParseError;
+use crate::api::id::Due;
 use crate::api::slots::Slots;
-use crate::crank::task::Due;
 use crate::parts::rows::{shown_name, shown_value};
 use crate::queue::message::{Body, Message, Verdict};
 use crate::{
-    Attempt, BatchIndex, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Time, Trial,
+    DeliveryId, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Source, Time, Trial,
 };
-
-/// Names one crank in the whole cluster. It prints and parses as `kernel.batch.position`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct DeliveryId {
-    /// The kernel that ran it.
-    pub kernel: KernelId,
-    /// The batch.
-    pub batch: BatchIndex,
-    /// Its place among that batch's cranks, from 0.
-    pub position: u64,
-}
-
-/// What caused a delivery.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Source {
-    /// A client's request or a command, in a kernel's log.
-    Request(Attempt),
-    /// The crank that sent the message, set the timer or timeout, or opened the incident that it is to mend.
-    Delivery(DeliveryId),
-}
 
 /// What a message says.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,29 +182,6 @@ impl Delivery {
             transcript: transcript_at..transcript_at,
             trial: None,
         })
-    }
-}
-
-impl fmt::Display for DeliveryId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{}.{}", self.kernel, self.batch, self.position)
-    }
-}
-
-impl FromStr for DeliveryId {
-    type Err = ParseError;
-
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        let parse = || {
-            let (kernel, rest) = text.split_once('.')?;
-            let (batch, position) = rest.split_once('.')?;
-            Some(Self {
-                kernel: KernelId(kernel.parse().ok()?),
-                batch: BatchIndex(batch.parse().ok()?),
-                position: position.parse().ok()?,
-            })
-        };
-        parse().ok_or(ParseError("a delivery, as `kernel.batch.position`"))
     }
 }
 

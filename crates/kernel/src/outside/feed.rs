@@ -9,13 +9,14 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::fault::decode_own;
 use crate::api::id::ParseError;
 use crate::api::rules::{FEED_BYTES_MAX, FEED_ENTRY_BYTES};
 use crate::checkpoint::changes::Register;
+use crate::checkpoint::stored::Stored;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::{decode_own, encode};
-use crate::collections::stored::Stored;
-use crate::collections::table::Table;
+use crate::collections::encoding::encode;
 use crate::{BatchIndex, Code, Era, Event, Fault, Problem, Time};
 
 /// A page takes no further event once it is this large. The kernel waits while one is copied.

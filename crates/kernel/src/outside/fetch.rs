@@ -7,17 +7,18 @@
 //! The list has a bound. A call beyond it fails unsent only if it is the first thing that a client's request does. Any
 //! other waits for room, since to fail it could leave a request half done through no fault of its own.
 
-use bytes::Bytes;
 use crank_abi::{Failure, FailureKind, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::admission::usage::{Account, Origin, Usage};
+use crate::admission::usage::Usage;
+use crate::api::fault::decode_own;
+use crate::api::origin::{Account, Origin};
 use crate::api::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX, SMALL_REQUEST_BYTES};
 use crate::checkpoint::chain::Link;
+use crate::checkpoint::stored::Stored;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::{Word, decode_own, encode};
-use crate::collections::stored::Stored;
-use crate::collections::table::Table;
+use crate::collections::encoding::{Word, encode};
 use crate::crank::Crank;
 use crate::crank::task::{Phase, Task};
 use crate::crank::work::Work;
@@ -25,40 +26,7 @@ use crate::queue::message::{
     Body, Handle, Handover, Lane, Letter, Message, Sender, Verdict, Waiter,
 };
 use crate::state::State;
-use crate::{BatchIndex, DeliveryId, Fault, Source};
-
-/// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key, and follows
-/// from its task's lineage.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FetchKey(pub [u8; 16]);
-
-/// A call that is to be made.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fetch {
-    /// Its name.
-    pub key: FetchKey,
-    /// The crank that asked for it.
-    pub delivery: DeliveryId,
-    /// The batch that put it on the list, which is a later one if it had to wait for room.
-    pub opened: BatchIndex,
-    /// The app whose code did.
-    pub app: String,
-    /// A [`crank_abi::HttpRequest`] as CBOR, unless the guest is at fault.
-    pub request: Bytes,
-    /// Batches that a restore or a reopening gave up may have made it too, under the same key.
-    pub may_be_repeat: bool,
-}
-
-/// What came of a call.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fetched {
-    /// The call.
-    pub key: FetchKey,
-    /// A [`crank_abi::HttpAnswer`], as CBOR.
-    pub answer: Bytes,
-    /// Whether it may have changed anything outside. If so, its task can fail cleanly only with an undo.
-    pub effects: bool,
-}
+use crate::{BatchIndex, Fault, Fetch, FetchKey, Fetched, Source};
 
 /// The calls that have no answer yet, each with who waits for it.
 pub(crate) struct Fetches {
@@ -145,14 +113,6 @@ fn weight(call: &Stored) -> u64 {
     FETCH_ENTRY_BYTES + call.len() as u64
 }
 
-impl FetchKey {
-    pub(crate) fn of(parts: &[&[u8]]) -> Self {
-        let mut hasher = blake3::Hasher::new();
-        parts.iter().for_each(|part| _ = hasher.update(part));
-        Self(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer than a key"))
-    }
-}
-
 impl Crank<'_> {
     /// Takes a call of a crank that is being committed.
     pub fn open_fetch(
@@ -222,16 +182,5 @@ impl Part for Fetches {
         waiting.list(listing);
         listing.unsaved("Fetches::usage", || usage.describe());
         listing.unsaved("Fetches::weight", || weight);
-    }
-}
-
-/// It prints as a UUID of version 4, which is what most servers want of an idempotency key.
-impl std::fmt::Display for FetchKey {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let mut bytes = self.0;
-        (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
-        (0..).zip(bytes).try_for_each(|(at, byte)| {
-            write!(formatter, "{}{byte:02x}", if matches!(at, 4 | 6 | 8 | 10) { "-" } else { "" })
-        })
     }
 }

@@ -4,7 +4,7 @@ use crank_abi::{CallId, ChangeKind, HoldId, read_amounts};
 use serde::{Deserialize, Serialize};
 
 use crate::api::rules::ALARM_ENTRY_BYTES;
-use crate::collections::stored::Stored;
+use crate::checkpoint::stored::Stored;
 use crate::escrow::{Held, Ruling};
 use crate::{Fault, Time};
 

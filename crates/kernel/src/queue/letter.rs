@@ -13,9 +13,8 @@
 use crank_abi::{Address, CallId, Caller, Envelope, VatId};
 use serde_bytes::{ByteArray, Bytes};
 
-use crate::admission::usage::{Account, Origin};
-use crate::api::id::TaskId;
-use crate::apps::ModuleTag;
+use crate::api::id::{ModuleTag, TaskId};
+use crate::api::origin::{Account, Origin};
 use crate::collections::encoding::{Reader, append, decode};
 use crate::outside::lineage::Lineage;
 use crate::queue::message::{

@@ -7,12 +7,10 @@ use crank_abi::{CallId, Caller, Envelope, Failure, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::keys::Claim;
-use crate::admission::usage::{Account, Origin};
-use crate::api::id::TaskId;
+use crate::api::id::{ModuleTag, TaskId};
+use crate::api::origin::{Account, Origin};
 use crate::api::slots::Slots;
-use crate::apps::ModuleTag;
-
-use crate::collections::stored::Stored;
+use crate::checkpoint::stored::Stored;
 use crate::outside::lineage::Lineage;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time};
 

@@ -10,8 +10,8 @@ use crank_abi::VatId;
 
 use super::{Queue, VatTurn};
 use crate::KernelId;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Field, Listing, Part, Section};
-use crate::collections::table::Table;
 use crate::queue::message::{Lane, Message};
 use crate::queue::rotation::Turn;
 

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 use crate::TURN_FUEL;
 use crate::checkpoint::shadow::Shadow;
-use crate::collections::stored::Stored;
+use crate::checkpoint::stored::Stored;
 use crate::queue::message::Sender;
 
 const KERNEL: KernelId = KernelId(0);

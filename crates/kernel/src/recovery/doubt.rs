@@ -15,8 +15,8 @@ use std::sync::Arc;
 use crank_abi::{CallId, Failure, FailureKind};
 use serde::{Deserialize, Serialize};
 
-use crate::admission::usage::Account;
 use crate::api::id::TaskId;
+use crate::api::origin::Account;
 use crate::crank::Crank;
 use crate::crank::task::{OpenCall, Phase, Task, Wait};
 use crate::crank::work::Work;

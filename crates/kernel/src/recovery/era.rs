@@ -5,18 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::recovery::doubt::Doubt;
 use crate::recovery::evidence::{Evidence, Sign, Testimony};
 use crate::recovery::lost_work::Loss;
 use crate::recovery::roll_call::RollCall;
-use crate::{ActorId, BatchIndex, Code, KernelId, Problem, Time};
-
-/// The stretch of a kernel's life between two reopenings. The first is 0.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Era(pub u32);
+use crate::{ActorId, BatchIndex, Code, Era, KernelId, Problem, Time};
 
 /// What one reopening found.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

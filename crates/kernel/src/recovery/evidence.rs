@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::collections::encoding::encode;
 use crate::queue::message::{Body, Handle, Message};
 use crate::recovery::recent::Way;

@@ -14,10 +14,10 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::per_kernel::PerKernel;
 use crate::api::rules::{RECENT_BYTES_MAX, RECENT_ENTRY_BYTES};
 use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::per_kernel::PerKernel;
 use crate::collections::prefetch::prefetch;
 use crate::queue::message::Message;
 use crate::streams::parcel::{Frame, Parcel};

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use crank_abi::{Failure, FailureKind, VatId};
 
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::crank::Crank;
 use crate::crank::task::{Phase, Task};
 use crate::crank::work::Work;

@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 use crate::admission::congestion::Load;
 use crate::admission::jams::{Jam, Report};
 use crate::admission::limits::Limits;
+use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
-use crate::collections::stored::Stored;
 use crate::queue::message::Message;
 use crate::recovery::lost_work::Loss;
 use crate::recovery::recent::Progress;
 use crate::recovery::roll_call::Roll;
-use crate::{Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
+use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,5 +109,16 @@ impl Parcel {
 
     pub fn first(&self) -> u64 {
         self.last + 1 - u64::from(self.count)
+    }
+}
+
+impl Packet {
+    /// Its numbered items, each as it is encoded. They end early in a packet that no kernel wrote.
+    pub fn frames(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let mut rest = postcard::take_from_bytes::<(u8, u64)>(&self.messages).unwrap_or_default().1;
+        (self.first..).take(self.count as usize).map_while(move |number| {
+            let (_, after) = postcard::take_from_bytes::<Frame>(rest).ok()?;
+            Some((number, rest.split_off(..rest.len() - after.len())?))
+        })
     }
 }

@@ -14,14 +14,14 @@ use crank_abi::Caller;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::api::per_kernel::PerKernel;
 use crate::api::rules::FORMAT;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::{Changes, Register, Tracked};
+use crate::checkpoint::stored::Stored;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::{encode, take};
-use crate::collections::per_kernel::PerKernel;
 use crate::collections::prefetch::prefetch;
-use crate::collections::stored::Stored;
 use crate::crank::lookahead::Needs;
 use crate::queue::message::{Body, Letter, Manner, Sender, Start};
 use crate::recovery::recent::{Recent, Way};

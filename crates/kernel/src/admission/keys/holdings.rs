@@ -10,7 +10,8 @@
 use std::fmt::Debug;
 
 use crate::Outcome;
-use crate::admission::usage::{Account, Usage};
+use crate::admission::usage::Usage;
+use crate::api::origin::Account;
 use crate::api::rules::SMALL_OUTCOME_BYTES;
 
 /// Once all principals together keep so many quotas, each may keep only this part of one.

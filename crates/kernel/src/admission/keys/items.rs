@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use super::holdings::Holdings;
 use super::volume::Volume;
 use super::{KeyHome, Known, Owner, tag};
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::api::rules::SMALL_OUTCOME_BYTES;
+use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::take;
 use crate::collections::index::{Index, Tag};
-use crate::collections::stored::Stored;
 use crate::{BatchIndex, Fault, Hash, KeyDigest, Outcome, Time};
 
 /// A page is a run of these. A batch, an outcome or an owner holds for the keys after it, until the next.

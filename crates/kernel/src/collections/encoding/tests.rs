@@ -4,7 +4,12 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::{Hash, KeyDigest};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Hash(#[serde(with = "crank_abi::words")] [u8; 32]);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct KeyDigest(#[serde(with = "crank_abi::words")] [u8; 16]);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Sample {
@@ -57,7 +62,7 @@ fn it_writes_accepts_and_refuses_just_what_the_library_does() {
 
 #[test]
 fn hashes_and_vats_are_their_bare_bytes() {
-    let hash = Hash::of(b"");
+    let hash = Hash(*blake3::hash(b"").as_bytes());
     assert_eq!(encode(&mut Vec::new(), &hash), hash.0);
     // As a float this is a signalling NaN, which must not be quietened on its way.
     let vat = crank_abi::VatId(0x7ff0_0000_0000_0001);

@@ -4,7 +4,8 @@ use crank_abi::VatId;
 
 use super::Mail;
 use crate::KernelId;
-use crate::admission::jams::{Jam, Report, Trail};
+use crate::admission::jams::{Jam, Report};
+use crate::api::origin::Trail;
 use crate::queue::Queue;
 use crate::streams::parcel::Frame;
 

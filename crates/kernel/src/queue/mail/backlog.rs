@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use crate::admin::dead_letters::Culprits;
-use crate::admission::usage::{Account, Usage, change_sum};
+use crate::admission::usage::{Usage, change_sum};
+use crate::api::origin::Account;
 use crate::api::rules::{BACKLOG_BYTES_MAX, TARGET_BACKLOG_BYTES};
 use crate::queue::message::{Body, Message, Sender, Verdict};
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Mail;
 use crate::checkpoint::changes::Register;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::table::Table;
 use crate::{Code, Fault, Problem, Quotas, Time, Vat};
 
 /// How a kernel is set.

@@ -3,7 +3,7 @@
 use crank_abi::VatId;
 
 use super::Mail;
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::api::rules::{COSTLY_FUEL, IDLE_BATCH_WORTH};
 use crate::queue::message::Message;
 

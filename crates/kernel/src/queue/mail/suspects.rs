@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Fault;
-use crate::admission::usage::Account;
+use crate::api::origin::Account;
 use crate::api::rules::SUSPECT_BATCHES;
+use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
-use crate::collections::table::Table;
 
 /// A hash that stands for a vat, a request or a method. Two that collide only share their rests.
 type Suspect = u64;

@@ -3,8 +3,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::admission::usage::Account;
 use crate::api::id::TaskId;
+use crate::api::origin::Account;
 use crate::checkpoint::shadow::Shadow;
 use crate::queue::message::{Body, Lane, Letter, Verdict, Waiter};
 use crate::{Attempt, BatchIndex, DRAIN_TIME_MS, ParkedVat, Source};

@@ -3,7 +3,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::checkpoint::shadow::Shadow;
-use crate::collections::stored::Stored;
+use crate::checkpoint::stored::Stored;
 
 #[test]
 fn checkpoints_add_up_to_the_table_whenever_they_are_taken() {

@@ -4,23 +4,16 @@
 //! the batch's outputs. So a replica that is outvoted has, at no cost, an exact account of what it did:
 //! the first byte that differs from a replay's lies in the first crank that went wrong.
 
-use std::fmt;
-
 use bytes::Bytes;
 use crank_abi::{Failure, VatId};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place};
+use crate::api::id::Due;
 use crate::apps::shape::bare;
 use crate::checkpoint::chain::Link;
-use crate::collections::stored::Stored;
-use crate::crank::task::Due;
-use crate::{Hash, Time};
-
-/// One batch, as it was hashed: the hash before it, its inputs, each crank's steps, its outputs, and padding.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Transcript(#[serde(with = "serde_bytes")] pub Vec<u8>);
+use crate::checkpoint::stored::Stored;
+use crate::{Hash, Time, Transcript};
 
 /// One thing that a transcript says of a crank. Messages and tasks are there by their checksums.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -97,10 +90,4 @@ fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Option<T> {
     let value;
     (value, *rest) = postcard::take_from_bytes(rest).ok()?;
     Some(value)
-}
-
-impl fmt::Debug for Transcript {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Transcript({} bytes)", self.0.len())
-    }
 }

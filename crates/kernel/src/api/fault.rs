@@ -1,0 +1,26 @@
+//! What stops a replica.
+
+use serde::Deserialize;
+
+use crate::RULES;
+use crate::collections::encoding::decode;
+
+/// Something is wrong with this replica, not with any actor. The kernel must not be used again.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// A stored value, a record or a batch is not what was written.
+    #[error("damaged state: {0}")]
+    Damaged(String),
+    /// The log has switched to rules that this build does not know.
+    #[error("the kernel now runs under rules {0}, and this build knows only {RULES}; upgrade it")]
+    UnknownRules(u8),
+    /// This machine could not run the guest.
+    #[error(transparent)]
+    Sandbox(#[from] crank_sandbox::Fault),
+}
+
+/// Reads what a kernel wrote itself, so that a failure means damage.
+pub(crate) fn decode_own<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Fault> {
+    decode(bytes)
+        .ok_or_else(|| Fault::Damaged(format!("not a valid {}", std::any::type_name::<T>())))
+}

@@ -1,0 +1,58 @@
+//! Calls to the world outside, and their answers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchIndex, DeliveryId};
+
+/// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key, and follows
+/// from its task's lineage.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FetchKey(pub [u8; 16]);
+
+/// A call that is to be made.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// Its name.
+    pub key: FetchKey,
+    /// The crank that asked for it.
+    pub delivery: DeliveryId,
+    /// The batch that put it on the list, which is a later one if it had to wait for room.
+    pub opened: BatchIndex,
+    /// The app whose code did.
+    pub app: String,
+    /// A [`crank_abi::HttpRequest`] as CBOR, unless the guest is at fault.
+    pub request: Bytes,
+    /// Batches that a restore or a reopening gave up may have made it too, under the same key.
+    pub may_be_repeat: bool,
+}
+
+/// What came of a call.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetched {
+    /// The call.
+    pub key: FetchKey,
+    /// A [`crank_abi::HttpAnswer`], as CBOR.
+    pub answer: Bytes,
+    /// Whether it may have changed anything outside. If so, its task can fail cleanly only with an undo.
+    pub effects: bool,
+}
+
+impl FetchKey {
+    pub(crate) fn of(parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        parts.iter().for_each(|part| _ = hasher.update(part));
+        Self(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer than a key"))
+    }
+}
+
+/// It prints as a UUID of version 4, which is what most servers want of an idempotency key.
+impl std::fmt::Display for FetchKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut bytes = self.0;
+        (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+        (0..).zip(bytes).try_for_each(|(at, byte)| {
+            write!(formatter, "{}{byte:02x}", if matches!(at, 4 | 6 | 8 | 10) { "-" } else { "" })
+        })
+    }
+}
