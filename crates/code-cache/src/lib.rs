@@ -19,6 +19,9 @@ pub use program::program_hash;
 
 use crate::disk_cache::DiskCache;
 
+const CACHE_HOME: &str = "XDG_CACHE_HOME";
+const SUBFOLDER: &str = "crankworks/code";
+
 /// A sandbox that keeps its machine code in the user's cache folder.
 pub fn sandbox(optimize: Optimize) -> Result<Sandbox, Fault> {
     sandbox_in(optimize, candidates().collect())
@@ -33,12 +36,22 @@ fn sandbox_in(optimize: Optimize, candidates: Vec<PathBuf>) -> Result<Sandbox, F
     Ok(Sandbox::new(optimize)?.with_code_cache(Arc::new(DiskCache::new(candidates))))
 }
 
+/// What gives a node's child process the node's cache, and keeps that too out of the data folder.
+pub fn child_environment(data_folder: &Path) -> [(&'static str, PathBuf); 1] {
+    let usable = cache_home().filter(|it| !lies_within(&it.join(SUBFOLDER), data_folder));
+    // No folder can be made in that, so the child takes its second choice.
+    [(CACHE_HOME, usable.unwrap_or_else(|| "/dev/null".into()))]
+}
+
+fn cache_home() -> Option<PathBuf> {
+    let named = env::var_os(CACHE_HOME).map(PathBuf::from).filter(|it| it.is_absolute());
+    named.or_else(|| Some(env::home_dir()?.join(".cache")))
+}
+
 /// The best first. A service's user often has no home that it can write to.
 fn candidates() -> impl Iterator<Item = PathBuf> {
-    let named = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-    let usual = named.or_else(|| Some(env::home_dir()?.join(".cache")));
     let temporary = format!("crankworks-code-{}", rustix::process::geteuid().as_raw());
-    let folders = usual.map(|it| it.join("crankworks/code")).into_iter();
+    let folders = cache_home().map(|it| it.join(SUBFOLDER)).into_iter();
     folders.chain([env::temp_dir().join(temporary)]).filter(|it| it.is_absolute())
 }
 
@@ -62,5 +75,13 @@ mod tests {
         assert!(lies_within(&link.join(".cache/code"), &data));
         assert!(lies_within(&data.join(".cache/code"), &link));
         assert!(!lies_within(&top.path().join("data-cache"), &data));
+    }
+
+    #[test]
+    fn a_child_is_given_no_cache_that_lies_in_the_data_folder() {
+        let (elsewhere, home) = (tempfile::tempdir().unwrap(), cache_home().unwrap());
+        assert_eq!(child_environment(elsewhere.path())[0].1, home);
+        let [(_, unusable)] = child_environment(&home);
+        assert!(folder::Folder::open(&unusable.join(SUBFOLDER)).is_err());
     }
 }

@@ -181,6 +181,7 @@ async fn ask(
     command.arg(format!("--memory-mib={memory_mib}")).args(["--", &url]).args(subject);
     // The environment may hold more rights than the asker has. Unbidden, the allocator reserves a lot.
     command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RAYON_NUM_THREADS", "4");
+    command.envs(crank_code_cache::child_environment(&api.settings.data_dir));
     if let Some(trust) = &api.trust {
         let path = api.settings.data_dir.join(CA_FILE);
         let (trust, file) = (trust.clone(), path.clone());
