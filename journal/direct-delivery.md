@@ -29,7 +29,25 @@ Within a row the steps were not built one by one. These are the functions that e
 | Live tasks: images, marks and reset in `small` | 21,600 to 6,000 |
 | Fixed headers: all encoding and decoding, with nine deliveries | 29,500 to 20,200 |
 
-With the escrow in the kernel and the SDK's new codec, `small` takes 110,000 instructions, of which the guest has 30,000.
+## Against c45a34cd
+
+This includes the kernel's escrow, the SDK's codec and the sandbox's changes. Both builds ran at the same time on cores of their own, in two pairs, with 200,000 contracts.
+**The aims were a fifth for `node`, and a third for nine deliveries and for a hot actor. All three are missed.**
+
+| us a settlement | c45a34cd | Now | Share |
+|---|---|---|---|
+| `small` | 37.8, 39.0 | 15.7, 15.8 | 0.41 |
+| `node`, 1,000,000 settlements | 49.7, 53.8 | 22.8, 24.1 | 0.45 |
+| `node`, 100,000 | 65.6, 73.1 | 33.1, 41.9 | 0.54 |
+| `node`, 100,000 of nine deliveries | 80.0, 89.7 | 51.7, 51.9 | 0.61 |
+| `flood`, us a notice | 4.97, 5.02 | 2.54, 2.73 | 0.53 |
+
+`small` takes 102,500 instructions, against 266,000. At 110,000, shortly before, the guest had 30,000 of them, the sandbox and the escrow about 10,000 each, and the rest of the kernel about 60,000.
+So the kernel's own share is the largest, and a fifth needs it to fall to about a third. This work took things off the old path. It did not replace the path, which is what that would take.
+
+Some things became larger. An idle contract takes 177 B of memory, where 160 were recorded; the same measure of c45a34cd was spoilt by memory that its compiler had freed.
+A kept key takes 52 B of memory against 44. The compressed logs of `sizes` take 53.5 B a settlement against 50.1 over 400,000 settlements, and 132 against 88 over the first 50,000,
+while branches ask for their rights. Fixed headers add about 20 bytes to a letter before compression. Their share of that was not measured by itself.
 
 ## Direct delivery
 
@@ -79,4 +97,4 @@ read a letter's fields where they lie instead of decoding it, to keep a handle o
 ## Records and keys
 
 An actor's name in memory now holds its whole vat, which adds six bytes to an actor, because the thread that seals knows no manifest. A key records 32 bits: its slot, its slice and ten more bits of its vat.
-Each page of keys records its newest UUIDv7. Task and timer numbers still come from one count for each kernel, so a vat that moves must take new ones, or its records must be keyed by vat.
+Each page of keys records its newest UUIDv7. Task and timer numbers still come from one count for each kernel, so a vat that moves must take new ones, or its records must be keyed by vat. The numbers of a branch's timers also still depend on the number of kernels.
