@@ -91,6 +91,9 @@ fn a_flash_sale_splits_by_itself_and_refuses_only_when_it_is_sold_out() {
     let standing = |left: usize| json!({"item": "red shoes", "left": left, "sold": STOCK - left, "is_split": true});
 
     assert_eq!(buy(&cluster, 0..1_000), 1_000);
+    // The orders can all be done before the other kernels have acknowledged that they are up.
+    let has_split = |it: &Cluster| (read(it, sale, "standing")["is_split"] == true).then_some(());
+    cluster.wait_for("the sale to split", has_split).unwrap();
     assert_eq!(read(&cluster, sale, "standing"), standing(500));
     // These need nearly all that is left, whichever branches have it.
     assert_eq!(buy(&cluster, 1_000..1_490), 490);

@@ -85,7 +85,7 @@ fn lanes_keep_their_order_and_a_restored_queue_takes_the_same_turns() {
         let both = [&mut steady, &mut restored];
         match random.random_range(0..100) {
             0..45 => {
-                let message = message(from, to, number);
+                let message = Message { is_urgent: number % 3 == 0, ..message(from, to, number) };
                 model.entry(message.lane).or_default().push_back(message.clone());
                 both.into_iter().for_each(|queue| _ = queue.push(message.clone()));
             }
