@@ -114,7 +114,9 @@ impl<'a, S: Store> Branch<'a, S> {
                 shares.into_iter().for_each(|(asset, rights)| self.borrow(&asset, rights));
                 withheld.iter().for_each(|asset| _ = self.give_back(asset));
             }
-            Message::Grant { asset, rights } => self.borrow(&asset, rights),
+            Message::Grant { shares } => {
+                shares.into_iter().for_each(|(asset, rights)| self.borrow(&asset, rights));
+            }
             Message::Recall { generation, asset } => {
                 let rights = self.give_back(&asset).unwrap_or_default();
                 self.store.send_home(&Message::Return { generation, asset, rights });

@@ -14,6 +14,11 @@ use super::store::Store;
 /// can have only so much, however often they ask.
 const TOP_UP_CHANGES: i64 = 1 << 10;
 const TOP_UP_ROOM_MIN: i64 = 1 << 40;
+/// While so many messages wait for the home, a branch's first grant of an asset brings the next few in the order of their
+/// names too, if a share of them would pay for many such changes. So many together cost about as much as one more question.
+const AHEAD_BACKLOG: u64 = 4;
+const AHEAD_ASSETS: usize = 15;
+const AHEAD_CHANGES: i64 = 16;
 /// A change that waits keeps its assets at the home for as long again as it has waited, up to this. The first of them
 /// could otherwise be lent out each time before the last has come.
 const STAY_MS_MAX: u64 = 30_000;
@@ -70,16 +75,16 @@ impl<'a, S: Store> Home<'a, S> {
         if !pairs.all(|((_, change), account)| self.status.home_rights(account).allow(*change)) {
             return self.refuse_or_recall(request, &mut accounts);
         }
-        for (place, (&(asset, change), account)) in changes.iter().zip(&mut accounts).enumerate() {
+        for (&(asset, change), account) in changes.iter().zip(&mut accounts) {
             match action {
                 Action::Apply => account.add(change),
                 Action::Hold => account.hold(change),
             }
             account.note_size(change);
-            if let Some((branch, _)) = wants.filter(|it| it.1.binary_search(&place).is_ok()) {
-                self.top_up(branch, (asset, change), account);
-            }
             self.save(asset, account);
+        }
+        if let Some((branch, places @ [_, ..])) = wants {
+            self.top_up(branch, places.iter().filter_map(|place| changes.get(*place).copied()));
         }
         self.status.holds += i64::from(action == Action::Hold);
         self.lifecycle().count_change(changes);
@@ -269,17 +274,46 @@ impl<'a, S: Store> Home<'a, S> {
         }
     }
 
-    /// Gives a branch more of what it lacked, unless the asset is scarce or that would not pay for one such change. A
-    /// first grant has both kinds of right, since an asset that is taken out at a branch is usually put in there too.
+    /// Lends a branch more of what it has lacked for these changes.
     #[inline(never)]
-    fn top_up(&mut self, branch: u32, (asset, change): Change<'_>, account: &mut Account) {
-        let Status { generation, branches, stage, .. } = self.status;
-        if branch >= branches || stage != Stage::Steady {
+    fn top_up<'r>(&mut self, branch: u32, lacking: impl Iterator<Item = Change<'r>>) {
+        if branch >= self.status.branches || self.status.stage != Stage::Steady {
             return;
         }
-        let share = share_of(account, &self.status);
+        let (mut shares, mut new) = (Vec::new(), None);
+        for (asset, change) in lacking {
+            let account = self.account(asset);
+            if let Some(rights) = self.lend(branch, (asset, change), account) {
+                new = new.or((!account.has_lent_to(branch)).then_some((asset, change)));
+                shares.push((asset.to_owned(), rights));
+            }
+        }
+        if let Some((asset, change)) = new.filter(|_| self.store.backlog() >= AHEAD_BACKLOG) {
+            let many = change.saturating_abs().saturating_mul(-AHEAD_CHANGES);
+            let next = Vec::from_iter(self.store.accounts_from(asset).skip(1).take(AHEAD_ASSETS));
+            for (asset, account) in next {
+                let account = account.at_home(&self.status);
+                if !account.has_lent_to(branch) && !account.is_scarce() {
+                    shares.extend(self.lend(branch, (&asset, many), account).map(|it| (asset, it)));
+                }
+            }
+        }
+        if !shares.is_empty() {
+            self.store.send_branches(branch..branch + 1, &Message::Grant { shares });
+        }
+    }
+
+    /// Gives up a share of an asset, unless that is scarce or would not pay for the change. A branch's first share has both
+    /// kinds of right, since an asset that is taken out there is usually put in there too.
+    fn lend(
+        &mut self,
+        branch: u32,
+        (asset, change): Change<'_>,
+        mut account: Account,
+    ) -> Option<Rights> {
+        let share = share_of(&account, &self.status);
         if !share.allow(change) || !account.may_lend(share, self.store.now_ms()) {
-            return;
+            return None;
         }
         let ample = change.saturating_abs().saturating_mul(TOP_UP_CHANGES).max(TOP_UP_ROOM_MIN);
         let is_first = !account.has_lent_to(branch);
@@ -287,8 +321,8 @@ impl<'a, S: Store> Home<'a, S> {
             spend: if is_first || change < 0 { share.spend } else { 0 },
             room: if is_first || change > 0 { share.room.min(ample) } else { 0 },
         };
-        account.lend(generation, branch..branch + 1, rights);
-        let grant = Message::Grant { asset: asset.into(), rights };
-        self.store.send_branches(branch..branch + 1, &grant);
+        account.lend(self.status.generation, branch..branch + 1, rights);
+        self.save(asset, &mut account);
+        Some(rights)
     }
 }

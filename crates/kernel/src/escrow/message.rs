@@ -90,7 +90,7 @@ pub(crate) enum Message {
         ended: u64,
     },
     /// To a branch: take these rights.
-    Grant { asset: String, rights: Rights },
+    Grant { shares: Vec<(String, Rights)> },
     /// To a branch: return all rights to this asset, and gain none until the next grant.
     Recall { generation: u64, asset: String },
     /// To the home: the answer to that.

@@ -55,7 +55,8 @@ const FLAG: &str = r#"{"type":"boolean"}"#;
 const SCAN_ROWS: u32 = 64;
 
 /// A row's key.
-pub(super) type Key = SmallVec<[u8; 48]>;
+pub(super) type Key = SmallVec<[u8; KEY_BYTES_USUAL]>;
+const KEY_BYTES_USUAL: usize = 48;
 
 /// The rows of one part, to read.
 #[derive(Clone, Copy)]
@@ -182,13 +183,12 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
 /// The key of a text, as an SDK writes it, after a prefix. A zero is followed by a one, and two zeros end it.
 #[inline]
 pub(super) fn key_of(prefix: &[u8], text: &str) -> Key {
-    let mut key = Key::from(prefix);
-    match text.as_bytes().contains(&0) {
-        true => key.extend_from_slice(text.replace('\0', "\0\u{1}").as_bytes()),
-        false => key.extend_from_slice(text.as_bytes()),
+    let (mut key, length) = ([0; KEY_BYTES_USUAL], text.len() + 2);
+    if prefix.is_empty() && length <= key.len() && !text.bytes().any(|byte| byte == 0) {
+        key[..text.len()].copy_from_slice(text.as_bytes());
+        return Key::from_buf_and_len(key, length);
     }
-    key.extend_from_slice(&[0, 0]);
-    key
+    [prefix, text.replace('\0', "\0\u{1}").as_bytes(), &[0, 0]].concat().into()
 }
 
 pub(super) fn text_of(key: &[u8]) -> Result<String, Fault> {

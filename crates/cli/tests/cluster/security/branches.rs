@@ -29,11 +29,11 @@ fn a_firms_token_reads_its_split_firm_and_nothing_through_a_branchs_name() {
     let alike = Token::new(&cluster, "--principal exchange --scope firm/b@*/*");
     for token in [&own, &alike] {
         for branch in ["firm/b@branch-0", "firm/b@branch-1"] {
-            for view in ["balance", "escrow_part"] {
+            for view in ["balance", "cash"] {
                 refusal(&token.get(&cluster, 1, &format!("/v1/actors/{branch}/{view}")), 403);
             }
-            let call = format!("/v1/actors/{branch}/escrow");
-            refusal(&token.send(&cluster, 1, (Method::POST, &call), r#""close""#), 403);
+            let call = format!("/v1/actors/{branch}/merge");
+            refusal(&token.send(&cluster, 1, (Method::POST, &call), "null"), 403);
             for path in [
                 format!("/v1/state/{branch}"),
                 format!("/v1/history/actors/{branch}"),

@@ -115,7 +115,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         let paths = [Short, Overflow, Page, Grant, RoomReturned, RecallEnded, ClosedBranch];
         let paths =
             paths.into_iter().chain([HoldEndedAtHome, Resplit, CoolMerge, ReadAgain, WrongSum]);
-        let paths = paths.chain([Woken, AckAwaited, RecallOfOne, RefusedAtOnce]);
+        let paths = paths.chain([Woken, AckAwaited, RecallOfOne, RefusedAtOnce, LentAhead]);
         Self { size, reached: paths.map(|path| (path, false.into())).collect() }
     }
 
@@ -292,7 +292,8 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 self.note(Reached::Resplit, *generation > 1);
                 withheld.retain(|_| !self.makes(Mistake::OpenIgnoresWithheld));
             }
-            Message::Grant { .. } => {
+            Message::Grant { shares } => {
+                self.note(Reached::LentAhead, shares.len() > 1 && world.changes == 1);
                 self.note(
                     if world.has_recalled { Reached::RecallEnded } else { Reached::Grant },
                     true,

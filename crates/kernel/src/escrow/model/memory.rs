@@ -148,7 +148,8 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     }
 
     fn backlog(&self) -> u64 {
-        0
+        // It changes only what a wide actor lends ahead of need.
+        100
     }
 
     fn now_ms(&self) -> u64 {

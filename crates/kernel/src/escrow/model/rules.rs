@@ -153,12 +153,10 @@ impl World {
                     .unwrap_or_default();
                 Rights { room: share.room + room, ..share }
             }
-            Message::Grant { asset: name, rights }
-            | Message::Return { asset: name, rights, .. }
-                if place_of(name) == asset =>
-            {
-                *rights
+            Message::Grant { shares } => {
+                shares.iter().find(|it| place_of(&it.0) == asset).map(|it| it.1).unwrap_or_default()
             }
+            Message::Return { asset: name, rights, .. } if place_of(name) == asset => *rights,
             Message::Absorb { accounts, holds } => {
                 let room = holds.and(self.parts[HOME].status).map_or(0, |it| it.branch_room);
                 let account = accounts.iter().find(|(name, _)| place_of(name) == asset);

@@ -61,6 +61,8 @@ pub enum Reached {
     /// Only one branch was asked for its rights, or a split actor refused without ever asking one.
     RecallOfOne,
     RefusedAtOnce,
+    /// A branch was lent an asset that it had not asked for.
+    LentAhead,
 }
 
 /// A change that is not over, and is not in a message.
