@@ -172,6 +172,10 @@ impl Account {
         self.loans.borrowers & bit_of(branch) != 0
     }
 
+    pub(super) fn has_lent_to_all(&self, branches: u32) -> bool {
+        self.loans.borrowers.trailing_ones() >= branches.min(u64::BITS)
+    }
+
     /// Begins a split in which the branches have room for any asset but this.
     pub(super) fn withhold(&mut self, generation: u64, branches_room: i64) {
         self.loans = Loans { generation, ..Loans::default() };

@@ -1,5 +1,7 @@
 //! The home: it keeps a reserve, lends rights, recalls them, and alone may say no.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use super::account::{Account, Rights};
@@ -14,11 +16,11 @@ use super::store::Store;
 /// can have only so much, however often they ask.
 const TOP_UP_CHANGES: i64 = 1 << 10;
 const TOP_UP_ROOM_MIN: i64 = 1 << 40;
-/// While so many messages wait for the home, a branch's first grant of an asset brings the next few in the order of their
-/// names too, if a share of them would pay for many such changes. So many together cost about as much as one more question.
-const AHEAD_BACKLOG: u64 = 4;
-const AHEAD_ASSETS: usize = 15;
-const AHEAD_CHANGES: i64 = 16;
+/// A page of assets for all branches has at most so many, out of so many that are looked at. A share of each must pay for
+/// so many changes like the one that asks.
+const PAGE_ASSETS: usize = 32;
+const PAGE_LOOKS: usize = 128;
+const PAGE_CHANGES: i64 = 16;
 /// A change that waits keeps its assets at the home for as long again as it has waited, up to this. The first of them
 /// could otherwise be lent out each time before the last has come.
 const STAY_MS_MAX: u64 = 30_000;
@@ -283,31 +285,49 @@ impl<'a, S: Store> Home<'a, S> {
         let (mut shares, mut new) = (Vec::new(), None);
         for (asset, change) in lacking {
             let account = self.account(asset);
-            if let Some(rights) = self.lend(branch, (asset, change), account) {
+            if let Some(rights) = self.lend(branch..branch + 1, (asset, change), account) {
                 new = new.or((!account.has_lent_to(branch)).then_some((asset, change)));
                 shares.push((asset.to_owned(), rights));
-            }
-        }
-        if let Some((asset, change)) = new.filter(|_| self.store.backlog() >= AHEAD_BACKLOG) {
-            let many = change.saturating_abs().saturating_mul(-AHEAD_CHANGES);
-            let next = Vec::from_iter(self.store.accounts_from(asset).skip(1).take(AHEAD_ASSETS));
-            for (asset, account) in next {
-                let account = account.at_home(&self.status);
-                if !account.has_lent_to(branch) && !account.is_scarce() {
-                    shares.extend(self.lend(branch, (&asset, many), account).map(|it| (asset, it)));
-                }
             }
         }
         if !shares.is_empty() {
             self.store.send_branches(branch..branch + 1, &Message::Grant { shares });
         }
+        if let Some(change) = new {
+            self.status.first_grants += 1;
+            if self.status.first_grants >= (self.status.branches / 2).max(S::GRANTS_PER_PAGE_MIN) {
+                self.status.first_grants = 0;
+                self.lend_page(change);
+            }
+        }
     }
 
-    /// Gives up a share of an asset, unless that is scarce or would not pay for the change. A branch's first share has both
-    /// kinds of right, since an asset that is taken out there is usually put in there too.
+    /// Lends every branch the plentiful assets from this one on, in the order of their names.
+    ///
+    /// A question to the home costs as much as some twenty rows that are lent so. A page therefore goes out each time that
+    /// branches have spent about its price on asking for new assets. An actor that is used widely soon has all of them
+    /// everywhere, and one that uses few of its assets never sends a page.
+    fn lend_page(&mut self, (first, change): Change<'_>) {
+        let (branches, mut shares) = (0..self.status.branches, Vec::new());
+        let many = change.saturating_abs().saturating_mul(-PAGE_CHANGES);
+        for (asset, account) in Vec::from_iter(self.store.accounts_from(first).take(PAGE_LOOKS)) {
+            let account = account.at_home(&self.status);
+            let is_wanted = !account.is_scarce() && !account.has_lent_to_all(branches.end);
+            if is_wanted && shares.len() < PAGE_ASSETS {
+                let rights = self.lend(branches.clone(), (&asset, many), account);
+                shares.extend(rights.map(|rights| (asset, rights)));
+            }
+        }
+        if !shares.is_empty() {
+            self.store.send_branches(branches, &Message::Grant { shares });
+        }
+    }
+
+    /// Gives each of some branches a share of an asset, unless that is scarce or would not pay for the change. A first
+    /// share has both kinds of right, since an asset that is taken out at a branch is usually put in there too.
     fn lend(
         &mut self,
-        branch: u32,
+        branches: Range<u32>,
         (asset, change): Change<'_>,
         mut account: Account,
     ) -> Option<Rights> {
@@ -316,12 +336,12 @@ impl<'a, S: Store> Home<'a, S> {
             return None;
         }
         let ample = change.saturating_abs().saturating_mul(TOP_UP_CHANGES).max(TOP_UP_ROOM_MIN);
-        let is_first = !account.has_lent_to(branch);
+        let is_first = !branches.clone().all(|branch| account.has_lent_to(branch));
         let rights = Rights {
             spend: if is_first || change < 0 { share.spend } else { 0 },
             room: if is_first || change > 0 { share.room.min(ample) } else { 0 },
         };
-        account.lend(self.status.generation, branch..branch + 1, rights);
+        account.lend(self.status.generation, branches, rights);
         self.save(asset, &mut account);
         Some(rights)
     }

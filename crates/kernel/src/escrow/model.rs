@@ -119,8 +119,8 @@ fn recalled_rights_are_handed_out_again() {
 fn a_wide_actor_lends_and_recalls_only_where_an_asset_is_used() {
     use Reached::*;
     assert_holds::<SMALL_PAGE>(WIDE, &[Grant, RecallOfOne, RefusedAtOnce, Woken, Resplit]);
-    let ample = Size { opening: [8, 64], menu: &[[-1, 0], [0, -1], [0, -64]], ..WIDE };
-    assert_holds::<SMALL_PAGE>(ample, &[LentAhead, RecallOfOne]);
+    let ample = Size { opening: [8, 64], menu: &[[-1, 0], [0, -64]], ..WIDE };
+    assert_holds::<SMALL_PAGE>(ample, &[LentAhead, Woken]);
 }
 
 #[test]

@@ -39,6 +39,9 @@ pub(crate) struct Status {
     /// At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) awaited_counts: u32,
+    /// At the home: how many branches have asked for an asset that was new to them, since it last sent a page to all.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) first_grants: u32,
     /// The number of the last recovery from lost batches, or 0. A `destroy` takes such a number too.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) recovery: u64,
@@ -120,7 +123,7 @@ impl Status {
 ///
 /// An actor that has never been hot has only the first three numbers.
 impl Status {
-    pub const BYTES_MAX: usize = 78;
+    pub const BYTES_MAX: usize = 82;
     const BYTES_MIN: usize = 24;
 
     #[inline]
@@ -140,7 +143,8 @@ impl Status {
         row[56..60].copy_from_slice(&self.awaited_counts.to_le_bytes());
         (row[60], row[61]) = (self.stage as u8, self.hot_ms.is_some().into());
         row[62..70].copy_from_slice(&self.hot_ms.unwrap_or(0).to_le_bytes());
-        row[70..].copy_from_slice(&self.branch_room.to_le_bytes());
+        row[70..78].copy_from_slice(&self.branch_room.to_le_bytes());
+        row[78..].copy_from_slice(&self.first_grants.to_le_bytes());
         row
     }
 
@@ -166,6 +170,7 @@ impl Status {
             stage: *stages.get(usize::from(u8::from_le_bytes(take(&mut row)?)))?,
             hot_ms: (take(&mut row)? != [0]).then_some(u64::from_le_bytes(take(&mut row)?)),
             branch_room: i64::from_le_bytes(take(&mut row)?),
+            first_grants: u32::from_le_bytes(take(&mut row)?),
             ..short
         })
     }
@@ -182,7 +187,7 @@ fn a_status_is_read_as_it_was_written() {
     let short = Status { holds: -1, changes: 2, since_ms: 3, ..Status::default() };
     let split = Status { generation: 4, branches: 5, pages: 6, awaited_counts: 7, ..short };
     let lost = Status { stage: Stage::Recovering, recovery: 8, branch_room: 10, ended: 9, ..split };
-    for status in [short, split, lost, Status { hot_ms: Some(0), ..short }] {
+    for status in [short, split, lost, Status { hot_ms: Some(0), first_grants: 11, ..short }] {
         assert_eq!(Status::read(status.write(&mut [0; _])), Some(status));
     }
 }

@@ -36,6 +36,8 @@ pub(crate) trait Store {
     const PAGE_BYTES: usize = 32 << 10;
     /// An actor with no more assets than this hands them all out as it splits. Each is a row on every kernel.
     const SHARES_MAX: usize = 32;
+    /// One with more sends a page of them to all branches only after at least so many have been asked for.
+    const GRANTS_PER_PAGE_MIN: u32 = 8;
 
     /// Its status, if it has one.
     fn status(&self) -> Option<Status>;

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::cluster::{Cluster, actor, decode, encode};
 use crate::exchange::{terms, verdict};
 use crate::network::Weather::{Calm, Stormy};
+use crate::shops::{order, run, shops};
 
 const STOCK: &str = "stock/s";
 
@@ -263,6 +264,21 @@ fn a_wide_firm_lends_a_symbol_only_to_the_branch_that_trades_it() {
     cluster.pause_home_alone(&firm);
     assert_eq!(cluster.trade(&contract, 1, 1), "settled");
     cluster.assert_no_incidents();
+}
+
+#[test]
+fn a_wide_actor_that_is_used_widely_lends_its_other_assets_before_they_are_asked_for() {
+    let stock = Vec::from_iter((0..100).map(|item| (format!("item{item:03}"), 1_000_000)));
+    let [(mut cluster, away, till), _] = shops(&stock);
+    run(&mut cluster, "split");
+    let sell = |cluster: &mut Cluster, item: usize| {
+        let sale = cluster.start(&till, "change", &order(&stock[item].0, -1, 0));
+        (0..30).for_each(|_| cluster.step());
+        !cluster.fate(sale).is_open()
+    };
+    assert!((0..8).all(|item| sell(&mut cluster, item)));
+    cluster.network.cut_off = Some(KernelId(1 - away as u32));
+    assert_eq!([8, 38, 39].map(|item| sell(&mut cluster, item)), [true, true, false]);
 }
 
 #[test]

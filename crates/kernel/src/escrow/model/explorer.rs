@@ -293,7 +293,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 withheld.retain(|_| !self.makes(Mistake::OpenIgnoresWithheld));
             }
             Message::Grant { shares } => {
-                self.note(Reached::LentAhead, shares.len() > 1 && world.changes == 1);
+                self.note(Reached::LentAhead, shares.iter().any(|it| it.1.spend >= 16));
                 self.note(
                     if world.has_recalled { Reached::RecallEnded } else { Reached::Grant },
                     true,

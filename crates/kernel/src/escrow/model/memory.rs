@@ -40,6 +40,7 @@ pub struct Memory<const PAGE_BYTES: usize> {
 
 impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     const PAGE_BYTES: usize = PAGE_BYTES;
+    const GRANTS_PER_PAGE_MIN: u32 = 1;
     const SHARES_MAX: usize = if PAGE_BYTES < super::LARGE_PAGE { 1 } else { ASSETS.len() };
 
     fn status(&self) -> Option<Status> {
@@ -148,8 +149,7 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     }
 
     fn backlog(&self) -> u64 {
-        // It changes only what a wide actor lends ahead of need.
-        100
+        0
     }
 
     fn now_ms(&self) -> u64 {
