@@ -292,7 +292,7 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
     let awaits_one = |old: &Cluster| {
         let maps = body(&old.get(1, &state).unwrap(), 200)["maps"].take();
         let mut rows = maps.as_array()?.iter().flat_map(|it| it["rows"].as_array()).flatten();
-        rows.any(|it| it["value"]["recall"]["awaited"] == 1).then_some(())
+        rows.any(|it| it["value"]["loans"]["awaited"] == 1).then_some(())
     };
     old.wait_for("the other branches to return their rights", awaits_one).unwrap();
     // The first firm's paused branch is to decide a trade, and is the first to be merged.
