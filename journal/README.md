@@ -105,6 +105,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
 - [The time that the tests take](test-time.md): running side by side, and compiling each module once.
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
+- [The escrow in the kernel](the-kernels-escrow.md): one copy of the protocol, and splits that do not feed an overload.
 - [The escrow's model](escrow-model.md): every order of events for a small split actor.
 - [A split actor after lost batches](escrow-recovery.md): one merge that trusts no record.
 - [Segments that were given up](given-up-segments.md): history is what joins the checkpoint.

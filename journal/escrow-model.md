@@ -1,9 +1,9 @@
 # The escrow's model
 
 The escrow's protocol goes wrong, if at all, in rare orders of events: a hold that ends while its branch closes, or a recall that
-crosses a merge. Random tests meet few of those. `crates/sdk/tests/escrow_model` explores all of them at a small size, with Stateright.
+crosses a merge. Random tests meet few of those. `crates/kernel/src/escrow/model` explores all of them at a small size, with Stateright.
 
-It compiles the library's own `Home`, `Branch` and `Lifecycle` over a store in memory, and the kernel's `Sums`, so there is no second
+It runs the kernel's own `Home`, `Branch`, `Lifecycle` and `Sums` over a store in memory, so there is no second
 description of the protocol to drift from the first. There are a home, two branches and two assets, with an ordered channel
 between each pair of parts. A change may begin at any part, open or closed, and a hold may commit or release at any time.
 
@@ -12,8 +12,9 @@ between each pair of parts. A change may begin at any part, open or closed, and 
 After every step, against the model's own record of the changes in 128-bit numbers:
 
 - No amount is negative or above 2^63 - 1. Ownership, rights to spend, room and the count of holds are conserved, counting messages.
-- A refusal comes only while the actor as a whole is short, counting open holds. A refusal or a wait writes only bookkeeping.
-- A change never waits when no message is under way, nor for a silent branch whose rights it does not need.
+- A refusal comes only while the actor as a whole is short, counting open holds.
+- A change tries again only when it is woken. It never sleeps when no message is under way, when its rights are at the home, or for a silent branch whose rights it does not need.
+- A branch has free rights only while the home counts it as a borrower. An actor splits by itself only after every kernel has acknowledged its ping.
 - An accepted read is the sum of all changes made before it began and of some whole ones made since. With no message under way
   it is accepted at once, and is exact.
 - Nothing panics, a closed branch keeps no row, and no merge stops halfway.
@@ -21,6 +22,8 @@ After every step, against the model's own record of the changes in 128-bit numbe
 Each size must also reach the rare paths that it is there for.
 
 ## Sizes
+
+These counts are from before [the protocol moved](the-kernels-escrow.md). The size with a timer has since become two of a wide actor, which lends on demand and by pages.
 
 Each allows up to three splits and merges by hand, unless it says otherwise. The larger run is the ignored test `larger`.
 
@@ -38,7 +41,7 @@ The suite's part, which includes the last row, takes about 15 s on two cores. Th
 
 ## Knowing that it can fail
 
-The suite plants eight mistakes in the rows and messages, and requires the expected rule to break for each. Among them are a branch
+The suite plants ten mistakes in the rows and messages, and requires the expected rule to break for each. Among them are a branch
 that forgets a recall, an answer that overtakes other messages, accounts that are merged twice, and a read that takes the home first.
 
 Six changes to the library's own source were also tried, once. Five were found. The sixth let the home refuse while a branch's
@@ -49,7 +52,7 @@ One wrong guess: a closed branch that ignores a recall does no harm here, since 
 ## What it leaves out
 
 - More than two branches, two assets or three changes.
-- `escrow/mod.rs`, `methods.rs` and the kernel's `totals.rs`, whose few steps the model repeats, and the TypeScript library. The kernel's tests
+- The kernel's `parts`, whose few steps the model repeats. The kernel's tests
   (`escrow.rs`, `trades.rs`, `outages.rs`, `placement.rs`) run the real Rust guest on several kernels.
 - Fairness. With finitely many changes nothing starves, so the model cannot show that a recalled asset stays at the home for long enough.
 - Limits. Changes that wait at the home for a branch that is down are not counted or refused, and a branch whose home is down

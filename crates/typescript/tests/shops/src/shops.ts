@@ -1,4 +1,4 @@
-// The TypeScript twin of `lib.rs`. `tests/typescript/twins.rs` demands the same of both.
+// The TypeScript twin of `lib.rs`. The kernel's tests run both.
 
 import { actor, ctx, ensure, Failure, type Forward, type i64, method, overlapping, type u32, type u64, type Undone, view } from "crankworks";
 
