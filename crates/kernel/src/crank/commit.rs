@@ -139,6 +139,9 @@ impl Crank<'_> {
                 return self.fail(task, failure);
             }
         };
+        if self.trace.is_some() {
+            self.note_escrow_waits();
+        }
         self.account(task);
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();

@@ -131,6 +131,11 @@ impl OpenCall {
         Self { id, stamp, wait, alarm: None, purpose, party: id, past }
     }
 
+    /// Whether it is a sleep with no alarm, which the actor's home ends.
+    pub fn is_ended_by_escrow(&self) -> bool {
+        self.wait == Wait::Sleep && self.alarm.is_none()
+    }
+
     pub fn name(&self) -> CallName {
         CallName { id: self.id, stamp: self.stamp }
     }

@@ -9,7 +9,7 @@ use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::queue::message::Message;
 use crate::state::State;
-use crate::{Attempt, Cancelled, Delivery, DeliveryId, Fault, Packet, Sent, Source};
+use crate::{Attempt, Cancelled, Content, Delivery, DeliveryId, Fault, Packet, Sent, Source};
 
 /// Is told what a batch does. It cannot change that.
 ///
@@ -90,7 +90,17 @@ impl Crank<'_> {
         }
     }
 
-    /// The same for the timers that the handler has cancelled, unless it has only just set them.
+    /// Tells the observer of the wakes that will end the crank's waits for the escrow, whichever crank then posts them.
+    #[cold]
+    pub fn note_escrow_waits(&mut self) {
+        let waits = self.work.effects.calls.iter().filter(|call| call.is_ended_by_escrow());
+        let wake = Sent { vat: self.vat, kernel: self.state.id, content: Content::Wake };
+        if let Some(trace) = &mut self.trace {
+            trace.sends.extend(waits.map(|_| wake.clone()));
+        }
+    }
+
+    /// Tells it of the timers that the handler has cancelled, unless it has only just set them.
     #[cold]
     pub fn note_cancelled_timers(&mut self) {
         let alarms = self.work.effects.alarms.iter();

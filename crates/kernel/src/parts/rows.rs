@@ -30,7 +30,7 @@ pub(super) const MOVED: &str = "/moved";
 pub(super) const NAMES: &str = "/names";
 /// The holds whose tasks are gone.
 pub(super) const LEFT_HOLDS: &str = "/holds";
-/// What waits at the home.
+/// What waits at the home, each with the crank in which it began to.
 pub(super) const WAITERS: &str = "/waiters";
 
 /// Each map's name for people, and the schema of its keys.

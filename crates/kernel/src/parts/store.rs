@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::api::id::TaskId;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
+use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::escrow::{Account, Change, Heard, Held, Message, Page, Status, Store, Ticket};
 use crate::parts::rows::{
@@ -15,9 +16,9 @@ use crate::parts::rows::{
     damaged, key_of, read_account, read_value, text_of,
 };
 use crate::parts::{ESCROW, to_cbor};
-use crate::queue::message::{Body, Manner, Sender};
+use crate::queue::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::streams::parcel::Frame;
-use crate::{Fault, KernelId, Time};
+use crate::{Fault, KernelId, Source, Time};
 
 /// How the keys of the waits for the end of a merge or a recovery begin. No asset's name begins so.
 const FOR_WHOLE: u8 = 0xff;
@@ -55,7 +56,7 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
     /// Has a call of the running task ended when the change can be decided or, with none, when a merge or a recovery has moved on.
     pub fn add_waiter(&mut self, change: Option<Change<'_>>, call: CallId) {
         let key = waiter_key(change, (self.writer.task.id.0, call.0));
-        self.put_value(WAITERS, &key, Some(&()));
+        self.put_value(WAITERS, &key, Some(&{ self.writer.crank.id }));
     }
 
     pub fn put_value(&mut self, map: &str, key: &[u8], value: Option<&impl Serialize>) {
@@ -97,13 +98,19 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         self.writer.send(Envelope { to, method: ESCROW, argument }, Manner::OneWay);
     }
 
+    /// The wake comes from the crank that began to wait, as a sleep's does. So it is part of that request's trace.
     fn end_wait(&mut self, key: &[u8], (task, call): Ticket) {
+        let waiter = self.checked(self.rows().value(WAITERS, key)).flatten();
         self.put(WAITERS, key, None);
-        let crank = &mut *self.writer.crank;
-        let mut wake = crank.alarm(Body::Wake(TaskId(task), CallId(call)));
+        let Some(waiter) = waiter else { return };
+        let Crank { work, vat, .. } = self.writer.crank;
+        let body = Body::Wake(TaskId(task), CallId(call));
+        let letter = Letter { source: Source::Delivery(waiter), body };
         // The rights are there now. In the clock's lane it could wait behind the app's timers.
-        (wake.lane.from, wake.is_urgent) = (Sender::Vat(crank.vat), true);
-        crank.work.effects.messages.push(wake);
+        let lane = Lane { to: *vat, from: Sender::Vat(*vat) };
+        let mut wake = message::Message::new(lane, &letter, &mut work.scratch);
+        wake.is_urgent = true;
+        work.effects.messages.push(wake);
     }
 }
 

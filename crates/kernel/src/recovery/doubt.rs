@@ -157,9 +157,8 @@ impl State {
         for (_, task) in self.tasks.sorted() {
             let handles = task.waiters().map(|waiter| Handle { vat: task.start.lane.to, waiter });
             events.extend(handles.filter(|it| evidence.may_have_answered(*it)).map(ended));
-            // A sleep with no alarm is a wait for the escrow, which almost anything may have ended.
-            for call in task.calls.iter().filter(|it| it.wait == Wait::Sleep && it.alarm.is_none())
-            {
+            // Almost anything may have ended a wait for the escrow.
+            for call in task.calls.iter().filter(|it| it.is_ended_by_escrow()) {
                 let waiter = Waiter::Task(task.id, call.name());
                 events.push((Handle { vat: task.start.lane.to, waiter }, timed_out));
             }
