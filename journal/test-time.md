@@ -25,7 +25,8 @@ So did every test of the kernel, since each is a process. No arrangement of the 
 |---|---|
 | [A cache of machine code](code-cache.md) | Each program of tests compiles a module once. The trial of a new module still compiles at every deploy |
 | Apps are described when they are built | The kernel's slowest test, in `lost_batches`, took over 360 s, two thirds of it in guests that described themselves at each restore. It now takes about 9 s |
-| The apps start before the console, and the other builds give way to them | Not timed. An app builds on one core, six to a folder, and had to share that core with two builds of 32 jobs each |
+| The apps start before the console, and the other builds give way to them | An app builds on one core, six to a folder, and had to share that core with two builds of 32 jobs each. From nothing, beside other builds, the apps were then done after 322 s, the tests' build after 354 and Clippy after 405 |
+| The tests do not wait for Clippy | Not timed. It would have saved 51 s in that run |
 | The tutorial and the testing guide start before the other clusters | Not timed. They build projects from nothing, and by their names came last |
 
 A quicker start also showed a race in one test: a first deploy can now end before its kernel has logged its first placement.

@@ -5,7 +5,7 @@
 //! each dependency is compiled once.
 
 use std::process::Command;
-use std::thread::{self, available_parallelism};
+use std::thread::{self, ScopedJoinHandle, available_parallelism};
 
 use anyhow::{Context, Result, ensure};
 use crank_forge::{APPS_ARE_BUILT, Toolchain};
@@ -38,28 +38,34 @@ impl Options {
             side_by_side([check_format, crate::console::build])?;
             return side_by_side([lint_rust, lint_scripts]);
         }
-        let after_console = || {
+        thread::scope(|scope| {
+            let steps = [build_apps, check_format, check_dependencies, install_programs];
+            let others = scope.spawn(move || side_by_side(steps));
             crate::console::build()?;
-            side_by_side([build_tests, lint_rust, lint_scripts])
-        };
-        side_by_side([
-            build_apps,
-            after_console,
-            check_format,
-            check_dependencies,
-            install_programs,
-        ])?;
-        test()
+            // It has the lowest priority, so it ends last, and no test needs it.
+            let clippy = scope.spawn(lint_rust);
+            let built = all([side_by_side([build_tests, lint_scripts]), result_of(others)]);
+            all([built.and_then(|()| test()), result_of(clippy)])
+        })
     }
 }
 
 /// Runs every step to its end, each on its own thread, and reports all that failed.
 fn side_by_side(steps: impl IntoIterator<Item: FnOnce() -> Result<()> + Send>) -> Result<()> {
-    let failures: Vec<_> = thread::scope(|scope| {
+    thread::scope(|scope| {
         let threads: Vec<_> = steps.into_iter().map(|step| scope.spawn(step)).collect();
-        let results = threads.into_iter().map(|it| it.join().expect("a step does not panic"));
-        results.filter_map(Result::err).map(|error| format!("{error:#}")).collect()
-    });
+        all(threads.into_iter().map(result_of))
+    })
+}
+
+fn result_of(step: ScopedJoinHandle<'_, Result<()>>) -> Result<()> {
+    step.join().expect("a step does not panic")
+}
+
+/// Reports every failure among these.
+fn all(results: impl IntoIterator<Item = Result<()>>) -> Result<()> {
+    let errors = results.into_iter().filter_map(Result::err);
+    let failures: Vec<_> = errors.map(|error| format!("{error:#}")).collect();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
 }
