@@ -53,6 +53,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Overload](overload.md): refusing before the log, and finishing before starting.
 - [A flood's neighbours](floods-and-neighbours.md): why fair turns were not enough.
 - [Failover](failover.md): failed nodes, restarts and idleness, as measured.
+- [Slow leaders](slow-leaders.md): signs of a slow or silent machine that load does not produce.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
@@ -80,6 +81,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [Where the time goes](where-the-time-goes.md): how the limit moved after split firms, and what is left.
 - [The beat](the-beat.md): when batches are cut, the end of the couriers, fewer hand-offs, and slow machines that lead.
+- [The cost of a batch](cost-of-a-batch.md): followers on standby, fewer polls and wake-ups, and the memory of 1,024 kernels.
 - [Streams at scale](streams-at-scale.md): pacing against couriers on 320 machines, and how the bottleneck moved.
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.
 - [The world outside](the-world-outside.md): cursors that outlive leaders, and calls with one answer.
