@@ -58,6 +58,6 @@ An idle replica took 5.4 MiB. We had blamed the counters that each stream keeps 
 With a module that has meanwhile shrunk to 0.4 MiB, `many-kernels` gives **0.52 MiB** an idle replica. A larger module, or each further deploy, adds its size until the log is cut. A checkpoint
 when a kernel falls quiet would end that, and was not built.
 
-The p99 is not yet within three times that of 64 kernels. At 2,000 requests a second, in a debug build, it was 5.1 times. At 8,000 with uniform skew, three nodes filled their eight cores: each hop is a batch
-of its own, 22,000 a second, at about 80 µs in the nodes' threads and 90 in the kernels'. With clearing skew, and the escrow as it then was, five firms splitting onto every kernel took the rest.
+The p99 is not yet within three times that of 64 kernels. In one run on eight cores it was 12 times, and had been 256 before the kernel's own escrow. With uniform skew too, three nodes filled those cores: each hop is a batch
+of its own, 22,000 a second, at about 80 µs in the nodes' threads and 90 in the kernels'.
 A stream that is busy still keeps a counter for every kernel, 16 KiB at this size.

@@ -47,7 +47,8 @@ Twelve nodes of half a core on eight cores of a very busy machine, 8,000 request
 | `small-leader-paused` | 890 ms | 368 ms. It was 652 until the client left a silent node sooner too |
 | `small-leader-cut-off` | 818 ms | 338 ms |
 
-A node's return and a rolling restart still just miss their mark, with 20,000 contracts: the worst second was 2.1 and 2.4 times usual, on a machine where calm seconds reached twice usual too.
+A node's return and a rolling restart are not shown to meet their mark. With 20,000 contracts, nodes were ready in 0.7 to 1.5 s, and the worst second had a p99 of 116 and 86 ms. "Usual" had been
+measured as 55 ms on an earlier build, but most calm seconds of these runs had about 26, and some had 85.
 In the log of one transfer, the old leader stopped cutting batches, the new one led 11 ms later, and every stream had been sent again after 27 ms. Nothing was changed for that. A clean stop also
 makes every replica of its kernels take a checkpoint, which is the other suspect.
 
