@@ -235,7 +235,7 @@ fn a_value_that_is_corrupted_in_the_leaders_memory_is_never_served() {
     cluster.send(&actors::open_contract("c", "buyer", "seller", "ACME")).unwrap();
     cluster.send(&actors::settle("c", Trade { qty: 1, price })).unwrap();
 
-    assert!(corrupt(cluster.node(1).pid, u64::to_be_bytes(cash - price)) > 0);
+    assert!(corrupt(cluster.node(1).pid, u64::to_le_bytes(cash - price)) > 0);
     let balance: Balance = cluster.result(&actors::balance("buyer")).unwrap();
     assert_eq!(balance.cash, cash - price);
     let halted =

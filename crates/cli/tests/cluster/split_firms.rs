@@ -319,7 +319,8 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
     let between = [
         (&recalling, 1, "return"),
         (&merge, 0, "absorb"),
-        (&deciding, 0, "reply"),
+        // The merge has passed it in the paused branch, which has thus closed and must ask its home.
+        (&deciding, 0, "change"),
         (&unheard, 2, "exchange"),
         (&asking, 1, "change"),
     ];
