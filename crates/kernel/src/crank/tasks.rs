@@ -29,6 +29,8 @@ pub(crate) struct Tasks {
     counts: Vec<(Hash, u64)>,
     /// Derived: the sum of their weights.
     bytes: u64,
+    /// What that was at the last checkpoint. It changes no result.
+    saved_bytes: u64,
     /// Derived: the same by account. Only a kernel that holds much asks for it, so it is worked out when that first happens,
     /// and kept up until little is left.
     usage: OnceCell<Box<Usage>>,
@@ -46,7 +48,7 @@ impl Tasks {
             bytes += task.weight();
         }
         let (write_counters, usage) = (WriteCounters::restore(saved)?, OnceCell::new());
-        Ok(Self { table, write_counters, counts, bytes, usage, undecided })
+        Ok(Self { table, write_counters, counts, bytes, saved_bytes: bytes, usage, undecided })
     }
 
     pub fn insert(&mut self, mut task: Arc<Task>) {
@@ -90,6 +92,11 @@ impl Tasks {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// By how much that has grown since the last checkpoint.
+    pub fn grown_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(self.saved_bytes)
     }
 
     pub fn usage(&self) -> &Usage {
@@ -175,12 +182,14 @@ impl Deref for Tasks {
 
 impl Part for Tasks {
     fn checkpoint(&mut self, delta: &mut Delta) {
+        self.saved_bytes = self.bytes;
         self.table.checkpoint(delta);
         self.write_counters.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, write_counters, counts, bytes, usage: _, undecided } = self;
+        let Self { table, write_counters, counts, bytes, saved_bytes: _, usage: _, undecided } =
+            self;
         table.list(listing);
         write_counters.list(listing);
         listing.unsaved("Tasks::usage", || (bytes, self.usage().describe()));

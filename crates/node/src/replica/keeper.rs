@@ -20,8 +20,8 @@ const SEALS_ON_OFFER: usize = 8;
 /// What each batch counts for beyond its bytes, so that small ones bring on a checkpoint too.
 const BATCH_OVERHEAD_BYTES: u64 = 128;
 
-/// A kernel stops to copy the pages that changed, for about a millisecond in every 4 MiB. Few cranks can
-/// change many, so this brings on a checkpoint too.
+/// A kernel stops to copy the pages that changed, for about a millisecond in every 4 MiB, and sealing takes memory
+/// for every new task. Few cranks can change much, so this brings on a checkpoint too.
 const CHANGED_BYTES_MAX: u64 = 8 << 20;
 
 /// The usual work between two checkpoints is divided into so many shares.
