@@ -66,6 +66,8 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Checkpoint layers](checkpoint-layers.md): small pieces, written only once agreed.
 - [Slow archives](slow-archives.md): bounding segments and logs when one archive stands still.
 - [Slow seconds](slow-seconds.md): checkpoints and merges that fell together, and how they are spread.
+- [Housekeeping](housekeeping.md): the roofline of checkpoints and history, the log's rewriting, and spreading work over time.
+- [When memory runs out](memory-limits.md): measuring the process, and three levels in the log.
 - [Exports](export.md): what one holds, where it is cut, and how many bytes a settlement takes.
 - [Explaining](explaining.md): parallel replay, the proof of streams, traces without an index, and what-if.
 - [Signatures](signatures.md): a second chain, and gathering a majority's word for it.
