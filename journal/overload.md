@@ -1,5 +1,7 @@
 # Overload
 
+[admission.md](admission.md) has the design that replaced these.
+
 **Problem.** Offered about twice what it could do (64 kernels, clearing skew, on part of a crowded machine), the cluster
 settled 3,000 trades a second, with waits of 20 s. The kernel's door was meant to prevent this, and refuses narrowly, but it
 refuses by running a request's first crank and rolling it back. By then the request has been logged on three replicas. And every

@@ -41,3 +41,7 @@ A call gets a place in the reserve if its actor or its method has at most half a
 
 `a_queue_that_is_full_of_calls_to_many_actors_takes_one_to_another_actor_or_method` tests both, and failed before. With one call to each of thousands of actors, another call of the same method is like all of them, and is refused with them.
 The cost: a leader updates two small hash tables three times for each call, which was not measured.
+
+## Since then
+
+A fair queue has replaced the sample, the census and the reserve, and passes these tests. See [admission.md](../admission.md).

@@ -37,3 +37,7 @@ Now a queue that is full by its age may grow by only a quarter of what it held w
 `a_queue_that_one_principal_keeps_too_long_takes_every_call_of_another` checks that the reserve still serves its purpose. The cost: beside a slow flood, a burst of neighbours' calls gets 429 sooner.
 
 That bound was read in turn, and nothing was run. It only refuses calls before they are queued, and ends as soon as the queue's first call is no longer old. No fault was found.
+
+## Since then
+
+A fair queue has replaced the reserve, and passes these tests. See [admission.md](../admission.md).

@@ -2,14 +2,15 @@
 //!
 //! A fixed number would be milliseconds of work for one vat, and minutes for another. So the rule is the one that leaders
 //! apply to clients: a newcomer is refused if what would be served before it takes longer than [`DRAIN_TIME_MS`] to drain.
-//! A vat serves its senders in turn, so that is one message of each lane. The quota still bounds the sum.
+//! A vat serves its senders in turn, so that is one message of each lane. A flood from few senders is refused too, once the
+//! vat is [`LANE_LENGTH_MAX`] times as far behind.
 //!
 //! Only a vat with a long queue is timed, by the batches' own clock.
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
-use crate::api::rules::{DRAIN_TIME_MS, VAT_CREDITS_MIN};
+use crate::api::rules::{DRAIN_TIME_MS, LANE_LENGTH_MAX, VAT_CREDITS_MIN};
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::{Fault, Time};
@@ -57,7 +58,9 @@ impl Credits {
         for (vat, gauge) in due.map(|(vat, gauge)| (*vat, *gauge)).collect::<Vec<_>>() {
             let limit = gauge.since.map_or(u64::MAX, |since| {
                 let credits = gauge.delivered * DRAIN_TIME_MS / (now.0 - since.0);
-                credits.max(VAT_CREDITS_MIN).saturating_mul(lane_length(vat).max(1))
+                credits
+                    .max(VAT_CREDITS_MIN)
+                    .saturating_mul(lane_length(vat).clamp(1, LANE_LENGTH_MAX))
             });
             self.gauges.insert(vat, Gauge { since: Some(now), delivered: 0, limit });
         }

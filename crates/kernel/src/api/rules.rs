@@ -66,6 +66,8 @@ pub(crate) const SUSPECT_BATCHES: u64 = 256;
 pub const DRAIN_TIME_MS: u64 = 200;
 /// However slow a vat is, so many senders may wait for it. A stall of its kernel must not shut out a trickle.
 pub(crate) const VAT_CREDITS_MIN: u64 = 256;
+/// However few they are, a vat is busy once it has so many times its credits waiting, which is two seconds of work.
+pub(crate) const LANE_LENGTH_MAX: u64 = 10;
 
 /// What every crank costs, even one that runs no code, so that every budget runs out.
 pub(crate) const BASE_FUEL: u64 = 4_000;

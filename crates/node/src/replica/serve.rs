@@ -66,7 +66,7 @@ impl Replica {
         is_refused.then(|| self.overloaded(cx))
     }
 
-    fn overloaded(&self, cx: &mut Context) -> Problem {
+    pub(super) fn overloaded(&self, cx: &mut Context) -> Problem {
         cx.remark(self.id, Remark::Overloaded);
         Problem::new(
             Code::Overloaded,

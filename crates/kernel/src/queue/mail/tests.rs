@@ -125,11 +125,11 @@ fn an_ack_is_not_acked_but_a_probe_and_a_gap_are_answered() {
     assert!(matches!(a.flush(Time(0)).unwrap()[..], [Packet { ack: 0, resend: true, .. }]));
 }
 
-/// Whether a vat with 2,000 messages from so many senders is busy, once it has been timed at so many a period.
+/// Whether a vat with 2,800 messages from so many senders is busy, once it has been timed at so many a period.
 fn is_busy_at_pace(senders: u64, pace: u64) -> bool {
     let (slots, quotas) = (Slots { epoch: 0, kernels: 2 }, Quotas::default());
     let mut mail = Mail::restore(KernelId(0), slots, quotas, &mut Saved::default()).unwrap();
-    (0..2_001 + pace).for_each(|number| mail.post(message(2 + number % senders * 2, 0, number)));
+    (0..2_801 + pace).for_each(|number| mail.post(message(2 + number % senders * 2, 0, number)));
     for (period, deliveries) in [(0, 1), (1, pace)] {
         assert_eq!(mail.overload(VatId(0)), None, "its pace is not known yet");
         (0..deliveries).for_each(|_| _ = deliver(&mut mail));
@@ -146,6 +146,7 @@ fn a_vat_is_busy_if_a_newcomer_would_wait_too_long_for_its_turn() {
     assert!(is_busy_at_pace(10_000, 500));
     assert!(!is_busy_at_pace(10_000, 3_000), "it is quick enough");
     assert!(!is_busy_at_pace(2, 500), "a newcomer waits for only one message of each sender");
+    assert!(is_busy_at_pace(2, 100), "it is far behind");
 }
 
 #[test]

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 use crank_kernel::{BatchIndex, Outputs, Pressure};
 
+use crate::Limits;
+
 /// How long work may wait for a majority's kernels. A settlement waits three such times. Half as long made batches so small
 /// that a tenth less was done.
 const TARGET: Duration = Duration::from_millis(40);
@@ -20,12 +22,13 @@ const TARGET: Duration = Duration::from_millis(40);
 const CREDITS_MIN: usize = 64;
 /// What a leader begins with. It gets more only while it uses half, so a surge cannot find thousands saved up.
 const CREDITS_IDLE: usize = 128;
-const CREDITS_MAX: usize = 8192;
+const CREDITS_MAX: usize = 4096;
 /// More than most requests take.
 const DELIVERIES_A_REQUEST: usize = 8;
 
 pub struct Credits {
     total: f64,
+    most: usize,
     /// What each batch that is not yet released has taken, and the sum.
     lent: VecDeque<(BatchIndex, usize)>,
     used: usize,
@@ -37,16 +40,20 @@ pub struct Credits {
     waits: [Duration; 3],
 }
 
-impl Default for Credits {
-    fn default() -> Self {
-        let (lent, used, behind, waits) = Default::default();
-        Self { total: CREDITS_IDLE as f64, lent, used, batches_to_wait: 1.0, behind, waits }
-    }
-}
-
 impl Credits {
+    /// Half of all that may be undecided stays outside the log, where it shows who has sent it.
+    pub fn new(limits: &Limits) -> Self {
+        let most = (limits.queued_requests / 2).clamp(1, CREDITS_MAX);
+        let (lent, used, behind, waits) = Default::default();
+        Self { total: CREDITS_IDLE as f64, most, lent, used, batches_to_wait: 1.0, behind, waits }
+    }
+
     fn total(&self) -> usize {
-        self.total as usize
+        self.most.min(self.total as usize)
+    }
+
+    pub fn used(&self) -> usize {
+        self.used
     }
 
     /// How many a batch could take from so many flows, if all credits were free.
@@ -120,7 +127,7 @@ mod tests {
 
     #[test]
     fn credits_settle_at_what_the_kernels_run_in_time_and_return_soon() {
-        let credits = &mut Credits::default();
+        let credits = &mut Credits::new(&Limits::default());
         for request_us in [100, 400] {
             let in_time = TARGET.as_micros() as usize / request_us as usize;
             let settled = run(credits, 40, request_us);
@@ -132,13 +139,13 @@ mod tests {
 
     #[test]
     fn a_kernel_that_is_behind_takes_one_call_of_each_flow_and_few_more() {
-        let credits = Credits { behind: Some(3), ..Credits::default() };
+        let credits = Credits { behind: Some(3), ..Credits::new(&Limits::default()) };
         assert_eq!([1, 10, 1_000].map(|flows| credits.for_flows(flows)), [3, 12, CREDITS_IDLE]);
     }
 
     #[test]
     fn one_slow_batch_takes_no_credits() {
-        let credits = &mut Credits::default();
+        let credits = &mut Credits::new(&Limits::default());
         run(credits, 10, 1);
         assert_eq!(run(credits, 1, 1_000_000), CREDITS_MAX);
     }

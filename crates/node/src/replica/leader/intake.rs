@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::credits::Credits;
 use super::refusals::Refusals;
 use super::sender::{SAMPLE, Sender, majority};
-use super::waiting_room::{Queued, WaitingRoom};
+use super::waiting_room::{Batches, Queued, WaitingRoom};
 use crate::date::Date;
 use crate::message::Slip;
 use crate::replica::stopwatch::Waits;
@@ -46,7 +46,6 @@ pub struct Waiter {
 }
 
 /// Invariant: a waiter is in exactly one of the three collections.
-#[derive(Default)]
 pub struct Intake {
     /// Not yet in a batch. Packets and answers from outside carry on what was admitted before, so they never wait behind clients.
     packets: VecDeque<(Input, usize)>,
@@ -67,6 +66,21 @@ pub struct Intake {
 }
 
 impl Intake {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            packets: VecDeque::new(),
+            packet_bytes: 0,
+            room: WaitingRoom::default(),
+            credits: Credits::new(limits),
+            full_batch: None,
+            refusals: Refusals::default(),
+            attempts: FxHashMap::default(),
+            running: FxHashMap::default(),
+            last_repeat: None,
+            repeated: FxHashMap::default(),
+        }
+    }
+
     /// Whether it has nothing for a batch just now.
     pub fn is_empty(&self) -> bool {
         self.packets.is_empty() && (self.room.len() == 0 || self.credits.free() == 0)
@@ -92,9 +106,10 @@ impl Intake {
             _ => true,
         };
         let next_batch = self.full_batch.unwrap_or(self.credits.for_flows(self.room.flows()));
+        let ahead = Batches { next: next_batch, unreleased: self.credits.used() };
         let admits = !is_new_work
             || (!self.has_filled_kernel(operation, limits)
-                && self.room.admits(operation, patience, (next_batch, limits), now));
+                && self.room.admits(operation, patience, ahead, limits, now));
         if !admits {
             self.refusals.count_by_leader();
         }
@@ -176,12 +191,13 @@ impl Intake {
     }
 
     /// Takes the inputs of the batch that will have this index. However many packets there are, one
-    /// client's input comes along if there is a credit. One that `accept` does not accept is dropped, and so is a call whose door has given up.
+    /// client's input comes along if there is a credit. One that `accept` does not accept is dropped. So is a call that has
+    /// too little of its time left to run in, and its sender is added to `late`.
     pub fn take(
         &mut self,
         batch: BatchIndex,
         max_bytes: usize,
-        now: Instant,
+        (now, late): (Instant, &mut Vec<Origin>),
         mut accept: impl FnMut(&Input, &Waiter) -> bool,
     ) -> Vec<Input> {
         let (mut inputs, mut bytes) =
@@ -198,8 +214,13 @@ impl Intake {
         while inputs.len() - packets < most
             && let Some(Queued { input, bytes: input_bytes, waiter }) = self.room.pop(now)
         {
-            let is_late = waiter.origin.until < now && matches!(input, Input::Request(_));
-            if is_late || !accept(&input, &waiter) {
+            let is_late = (waiter.origin.until - now) * 2 < now - waiter.since;
+            if is_late && matches!(input, Input::Request(_)) {
+                self.refusals.count_by_leader();
+                late.push(waiter.origin);
+                continue;
+            }
+            if !accept(&input, &waiter) {
                 continue;
             }
             self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);

@@ -113,7 +113,7 @@ impl Replica {
             term,
             first,
             elected: now,
-            intake: Intake::default(),
+            intake: Intake::new(&cx.config.limits),
             backlog: Backlog::default(),
             reads: Reads::default(),
             fences: Fences::new(),
@@ -293,7 +293,7 @@ impl Replica {
             let inputs = vec![Input::Command(Command::Reopen { era })];
             self.consensus.propose(Batch { time, inputs, ..Batch::default() }.encode());
         }
-        let (mut too_old, mut wake) = (Vec::new(), None);
+        let (mut too_old, mut late, mut wake) = (Vec::new(), Vec::new(), None);
         loop {
             let last = self.consensus.last().index;
             let unrun = last.0.saturating_sub(self.gate.ran().0);
@@ -329,7 +329,8 @@ impl Replica {
                 too_old.extend((!is_fresh).then_some(waiter.origin));
                 is_fresh
             };
-            let inputs = lead.intake.take(last.next(), limits.batch_bytes, now, accept);
+            let inputs =
+                lead.intake.take(last.next(), limits.batch_bytes, (now, &mut late), accept);
             lead.stopwatch.cut(last.next(), inputs.len(), now);
             let fuel =
                 cx.beat.fuel(&limits, &lead.backlog, inputs.iter().map(messages_in).sum(), now);
@@ -353,6 +354,10 @@ impl Replica {
         }));
         for origin in too_old {
             self.respond(cx, origin, Response::TooOld(time));
+        }
+        for origin in late {
+            let refusal = Reply::Refused(self.overloaded(cx));
+            self.respond(cx, origin, Response::Reply(refusal));
         }
     }
 

@@ -29,6 +29,13 @@ pub struct Queued {
     pub waiter: Waiter,
 }
 
+/// How many clients' inputs the next batch can take, and how many are in batches that are not yet released.
+#[derive(Clone, Copy)]
+pub struct Batches {
+    pub next: usize,
+    pub unreleased: usize,
+}
+
 /// Invariant: one of the two queues is empty.
 #[derive(Default)]
 pub struct WaitingRoom {
@@ -61,16 +68,18 @@ impl WaitingRoom {
         self.crowd.len() > 4 * self.crowd.flows()
     }
 
-    /// Whether an operation may come in, whose client waits for so long. `next_batch` is how many that can take.
+    /// Whether an operation may come in, whose client waits for so long.
     pub fn admits(
         &mut self,
         operation: &Operation,
         patience: Duration,
-        (next_batch, limits): (usize, &Limits),
+        batches: Batches,
+        limits: &Limits,
         now: Instant,
     ) -> bool {
         if self.crowd.len() == 0 {
-            let room = next_batch.min(limits.queued_requests);
+            let room =
+                batches.next.min(limits.queued_requests.saturating_sub(batches.unreleased).max(1));
             if self.line.len() < room && self.bytes < limits.queued_bytes() {
                 return true;
             }
@@ -78,10 +87,10 @@ impl WaitingRoom {
             self.line.drain(..).for_each(|it| self.crowd.push(flow_of_input(&it.input), it));
         }
         let (len, ahead) = (self.crowd.len() as f64, self.crowd.ahead_of(flow_of(operation)));
-        let fullness = (len / limits.queued_requests as f64)
+        let fullness = ((len + batches.unreleased as f64) / limits.queued_requests as f64)
             .max(self.bytes as f64 / limits.queued_bytes() as f64);
         // The rest of a client's patience is for running the request.
-        self.time_to_drain(ahead, next_batch, now) <= DRAIN_TIME.min(patience / 3)
+        self.time_to_drain(ahead, batches.next, now) <= DRAIN_TIME.min(patience / 3)
             && fullness * (ahead as f64) < len
             && fullness < FULLNESS_MAX
     }
