@@ -31,7 +31,7 @@ Two more causes showed apart from that.
 - **A cheap first step hides a costly second.** A hot contract took requests three times as fast as its firm served them, and 3,950 piled up in one lane, which no newcomer had to wait for. While work is left over, a batch now takes one
   request for each actor and few more. Together with the gentler rise, that took the others' p99 from 2,400 to 160 ms.
 
-Doors no longer send copies on silence, calls are refused after two thirds of their time, on the leader's steady clock, and a local client is refused before the door keeps any record. None of those was measured by itself.
+Doors no longer send copies on silence, calls are dropped at their deadline on the leader's steady clock, and a local client is refused before the door keeps any record. None of those was measured by itself.
 
 ## On 96 nodes
 
@@ -53,13 +53,14 @@ The share is over 100% because saturation is found with 128 requests in flight f
 ## Why the rest is missed
 
 - **The hot contract.** Its node was saturated: 35% of it went to the HTTP thread, which refused 6,700 requests a second, and 31% to the kernel. Fair turns then gave what was left to the neighbours first. Under a target of 20 ms, a closed loop got
-  30% less, and its neighbours gained little. The cure is a refusal that costs the node nothing, such as a client that holds back calls to an actor that has just refused.
+  30% less, and its neighbours gained little. The cure is a refusal that costs the node nothing, such as a client that holds back calls to an actor that has just refused. The Rust client has since been taught that.
 - **The flood** never reached `vat_backlog` in 11 s, and came by one lane. A vat is now also busy when it is two seconds behind. That was not measured again.
 - **The cold starts** wait for the largest firm to split. On four kernels, with a stall, work was usual 4 s after it, where the roofline is 2.5. Refusing what needs a silent kernel was designed and not built: it would shorten the backlog,
   but those requests would be given up instead.
 - **The slow seconds after a surge** were not profiled. The rate also sank during the surge, from 46,000 to 32,000. With checkpoints put off, the short runs were usual in the first second after it, so checkpoints are the suspect.
 - **A kernel's credits know nothing of its peers.** In the simulator, after a stall, one kernel went on admitting at full speed while its peer took 350 ms for each batch of its packets. Taking credits for late acks would
   also refuse the calls that do not need that peer, so it was not built. A batch could instead name the late peers, for the kernel to refuse what needs them.
+  Refusing calls after two thirds of their time was tried, and did not help. [The bug](bugs/slow-to-recover-from-a-stall.md) is open.
 
 ## What stays
 

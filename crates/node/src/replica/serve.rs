@@ -66,7 +66,7 @@ impl Replica {
         is_refused.then(|| self.overloaded(cx))
     }
 
-    pub(super) fn overloaded(&self, cx: &mut Context) -> Problem {
+    fn overloaded(&self, cx: &mut Context) -> Problem {
         cx.remark(self.id, Remark::Overloaded);
         Problem::new(
             Code::Overloaded,

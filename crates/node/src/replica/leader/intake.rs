@@ -191,13 +191,12 @@ impl Intake {
     }
 
     /// Takes the inputs of the batch that will have this index. However many packets there are, one
-    /// client's input comes along if there is a credit. One that `accept` does not accept is dropped. So is a call that has
-    /// too little of its time left to run in, and its sender is added to `late`.
+    /// client's input comes along if there is a credit. One that `accept` does not accept is dropped, and so is a call whose door has given up.
     pub fn take(
         &mut self,
         batch: BatchIndex,
         max_bytes: usize,
-        (now, late): (Instant, &mut Vec<Origin>),
+        now: Instant,
         mut accept: impl FnMut(&Input, &Waiter) -> bool,
     ) -> Vec<Input> {
         let (mut inputs, mut bytes) =
@@ -214,13 +213,8 @@ impl Intake {
         while inputs.len() - packets < most
             && let Some(Queued { input, bytes: input_bytes, waiter }) = self.room.pop(now)
         {
-            let is_late = (waiter.origin.until - now) * 2 < now - waiter.since;
-            if is_late && matches!(input, Input::Request(_)) {
-                self.refusals.count_by_leader();
-                late.push(waiter.origin);
-                continue;
-            }
-            if !accept(&input, &waiter) {
+            let is_late = waiter.origin.until < now && matches!(input, Input::Request(_));
+            if is_late || !accept(&input, &waiter) {
                 continue;
             }
             self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);

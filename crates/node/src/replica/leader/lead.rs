@@ -293,7 +293,7 @@ impl Replica {
             let inputs = vec![Input::Command(Command::Reopen { era })];
             self.consensus.propose(Batch { time, inputs, ..Batch::default() }.encode());
         }
-        let (mut too_old, mut late, mut wake) = (Vec::new(), Vec::new(), None);
+        let (mut too_old, mut wake) = (Vec::new(), None);
         loop {
             let last = self.consensus.last().index;
             let unrun = last.0.saturating_sub(self.gate.ran().0);
@@ -329,8 +329,7 @@ impl Replica {
                 too_old.extend((!is_fresh).then_some(waiter.origin));
                 is_fresh
             };
-            let inputs =
-                lead.intake.take(last.next(), limits.batch_bytes, (now, &mut late), accept);
+            let inputs = lead.intake.take(last.next(), limits.batch_bytes, now, accept);
             lead.stopwatch.cut(last.next(), inputs.len(), now);
             let fuel =
                 cx.beat.fuel(&limits, &lead.backlog, inputs.iter().map(messages_in).sum(), now);
@@ -354,10 +353,6 @@ impl Replica {
         }));
         for origin in too_old {
             self.respond(cx, origin, Response::TooOld(time));
-        }
-        for origin in late {
-            let refusal = Reply::Refused(self.overloaded(cx));
-            self.respond(cx, origin, Response::Reply(refusal));
         }
     }
 
