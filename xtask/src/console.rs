@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 
 use crate::npm::{install, npm};
-use crate::shell::{command, last_change, read, run};
+use crate::shell::{command, install_from_debian, last_change, read, run};
 
 pub const FOLDER: &str = "console";
 
@@ -50,15 +50,9 @@ pub fn lint() -> Result<()> {
 pub fn install_browser() -> Result<()> {
     let runs = |browser: &&str| read(&mut command(browser, &["--version"])).is_ok();
     if std::env::var_os("CHROMIUM").is_none() && !BROWSERS.iter().any(runs) {
-        let packages =
-            ["install", "--yes", "--no-install-recommends", "chromium", "fonts-dejavu-core"];
-        run(&mut command("apt-get", &["update"]))
-            .and_then(|()| {
-                run(command("apt-get", &packages).env("DEBIAN_FRONTEND", "noninteractive"))
-            })
-            .context(
-                "the console's tests need Chromium: install it, or give its path in CHROMIUM",
-            )?;
+        install_from_debian(&["chromium", "fonts-dejavu-core"]).context(
+            "the console's tests need Chromium: install it, or give its path in CHROMIUM",
+        )?;
     }
     Ok(())
 }

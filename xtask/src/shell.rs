@@ -62,3 +62,10 @@ fn spell(command: &Command) -> String {
     let words = std::iter::once(command.get_program()).chain(command.get_args());
     words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ")
 }
+
+/// Installs packages for the whole machine, which takes root.
+pub fn install_from_debian(packages: &[&str]) -> Result<()> {
+    run(&mut command("apt-get", &["update"]))?;
+    let mut install = command("apt-get", &["install", "--yes", "--no-install-recommends"]);
+    run(install.args(packages).env("DEBIAN_FRONTEND", "noninteractive"))
+}

@@ -10,7 +10,7 @@ use std::thread::{self, ScopedJoinHandle, available_parallelism};
 use anyhow::{Context, Result, ensure};
 use crank_forge::{APPS_ARE_BUILT, Toolchain};
 
-use crate::shell::{cargo, command, read, root, run};
+use crate::shell::{cargo, command, install_from_debian, read, root, run};
 
 /// What a test that starts a cluster is counted as. `.config/nextest.toml` says the same.
 const CORES_PER_CLUSTER: usize = 4;
@@ -132,6 +132,9 @@ fn install_programs() -> Result<()> {
     // Only one program at a time can use apt, and the toolchain may come from there too.
     Toolchain::find_or_install()?;
     crate::console::install_browser()?;
+    if read(&mut command("valgrind", &["--version"])).is_err() {
+        install_from_debian(&["valgrind"]).context("a test needs Valgrind: install it")?;
+    }
     crank_forge::debian_programs("prometheus")?;
     Ok(())
 }
