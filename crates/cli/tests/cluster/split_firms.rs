@@ -281,9 +281,19 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
         begun.push((request.clone(), market.book(buyer, qty).key(key)));
         request
     };
-    let paused = [(1, 0), (0, 2)].map(|(firm, kernel)| {
-        (format!("{}@branch-{kernel}", market.name(firm)), old.node(nodes[kernel]).url.clone())
-    });
+    // Two more firms, which stay whole, trade on the third kernel under a contract on the first.
+    let [payer, payee] = ["payer", "payee"].map(|name| old.id_on(2, "firm", name).unwrap());
+    old.send(&actors::open_firm(&payer, PRICE, &BTreeMap::new())).unwrap();
+    old.send(&actors::open_firm(&payee, 0, &[("S".into(), 1)].into())).unwrap();
+    let distant = old.id_on(0, "contract", "distant").unwrap();
+    old.send(&actors::open_contract(&distant, &payer, &payee, "S")).unwrap();
+
+    let paused = [
+        (format!("{}@branch-0", market.name(1)), 0),
+        (format!("{}@branch-2", market.name(0)), 2),
+        (format!("firm/{payee}"), 2),
+    ];
+    let paused = paused.map(|(vat, kernel)| (vat, old.node(nodes[kernel]).url.clone()));
     paused.iter().for_each(|(vat, _)| drop(crank(&old, &["vat", "pause", vat])));
 
     // The first firm holds its cash while the second recalls its shares, from a paused branch too.
@@ -297,11 +307,15 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
     old.wait_for("the other branches to return their rights", awaits_one).unwrap();
     // The first firm's paused branch is to decide a trade, and is the first to be merged.
     let deciding = begin(&old, &mut market, 2, 7);
-    let holds = |old: &Cluster| {
-        let has: Balance = old.result(&actors::balance(&market.firms[2])).unwrap();
-        (has.open_holds == 1).then_some(())
-    };
-    old.wait_for("the third firm's hold", holds).unwrap();
+    let sale = actors::settle(distant, Trade { qty: 1, price: PRICE }).key("sale");
+    let replying = old.send(&sale.clone().until_saved()).unwrap().request.unwrap();
+    for buyer in [&market.firms[2], &payer] {
+        let holds = |old: &Cluster| {
+            let has: Balance = old.result(&actors::balance(buyer)).unwrap();
+            (has.open_holds == 1).then_some(())
+        };
+        old.wait_for("the buyer's hold", holds).unwrap();
+    }
     let merge = Request::call("firm", &market.firms[0], "merge").until_saved();
     let merge = old.send(&merge).unwrap().request.unwrap();
     // A stream keeps its order, so what these follow has arrived.
@@ -321,6 +335,7 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
         (&merge, 0, "absorb"),
         // The merge has passed it in the paused branch, which has thus closed and must ask its home.
         (&deciding, 0, "change"),
+        (&replying, 0, "reply"),
         (&unheard, 2, "exchange"),
         (&asking, 1, "change"),
     ];
@@ -342,11 +357,17 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
         let ended = new.wait_for(request, |new| ask(new).filter(|it| it.status != 202));
         body(&ended.unwrap(), 200)["result"].take()
     };
+    begun.push((replying, sale));
     for (request, _) in &begun {
         assert_eq!(result_of(request), json!({"status": "settled"}));
     }
     result_of(&merge);
     market.check(&new);
+    for (firm, cash, shares) in [(&payer, 0, 1), (&payee, PRICE, 0)] {
+        let has: Balance = new.result(&actors::balance(firm)).unwrap();
+        let owned = has.holdings.get("S").copied().unwrap_or(0);
+        assert_eq!((has.cash, owned, has.open_holds), (cash, shares, 0), "{firm}");
+    }
     assert_eq!([0, 1].map(|firm| market.branches(&new, firm).len()), [0, 3]);
     for (request, again) in &begun {
         assert_eq!(new.send(again).unwrap().request.as_ref(), Some(request));
