@@ -470,3 +470,43 @@ It also read 72540449, which keeps a member that came back from saying `serving`
 - A leader that is deposed while it is away does not assume that it is demoted, since `leave_office` resets the silence before that is looked at. It may say `serving` until the first verdict comes.
 - A verdict from before the demotion that arrives late clears the flag, until the next one.
 - `Verdict` has a new field, but `PROTOCOL` was not raised as its comment asks. That is harmless only if no earlier build of protocol 7 is in use.
+
+## The kernel's escrow, one rule of admission and slow leaders
+
+An independent check compared e4e9a1ed with 98b8e31a. Its verdicts are model-labelled. They rest on reading, unless they name a run.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `surges::work_is_as_usual_two_seconds_after_a_stall` is expected to fail, in 3f95ea55 | *Weaker, and no replacement.* Its workload, seed and limits are the same, and [the bug](bugs/slow-to-recover-from-a-stall.md) is listed. But what guards recovery now is a twin that allows 6 s for 2. The expected failure accepts any slowness after any of the three stalls, so a worse one goes unseen. Both are newer than 98b8e31a |
+| `lag.rs`'s `frequent_stalls_count…` gave way to the tests of `speed.rs`, in f15878ad | *Weaker, and it hides a loss.* A leader had to give way if one in 80 of its 1 ms writes stalled for 30 ms, since each write counted for as long as it took. `Speed` takes a plain mean, which is 1.4 ms there, and gives way only above 5 ms. So by arithmetic such a leader now stays, and no test has that case. It costs time, and no answer. The remedy is to weigh the syncs in `Usage` as before |
+| All of raft-engine's debug assertions are off, in 953cd35b | *Weaker.* About 35 go for the sake of one, among them those on its index of entries and on the state of a write. The one, in `purge_to`, is harmless as claimed: it only counts spare files, and a release build never had it. Cargo cannot turn off just one, and with it a correct run can panic, so this stands. A mended raft-engine would end it |
+| `split_firms::a_restored_cluster_finishes…` waited for a `change` in place of a `reply`, in 8b4e1083 | *It was weaker, and no longer is.* No reply was known to be between kernels in the export. One more trade, of two whole firms, now has its reply there, and must settle once with exact balances. It passed in its one run |
+| `lost_destroys::a_change_that_waits_at_the_home_through_a_destroy…` now has the change made before the destroy | *Weaker.* The new demand is right, since a change is now woken at once. But `change_for_branch` still guards against a destroy during the wait, and this was the test of that. No other was found, nor a proof that it cannot happen |
+| `twins.rs` is gone | *Weaker in part.* There is only one protocol now. But nothing compares the two SDKs' escrow asks byte for byte, on random amounts near both ends of the range. The kernel's tests run both languages on chosen cases |
+| `false_books` and `bad_input` no longer forge the escrow's rows | *As strict about forgery*, which must now be refused. *Weaker in one point:* `view_branch` still limits a branch's result, and no test reaches that limit |
+| The model's `NeedlessWait` judges wakes | *Slightly weaker.* While any change is woken, or for one that waits for a merge, it demands only that some message is under way. It also judges only the asset that the change is listed under. It newly catches a lost wake |
+| `dead_and_restart_of_five` waits a second longer before `start n5` | *Looser in time only.* It failed, and its timing was changed. The demotion may come 5 s after the restart of n1, where it had 4. The 2 s after the start of n5, and every line, are the same. The old time held only if n1 won the election |
+| `examples::a_flash_sale…` waits for the split | *Looser in time only.* The split had to be there when the 1,000 orders ended, which was a race. It must still come by itself, with no more orders |
+| `views::a_queue_that_is_full…` lets 51 to 54 finish, and not just 51 | *Looser* about the bound, by three. *Stricter* about its subject, since the neighbour's own call must be among them |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| The rest of the escrow's model | *As strict.* The rules for ownership, rights, holds, refusals and reads are the same, and no size that remains has shrunk. `RefusalHadEffects` and the pages of a split went with their mechanisms. It has two more rules and two more mistakes |
+| `a_split_spreads_a_branchs_rows…` is replaced, and `lost_books` borrows where it waited for pages | *As strict.* A split must now write no row for an unused asset. The branch must still trade without its home, and the losses and balances are the same |
+| Two tests of TypeScript that lacks the fuel for a part's message | *Stricter.* The same steps must now succeed at once, with nothing lost |
+| `traffic` and `settlement` read with `combined` | *As strict* about every amount. They no longer show, in passing, that those firms stay whole |
+| `placement`, `security::branches`, `live_history`, `garbled`, `fairness`, `joins`, `divergence`, the clock's tests and the simulator's judges follow new names and layouts | *As strict.* Each refusal is still demanded with one exact code, and `divergence` must still find the value that it corrupts. The garbled asks come from a type without an escrow, so they do not exercise the books |
+| `each_lie_is_caught` stages a lie again if a request was given up | *As strict.* It chooses the run by `unknown` and not by the verdict, and fails after three such runs |
+| `compile_bombs`, `bench/small` and `bench/network.py` wait in their set-up | *As strict.* The waits end before the bomb or the fault, and no demand changed |
+| The stories `demoted_and_wiped` and `slow_leader` | *As strict.* The steps are the same, and so are the states. One status knows of a later membership, and the other of two equal followers takes over |
+| The simulator's surge, and its reports of syncs | *Stricter.* The surge is drawn after the old course has ended, and `run_estimates` is 0 in every seed |
+| Four expected failures must now pass, in `awaits`, `new_fields` and `builds` | *Stricter* |
+| The tests of `hog.rs`, of the old credits and of the SDK's reader of rows are gone | Their code is gone. Admission has new tests in `overload` and `surges` |
+| `Depot` has a field of no plain type | *As strict.* It keeps an encoding as dear as it was, which is the test's yardstick |
+| Eleven planted bugs were renewed | *The same bugs*, and all 35 patches apply. None was run, so it is not shown that each is still caught |
+| Tests take machine code from the cache on disk | *As strict.* An entry is bound to the program, the module and the settings, so replay at another optimisation level still runs other code |
+| `.config/nextest.toml` and `cargo xtask test` | *As strict.* Only priorities and the order changed. Every step still runs, and Clippy still fails the run, though at its end |
