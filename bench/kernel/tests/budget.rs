@@ -16,13 +16,13 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("small", &Recorded { fuel: 84_200, instructions: 159_800 });
+    check("small", &Recorded { fuel: 81_500, instructions: 152_600 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("streams", &Recorded { fuel: 85_000, instructions: 208_400 });
+    check("streams", &Recorded { fuel: 82_300, instructions: 200_000 });
 }
 
 fn check(workload: &str, recorded: &Recorded) {
