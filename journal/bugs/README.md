@@ -15,6 +15,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [balance-out-of-fuel](balance-out-of-fuel.md): A firm that could be read whole could not be read once it had split.
 - [branch-timer-fires-after-destroy](branch-timer-fires-after-destroy.md): A timer at a former branch fired after its actor was destroyed.
 - [branch-timer-outlives-destroy](branch-timer-outlives-destroy.md): A timer that was set at a branch changed the actor's successor.
+- [branches-starve-their-home](branches-starve-their-home.md): A sold-out actor could not be restocked while its branches flooded it.
 - [build-ships-stale-module](build-ships-stale-module.md): `crank build` handed over an old module as new.
 - [byte-order-mark-refused](byte-order-mark-refused.md): Files with a byte order mark were refused, and such a signing key was replaced.
 - [calls-to-hot-actor-fill-the-queue](calls-to-hot-actor-fill-the-queue.md): Clients' calls to one slow actor had its neighbours' calls refused.
@@ -383,4 +384,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [slow-to-recover-from-a-stall](slow-to-recover-from-a-stall.md): After a stall, calls can be slow or refused for over two seconds.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
+- [undo-reaches-a-whole-actors-successor](undo-reaches-a-whole-actors-successor.md): An escrow's undo gives its amounts to the successor of an actor that never split.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -301,6 +301,9 @@ impl Queue {
                 _ => self.rotation.move_front(next.turn),
             }
             self.vat_turns.replace(&(kernel, lane.to), &mut vat.turn, next);
+            if lane_turn.is_urgent() {
+                self.relieve_others(vat_place, ticket);
+            }
         }
         (message, backlog)
     }

@@ -112,6 +112,12 @@ impl Rotation {
         members.map(|(turn, member)| (turn, names.get(&member))).collect()
     }
 
+    /// The member that lined up first, apart from those that go before all others, and its ticket.
+    pub fn longest_waiting(&self) -> Option<(u64, usize)> {
+        let all = self.front.iter().chain(&self.line).chain(self.rest.iter().map(|it| &it.0));
+        all.map(|(turn, member)| (turn.ticket, *member)).filter(|(ticket, _)| *ticket > 0).min()
+    }
+
     /// Whose turn it is.
     pub fn front(&self) -> Option<(Turn, usize)> {
         self.front

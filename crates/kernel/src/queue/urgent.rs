@@ -2,10 +2,19 @@
 //!
 //! A lane whose first message is urgent goes before the other lanes of its vat, and such lanes take turns. No message
 //! passes another of its own lane, and the vat gets no more turns than it would have had.
+//!
+//! Urgent messages may never stop coming. So now and then the lane that has waited longest joins them, for one message.
 
 use super::Queue;
 use crate::queue::message::Lane;
 use crate::queue::rotation::Turn;
+
+/// A lane may join the urgent ones once the queue has given out so many tickets since it lined up.
+const PATIENCE_TICKETS: u64 = 1024;
+/// One does after about one urgent message in so many.
+const URGENT_PER_OTHER: u64 = 16;
+/// 2^64 over the golden ratio. Its multiples are spread evenly, whatever the step between two tickets.
+const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 impl Queue {
     /// From now until [`Self::end_turn`], the message in front stays there even if an urgent one is pushed.
@@ -20,13 +29,28 @@ impl Queue {
             if let Some(&vat) = self.vat_places.get(&lane.to)
                 && let Some(place) = self.place_of(vat, lane)
             {
-                let vat = &mut self.vats[vat];
-                let turn = Turn::urgent(vat.turn.lane_round, self.clock.next_ticket());
-                vat.rotation.leave(place);
-                vat.rotation.join(place, turn);
-                self.lane_turns.replace(&(self.kernel, lane), &mut self.lanes[place].turn, turn);
+                self.make_urgent(vat, place);
             }
         }
+    }
+
+    /// Follows an urgent message that was popped with this ticket. That stands in for a count, which would have to be saved.
+    pub(super) fn relieve_others(&mut self, vat: usize, ticket: u64) {
+        if ticket.wrapping_mul(SPREAD) < u64::MAX / URGENT_PER_OTHER
+            && let Some((since, place)) = self.vats[vat].rotation.longest_waiting()
+            && ticket - since >= PATIENCE_TICKETS
+        {
+            self.make_urgent(vat, place);
+        }
+    }
+
+    fn make_urgent(&mut self, vat: usize, place: usize) {
+        let (vat, queue) = (&mut self.vats[vat], &mut self.lanes[place]);
+        let lane = queue.messages.front().expect("a lane has a message").1.lane;
+        let turn = Turn::urgent(vat.turn.lane_round, self.clock.next_ticket());
+        vat.rotation.leave(place);
+        vat.rotation.join(place, turn);
+        self.lane_turns.replace(&(self.kernel, lane), &mut queue.turn, turn);
     }
 
     /// Whether a new lane with an urgent message can go first at once. If not, it will when the turn ends.

@@ -1,0 +1,22 @@
+# An escrow's undo gives its amounts to the successor of an actor that never split
+
+Reproduction: `kernel/stormy_shops::an_undo_leaves_alone_the_successor_of_an_actor_that_never_split`, which is expected to fail
+
+Found by an independent check of [the escrow's move into the kernel](../the-kernels-escrow.md). By reading, the SDKs' escrow had it too.
+
+## How it showed
+
+A handler took 30 of a shop's 100 seats with `apply_undoable`, and slept. The shop was destroyed, and opened anew with 10. The handler failed, and the new shop had 40.
+If the old shop had split and merged before, the new one kept its 10.
+
+## Cause
+
+[revert-crosses-a-destroy](revert-crosses-a-destroy.md) tells an actor from its predecessors by the number of their last split. An actor that never split leaves nothing
+when it is destroyed, so its undo and its successor both have the number 0.
+
+## Still open
+
+These were only reasoned about:
+
+- To keep a status row after every `destroy` would end it, but would leak a row for each short-lived actor.
+- To give each status the number of the crank that first wrote it, and have an undo name that, would leak nothing. It changes the status row and the message `revert`, and must hold across lost batches.
