@@ -480,7 +480,7 @@ An independent check compared e4e9a1ed with 98b8e31a. Its verdicts are model-lab
 | Change | Verdict |
 |---|---|
 | `surges::work_is_as_usual_two_seconds_after_a_stall` is expected to fail, in 3f95ea55 | *Weaker, and no replacement.* Its workload, seed and limits are the same, and [the bug](bugs/slow-to-recover-from-a-stall.md) is listed. But what guards recovery now is a twin that allows 6 s for 2. The expected failure accepts any slowness after any of the three stalls, so a worse one goes unseen. Both are newer than 98b8e31a |
-| `lag.rs`'s `frequent_stalls_count…` gave way to the tests of `speed.rs`, in f15878ad | *Weaker, and it hides a loss.* A leader had to give way if one in 80 of its 1 ms writes stalled for 30 ms, since each write counted for as long as it took. `Speed` takes a plain mean, which is 1.4 ms there, and gives way only above 5 ms. So by arithmetic such a leader now stays, and no test has that case. It costs time, and no answer. The remedy is to weigh the syncs in `Usage` as before |
+| `lag.rs`'s `frequent_stalls_count…` gave way to the tests of `speed.rs`, in f15878ad | *Weaker, and it hides a loss.* A leader had to give way if one in 80 of its 1 ms writes stalled for 30 ms, since each write counted for as long as it took. `Speed` takes a plain mean, which is 1.4 ms there, and gives way only above 5 ms. So by arithmetic such a leader now stays, and no test has that case. It costs time, and no answer. The remedy is to weigh the syncs in `Usage` as before. *Since restored:* each sync counts for as long as it took, and the test is back in `speed.rs` |
 | All of raft-engine's debug assertions are off, in 953cd35b | *Weaker.* About 35 go for the sake of one, among them those on its index of entries and on the state of a write. The one, in `purge_to`, is harmless as claimed: it only counts spare files, and a release build never had it. Cargo cannot turn off just one, and with it a correct run can panic, so this stands. A mended raft-engine would end it |
 | `split_firms::a_restored_cluster_finishes…` waited for a `change` in place of a `reply`, in 8b4e1083 | *It was weaker, and no longer is.* No reply was known to be between kernels in the export. One more trade, of two whole firms, now has its reply there, and must settle once with exact balances. It passed in its one run |
 | `lost_destroys::a_change_that_waits_at_the_home_through_a_destroy…` now has the change made before the destroy | *Weaker.* The new demand is right, since a change is now woken at once. But `change_for_branch` still guards against a destroy during the wait, and this was the test of that. No other was found, nor a proof that it cannot happen |

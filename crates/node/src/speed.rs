@@ -4,7 +4,8 @@
 //! should not lead. Latency cannot tell which one that is: leading is most of the work, so a busy leader always answers
 //! later than its followers, and so would each of them in its place. Only two figures are compared, which load cannot fake:
 //!
-//! - **How long the disk takes for a sync,** without any wait for a core. All replicas write the same batches.
+//! - **How long the disk takes for a sync,** without any wait for a core. All replicas write the same batches. A disk
+//!   that stalls makes no syncs meanwhile, so a plain mean would hide the stalls. Each sync counts for as long as it took.
 //! - **How much CPU the machine has been seen to give.** While a process waits for a core, what it uses is all that there
 //!   is. At other times there is at least as much as it has ever used since.
 //!
@@ -33,6 +34,8 @@ pub struct Usage {
     pub syncs: u32,
     /// How long those syncs took together, apart from waiting for a core.
     pub syncing: Duration,
+    /// The sum of the squares of their times in microseconds.
+    pub sync_squares: u128,
 }
 
 /// What a busy machine can do.
@@ -66,14 +69,21 @@ struct Window {
 impl Usage {
     /// A driver should report at least this often.
     pub const WINDOW: Duration = Duration::from_millis(200);
+
+    /// One sync, and nothing else.
+    pub const fn of_sync(took: Duration) -> Self {
+        let (cpu, cpu_wait) = (Duration::ZERO, Duration::ZERO);
+        Self { cpu, cpu_wait, syncs: 1, syncing: took, sync_squares: took.as_micros().pow(2) }
+    }
 }
 
 impl AddAssign for Usage {
     fn add_assign(&mut self, more: Self) {
         self.cpu += more.cpu;
         self.cpu_wait += more.cpu_wait;
-        self.syncs += more.syncs;
+        self.syncs = self.syncs.wrapping_add(more.syncs);
         self.syncing += more.syncing;
+        self.sync_squares += more.sync_squares;
     }
 }
 
@@ -120,13 +130,13 @@ impl Speedometer {
         if span < Usage::WINDOW {
             return;
         }
-        let Usage { cpu, cpu_wait, syncs, syncing } = std::mem::take(&mut self.usage);
+        let Usage { cpu, cpu_wait, syncs, syncing, sync_squares } = std::mem::take(&mut self.usage);
         self.since = now;
         self.windows.rotate_right(1);
         self.windows[0] = Window {
             millicores: saturated(cpu.as_micros() * 1000 / span.as_micros()),
             is_short_of_cpu: cpu_wait > span / 2,
-            sync_us: syncing.checked_div(syncs).map(|mean| saturated(mean.as_micros())),
+            sync_us: (syncs > 0).then(|| saturated(sync_squares / syncing.as_micros().max(1))),
         };
 
         let is_short_of_cpu = self.median(|it| Some(it.is_short_of_cpu)) == Some(true);
@@ -167,8 +177,8 @@ mod tests {
                 now = now + Usage::WINDOW;
                 let (cpu, cpu_wait) =
                     (Usage::WINDOW * millicores / 1000, Usage::WINDOW * waited / 100);
-                let syncing = Duration::from_millis(sync_ms);
-                meter.note(Usage { cpu, cpu_wait, syncs: 1, syncing }, now);
+                let sync = Usage::of_sync(Duration::from_millis(sync_ms));
+                meter.note(Usage { cpu, cpu_wait, ..sync }, now);
             }
         }
         assert_eq!(meter.read(now + Usage::WINDOW * WINDOWS as u32), None);
@@ -185,6 +195,27 @@ mod tests {
     fn a_machine_that_has_lost_its_cores_is_slower_than_one_that_is_idle_since() {
         let follower = after(&[(5, 900, 0, 1), (20, 100, 0, 1)]);
         assert!(after(&[(5, 1_500, 10, 1), (3, 200, 90, 1)]).is_much_slower_than(follower));
+    }
+
+    /// After 2 s of syncs that take 1 ms, with a stall of 30 ms after every so many.
+    fn with_stalls(every: u64) -> Speed {
+        let (mut meter, mut now) = (Speedometer::default(), Instant::default());
+        for sync in 1.. {
+            let took = Duration::from_millis(if sync % every == 0 { 30 } else { 1 });
+            now = now + took;
+            meter.note(Usage::of_sync(took), now);
+            if now.0 >= Duration::from_secs(2) {
+                break;
+            }
+        }
+        meter.read(now).unwrap()
+    }
+
+    #[test]
+    fn frequent_stalls_count_although_few_syncs_meet_them_and_a_rare_one_does_not() {
+        let healthy = with_stalls(u64::MAX);
+        assert!(with_stalls(80).is_much_slower_than(healthy));
+        assert_eq!(with_stalls(1_500), healthy);
     }
 
     #[test]

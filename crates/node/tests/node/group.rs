@@ -260,7 +260,7 @@ impl Group {
                 let written = Event::Written(write.id);
                 match self.write_times.get(&node) {
                     Some(&syncing) => {
-                        let usage = Event::Usage(Usage { syncs: 1, syncing, ..Usage::default() });
+                        let usage = Event::Usage(Usage::of_sync(syncing));
                         let due = self.elapsed + syncing;
                         self.unsynced.extend([usage, written].map(|event| (due, node, event)));
                     }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use crank_node::Usage;
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 /// How often this process has synced its log, and how long that has taken.
-static SYNCS: Mutex<(u32, Duration)> = Mutex::new((0, Duration::ZERO));
+static SYNCS: LazyLock<Mutex<Usage>> = LazyLock::new(Mutex::default);
 
 thread_local! {
     /// Only Linux has it. Elsewhere no thread seems to wait for a core.
@@ -38,6 +39,7 @@ impl UsageMeter {
             cpu_wait: self.totals.cpu_wait.saturating_sub(before.cpu_wait),
             syncs: self.totals.syncs.wrapping_sub(before.syncs),
             syncing: self.totals.syncing - before.syncing,
+            sync_squares: self.totals.sync_squares - before.sync_squares,
         })
     }
 }
@@ -47,15 +49,13 @@ pub fn time_sync<T>(sync: impl FnOnce() -> T) -> T {
     let (waited, began) = (cpu_wait(), Instant::now());
     let result = sync();
     let took = began.elapsed().saturating_sub(cpu_wait().saturating_sub(waited));
-    let mut syncs = SYNCS.lock();
-    *syncs = (syncs.0.wrapping_add(1), syncs.1 + took);
+    *SYNCS.lock() += Usage::of_sync(took);
     result
 }
 
 fn totals() -> Usage {
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-    let (syncs, syncing) = *SYNCS.lock();
-    Usage { cpu, cpu_wait: cpu_wait(), syncs, syncing }
+    Usage { cpu, cpu_wait: cpu_wait(), ..*SYNCS.lock() }
 }
 
 /// For how long this thread has been ready to run without a core, which includes any time that its cgroup was throttled.

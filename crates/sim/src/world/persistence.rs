@@ -26,7 +26,7 @@ impl World {
         if !self.trips(node, Probe::CrashAfterSync) {
             self.process(node).syncing = false;
             let syncing = self.machines[&node].pace.sync;
-            self.post(node, Event::Usage(Usage { syncs: 1, syncing, ..Usage::default() }));
+            self.post(node, Event::Usage(Usage::of_sync(syncing)));
             self.post(node, Event::Written(last));
             self.begin_sync(node);
         }
