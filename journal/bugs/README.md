@@ -326,6 +326,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [tunnel-calls-another-cluster](tunnel-calls-another-cluster.md): A call to a forwarded port moved money in another cluster.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
+- [type-named-option-does-not-build](type-named-option-does-not-build.md): An app with a type named `Option` no longer built.
 - [typescript-cannot-read-rusts-split](typescript-cannot-read-rusts-split.md): After an upgrade from Rust to TypeScript, a split actor could not be read.
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call took effect a second time.
 - [uncommitted-ack-hides-a-fork](uncommitted-ack-hides-a-fork.md): After a vouch, a payment reached nobody, with no incident, if its uncommitted batches took in an ack.
@@ -383,6 +384,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
 - [slow-to-recover-from-a-stall](slow-to-recover-from-a-stall.md): After a stall, calls can be slow or refused for over two seconds.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
+- [ts-self-call-that-reads-conflicts](ts-self-call-that-reads-conflicts.md): A TypeScript method that its own actor has called meets a conflict by reading an object.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [undo-reaches-a-whole-actors-successor](undo-reaches-a-whole-actors-successor.md): An escrow's undo gives its amounts to the successor of an actor that never split.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

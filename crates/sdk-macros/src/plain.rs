@@ -19,7 +19,7 @@ pub fn expand(item: &DeriveInput) -> Option<TokenStream> {
     let (conditions, bounds) = (forms.iter().map(condition), forms.iter().map(bytes_max));
     let (writes, reads) = (forms.iter().map(write), forms.iter().map(read));
     let restrict = has_tag.then(|| quote!(let __place = __place.restricted();));
-    let (mut check, mut reads) = (None, quote!(#(#reads)* None));
+    let (mut check, mut reads) = (None, quote!(#(#reads)* __sdk::None));
     if let (true, [Form { fields, .. }]) = (is_checked, &forms[..]) {
         // Serde gives `try_from` what it reads, but writes the field. So that must take the value as it is.
         let Field { member, kind, .. } = &fields[0];
@@ -35,7 +35,6 @@ pub fn expand(item: &DeriveInput) -> Option<TokenStream> {
     Some(quote! {
         #[allow(deprecated, unreachable_code, unused, clippy::all, clippy::restriction)]
         const _: () = {
-            use ::core::option::Option::{self, None, Some};
             use ::crankworks::__private as __sdk;
             use __sdk::NotPlain as _;
 
@@ -53,14 +52,14 @@ pub fn expand(item: &DeriveInput) -> Option<TokenStream> {
                 }
 
                 #[inline]
-                unsafe fn write(&self, mut __to: __sdk::Writer) -> Option<__sdk::Writer> {
+                unsafe fn write(&self, mut __to: __sdk::Writer) -> __sdk::Option<__sdk::Writer> {
                     #check
                     unsafe { match self { #(#patterns => { #writes })* } }
-                    Some(__to)
+                    __sdk::Some(__to)
                 }
 
                 #[inline]
-                fn read(__from: &mut __sdk::Reader<'_>) -> Option<Self> {
+                fn read(__from: &mut __sdk::Reader<'_>) -> __sdk::Option<Self> {
                     __from.with_copy(#[inline(always)] |__from| { #reads })
                 }
             }
@@ -125,7 +124,7 @@ fn write(form: &Form) -> TokenStream {
             let #is_left_out = #skip_if(#name);
             // What is read in its place must be left out as well.
             if #is_left_out && !#skip_if(&#missing) {
-                return None;
+                return __sdk::None;
             }
             __count -= u32::from(#is_left_out);
         });
@@ -146,7 +145,9 @@ fn read(form: &Form) -> TokenStream {
     let Body::Members { tag } = &form.body else {
         let values = parts(form)
             .map(|(Field { member, .. }, _, codec)| quote!(#member: #codec.read(__from)?));
-        return quote!(if __from.takes(#prefix) { return Some(#path { #(#values),* }); });
+        return quote! {
+            if __from.takes(#prefix) { return __sdk::Some(#path { #(#values),* }); }
+        };
     };
     let mut values = TokenStream::new();
     for (field, _, codec) in parts(form) {
@@ -159,7 +160,7 @@ fn read(form: &Form) -> TokenStream {
                     let __is_there = __optional > 0 && __from.takes(#key);
                     __optional -= usize::from(__is_there);
                     let __value = if __is_there { #codec.read(__from)? } else { #missing };
-                    if #skip_if(&__value) == __is_there { return None; }
+                    if #skip_if(&__value) == __is_there { return __sdk::None; }
                     __value
                 },
             },

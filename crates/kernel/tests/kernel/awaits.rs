@@ -257,6 +257,24 @@ fn of_tasks_that_race_no_two_succeed_on_the_same_reading() {
     }
 }
 
+/// See `journal/bugs/ts-self-call-that-reads-conflicts.md`.
+#[test]
+#[should_panic(expected = "reading an object has failed")]
+fn a_typescript_call_to_its_own_actor_meets_no_conflict_if_it_only_reads() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    for (what, is_of_dial) in [("a number", false), ("an object", true)] {
+        let ticket = cluster.start("tally/a", "asks", &is_of_dial);
+        cluster.drain();
+        cluster.call("tally/a", "change", &()).bytes();
+        cluster.pass_time(1_000_000);
+        let fate = cluster.wait(ticket);
+        let has_returned =
+            matches!(fate, Fate::Finished(Finished { outcome: Outcome::Returned(_), .. }));
+        assert!(has_returned, "reading {what} has failed: {fate:?}");
+    }
+}
+
 /// The ways are in `crates/typescript/tests/probe/src/tally.ts`.
 #[test]
 fn the_same_holds_in_typescript() {

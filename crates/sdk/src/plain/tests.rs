@@ -305,3 +305,31 @@ fn what_is_not_certain_is_left_to_serde() {
         Open: enum Open { A, #[serde(other)] B }
     }
 }
+
+/// An exchange may well have a type of its own by this name.
+#[forbid(unsafe_code)]
+mod own_names {
+    #[crate::data]
+    #[derive(Debug, PartialEq)]
+    pub enum Option {
+        Call { strike: u64 },
+        Put { strike: u64 },
+    }
+
+    #[crate::data]
+    #[derive(Debug, PartialEq)]
+    pub struct Position {
+        pub options: Vec<Option>,
+    }
+}
+
+#[test]
+fn a_type_may_be_named_option() {
+    use own_names::{Option, Position};
+    let position =
+        Position { options: vec![Option::Call { strike: 5 }, Option::Put { strike: 7 }] };
+    let (codec, mut bytes) = (CodecOf::<Position>::CODEC, Vec::new());
+    assert!(codec.write_plain(&position, &mut bytes));
+    assert_eq!(bytes, encode(&position));
+    assert_eq!(codec.read_plain(&bytes), Some(position));
+}

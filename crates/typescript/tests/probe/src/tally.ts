@@ -115,6 +115,15 @@ export class Tally {
     this.dials[0].level = level;
   }
 
+  @method @isolated async asks(isOfDial: boolean): Promise<number> {
+    return await ctx.me(Tally).readLate(isOfDial);
+  }
+
+  @method @overlapping async readLate(isOfDial: boolean): Promise<number> {
+    await pause();
+    return isOfDial ? this.dials[0].level : this.count;
+  }
+
   @method earn(): void {
     ctx.escrow.deposit({ cash: this.count + 1 });
   }
