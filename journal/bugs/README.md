@@ -94,6 +94,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
 - [given-up-history-erased-at-a-move](given-up-history-erased-at-a-move.md): History that a vouch gave up was deleted when its replica moved away.
 - [guess-refunds-failed-charge](guess-refunds-failed-charge.md): A read before two charges got a declined charge refunded.
+- [given-up-results-come-back](given-up-results-come-back.md): A kernel stayed halted for good after `--give-up-results-of`.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [hash-map-fakes-an-effect](hash-map-fakes-an-effect.md): A call that changed nothing counted as an effect, so its undo made money.
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.

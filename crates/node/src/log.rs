@@ -48,4 +48,6 @@ pub struct SavedLog {
     pub entries: Vec<Entry>,
     /// The disk is known to have lost writes that it had synced.
     pub damaged: bool,
+    /// Results were [given up](Self::give_up_results_of) at this start. No disk says so.
+    pub has_given_up: bool,
 }

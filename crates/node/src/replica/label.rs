@@ -48,6 +48,7 @@ impl SavedLog {
         let Some(label) = self.label.as_deref().and_then(Label::decode) else { return false };
         let Some(votes) = label.votes.without(build) else { return false };
         self.label = Some(Label { votes, ..label }.encode());
+        self.has_given_up = true;
         true
     }
 

@@ -166,7 +166,8 @@ impl Replica {
         }
         let (batch, hash) = label.halt.as_ref().map(|halt| halt.released).unwrap_or_default();
         let is_other_build = !label.votes.were_written_by(cx.config.build);
-        let votes = Votes::new(cx.config.build, label.votes, label.disk != Disk::Whole);
+        let has_forgotten = label.disk != Disk::Whole;
+        let votes = Votes::new(cx.config.build, label.votes, has_forgotten, saved.has_given_up);
         let mut replica = Self {
             id,
             rejoin: Rejoin::new(me, Boot(cx.config.boot), label.disk),

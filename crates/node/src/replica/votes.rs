@@ -62,15 +62,22 @@ pub struct Votes {
     other_voter: Option<Voter>,
     /// The process is about to end.
     is_closed: bool,
+    /// An operator has given up results at this start. Peers that have yet to restart still name those.
+    has_given_up: bool,
 }
 
 impl SavedVotes {
-    /// What is left without the votes of a build. Nothing if it has cast none.
+    /// What is left without the votes of a build. Nothing if it has cast none, and no peer's hash may be its.
     pub fn without(self, build: Build) -> Option<Self> {
         if self.voter == Some(build) {
             return Some(Self { voter: self.possible_voter, ..Self::default() });
         }
-        (self.possible_voter == Some(build)).then_some(Self { possible_voter: None, ..self })
+        let possible_voter = self.possible_voter.filter(|&it| it != build);
+        // Nobody knows which build computed a peer's hash. A halt for it ends, as after a change of builds.
+        if self.witnessed.is_some() {
+            return Some(Self { writer: None, possible_voter, witnessed: None, ..self });
+        }
+        (possible_voter != self.possible_voter).then_some(Self { possible_voter, ..self })
     }
 
     /// Whether this build was the last to write.
@@ -80,7 +87,7 @@ impl SavedVotes {
 }
 
 impl Votes {
-    pub fn new(build: Build, saved: SavedVotes, has_forgotten: bool) -> Self {
+    pub fn new(build: Build, saved: SavedVotes, has_forgotten: bool, has_given_up: bool) -> Self {
         Self {
             build,
             saved: SavedVotes { writer: Some(build), voter: saved.voter.or(Some(build)), ..saved },
@@ -91,6 +98,7 @@ impl Votes {
             has_forgotten,
             other_voter: None,
             is_closed: false,
+            has_given_up,
         }
     }
 
@@ -172,7 +180,7 @@ impl Votes {
     /// This needs no write of its own: it is saved no later than the entries that it speaks of.
     pub fn witness(&mut self, released: Outcome) {
         let known = self.saved.witnessed.or(self.saved.released);
-        if known.is_none_or(|known| known.entry < released.entry) {
+        if !self.has_given_up && known.is_none_or(|known| known.entry < released.entry) {
             self.saved.witnessed = Some(released);
         }
     }

@@ -139,6 +139,7 @@ impl Group {
             limits: self.limits,
         };
         let logs = self.disks.get(&me).map(|log| (KERNEL, log.clone())).into_iter().collect();
+        self.disks.entry(me).and_modify(|log| log.has_given_up = false);
         self.nodes.insert(me, Node::new(config, logs, self.now()));
     }
 

@@ -165,7 +165,8 @@ fn read(
     for (kernel, head) in engine::heads(&engine) {
         let entries = engine::entries(&engine, kernel, &head)?;
         ledger.recover(kernel, &head, &entries);
-        logs.insert(kernel, SavedLog { label: head.label, entries, damaged: head.damaged });
+        let (label, damaged) = (head.label, head.damaged);
+        logs.insert(kernel, SavedLog { label, entries, damaged, ..SavedLog::default() });
     }
     Ok((Recovered { logs, ledger, serial: stamp.serial, torn_tails }, stamp))
 }
