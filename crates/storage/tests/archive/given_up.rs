@@ -139,6 +139,23 @@ fn an_erasure_keeps_given_up_segments_that_the_new_history_has_not_reached() {
     assert!(planted.iter().all(|it| files.values().any(|file| *file == it.encode())));
 }
 
+/// An open bug: journal/bugs/full-disk-stops-an-erasure.md.
+#[test]
+#[should_panic(expected = "the history is still there")]
+fn an_erasure_that_found_no_room_ends_once_there_is_some() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 8);
+    plant(&group, 0, &[12]);
+    group.boot(0);
+    let disk = group.members[0].disk.clone();
+    disk.faults.lock().unwrap().fills_after = Some(0);
+    group.order(0, Order::Erase);
+    disk.faults.lock().unwrap().fills_after = None;
+    group.order(0, Order::Tick);
+    assert!(group.files(0, "history").is_empty(), "the history is still there");
+    assert_eq!(group.files(0, "given-up").len(), 1);
+}
+
 #[test]
 fn an_erasure_keeps_the_segments_before_a_gap_once_the_kernel_was_reopened() {
     let mut group = Group::new(1);
