@@ -66,7 +66,7 @@ const escrow: Escrow = {
   },
 
   deposit(amounts) {
-    const list = checked(amounts);
+    const list = checked(amounts, true);
     if (list.some(([, amount]) => amount < 0n)) throw new RangeError("a deposit cannot be negative: use `apply`");
     const start = open(Question.Deposit);
     writeAmounts(list);
@@ -187,12 +187,15 @@ function destroy(): void {
   state.destroy();
 }
 
-/** Everything is checked before the question begins, since a handler may catch the exception and go on. */
-function checked(amounts: Amounts): [string, bigint][] {
+/**
+ * Everything is checked before the question begins, since a handler may catch the exception and go on.
+ * A deposit may be any `u64`, and the kernel refuses one above 2^63 - 1 as an overflow.
+ */
+function checked(amounts: Amounts, isDeposit = false): [string, bigint][] {
   const list: [string, bigint][] = [];
   for (const asset of Object.keys(amounts)) {
     const given = amounts[asset], amount = Number.isSafeInteger(given) ? BigInt(given) : given;
-    if (typeof amount !== "bigint" || BigInt.asIntN(64, amount) !== amount) {
+    if (typeof amount !== "bigint" || (BigInt.asIntN(64, amount) !== amount && !(isDeposit && BigInt.asUintN(64, amount) === amount))) {
       throw new RangeError(`the amount of \`${asset}\` is ${given}, which is not a whole number that fits an \`i64\``);
     }
     list.push([asset, amount]);
