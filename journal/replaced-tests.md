@@ -483,10 +483,10 @@ An independent check compared e4e9a1ed with 98b8e31a. Its verdicts are model-lab
 | `lag.rs`'s `frequent_stalls_count…` gave way to the tests of `speed.rs`, in f15878ad | *Weaker, and it hides a loss.* A leader had to give way if one in 80 of its 1 ms writes stalled for 30 ms, since each write counted for as long as it took. `Speed` takes a plain mean, which is 1.4 ms there, and gives way only above 5 ms. So by arithmetic such a leader now stays, and no test has that case. It costs time, and no answer. The remedy is to weigh the syncs in `Usage` as before. *Since restored:* each sync counts for as long as it took, and the test is back in `speed.rs` |
 | All of raft-engine's debug assertions are off, in 953cd35b | *Weaker.* About 35 go for the sake of one, among them those on its index of entries and on the state of a write. The one, in `purge_to`, is harmless as claimed: it only counts spare files, and a release build never had it. Cargo cannot turn off just one, and with it a correct run can panic, so this stands. A mended raft-engine would end it |
 | `split_firms::a_restored_cluster_finishes…` waited for a `change` in place of a `reply`, in 8b4e1083 | *It was weaker, and no longer is.* No reply was known to be between kernels in the export. One more trade, of two whole firms, now has its reply there, and must settle once with exact balances. It passed in its one run |
-| `lost_destroys::a_change_that_waits_at_the_home_through_a_destroy…` now has the change made before the destroy | *Weaker.* The new demand is right, since a change is now woken at once. But `change_for_branch` still guards against a destroy during the wait, and this was the test of that. No other was found, nor a proof that it cannot happen |
-| `twins.rs` is gone | *Weaker in part.* There is only one protocol now. But nothing compares the two SDKs' escrow asks byte for byte, on random amounts near both ends of the range. The kernel's tests run both languages on chosen cases |
-| `false_books` and `bad_input` no longer forge the escrow's rows | *As strict about forgery*, which must now be refused. *Weaker in one point:* `view_branch` still limits a branch's result, and no test reaches that limit |
-| The model's `NeedlessWait` judges wakes | *Slightly weaker.* While any change is woken, or for one that waits for a merge, it demands only that some message is under way. It also judges only the asset that the change is listed under. It newly catches a lost wake |
+| `lost_destroys::a_change_that_waits_at_the_home_through_a_destroy…` now has the change made before the destroy | *Weaker.* The new demand is right, since a change is now woken at once. But `change_for_branch` still guards against a destroy during the wait, and this was the test of that. No other was found, nor a proof that it cannot happen. <br>*Restored* by `escrow_guards::a_change_that_waits_at_the_home_through_a_destroy…`. It can happen: the end of a recovery wakes a handler that merges and destroys before it wakes the change |
+| `twins.rs` is gone | *Weaker in part.* There is only one protocol now. But nothing compares the two SDKs' escrow asks byte for byte, on random amounts near both ends of the range. The kernel's tests run both languages on chosen cases. <br>*Restored in part* by the kernel's `twins.rs`: 8 seeds of 300 random orders, with edge values, must give the same answers and the totals of an independent sum, and exact accounts after a last merge. It compares no asks, nor each part's rows, which differed between the languages in its first runs, presumably since turns go by fuel. It found that a deposit of 2^63 or more was a panic in TypeScript and an overflow in Rust. Both now refuse it as an overflow |
+| `false_books` and `bad_input` no longer forge the escrow's rows | *As strict about forgery*, which must now be refused. *Weaker in one point:* `view_branch` still limits a branch's result, and no test reaches that limit. <br>*Restored in part* by `escrow_guards::a_branch_gives_no_result…`: after 2.5 MB of names the result is within 1 MiB, and a read has them all. A branch leaves the rest to the home, so without forged rows no way was found to the refusal at 2 MiB, which stays untested |
+| The model's `NeedlessWait` judges wakes | *Slightly weaker.* While any change is woken, or for one that waits for a merge, it demands only that some message is under way. It also judges only the asset that the change is listed under. It newly catches a lost wake. <br>*Restored in part:* `check_wait` now also judges while changes are woken, leaving out only the rights that those need. Waits for a merge, and a change's other assets, are judged as before |
 | `dead_and_restart_of_five` waits a second longer before `start n5` | *Looser in time only.* It failed, and its timing was changed. The demotion may come 5 s after the restart of n1, where it had 4. The 2 s after the start of n5, and every line, are the same. The old time held only if n1 won the election |
 | `examples::a_flash_sale…` waits for the split | *Looser in time only.* The split had to be there when the 1,000 orders ended, which was a race. It must still come by itself, with no more orders |
 | `views::a_queue_that_is_full…` lets 51 to 54 finish, and not just 51 | *Looser* about the bound, by three. *Stricter* about its subject, since the neighbour's own call must be among them |

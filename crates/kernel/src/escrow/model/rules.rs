@@ -41,6 +41,10 @@ fn total(rights: impl Iterator<Item = Rights>) -> (i128, i128) {
     rights.fold((0, 0), |sum, it| (sum.0 + i128::from(it.spend), sum.1 + i128::from(it.room)))
 }
 
+fn needed(change: i64) -> Rights {
+    Rights { spend: -change.min(0), room: change.max(0) }
+}
+
 fn suffices((spend, room): (i128, i128), change: i64) -> bool {
     change == 0 || if change < 0 { spend >= -i128::from(change) } else { room >= change.into() }
 }
@@ -109,19 +113,26 @@ impl World {
         require(has_right_kind && !suffices(free, change), Broken::WrongRefusal)
     }
 
-    /// Judges a change that waits for this asset or, with a size of 0, for a merge, and has not been woken. Those that have been may take the rights first.
+    /// Judges a change that waits for this asset or, with a size of 0, for a merge, and has not been woken. Only the rights that the woken ones need are left out.
     pub fn check_wait(&self, asset: usize, change: i64) -> Result<(), Broken> {
         require(!self.mail.is_empty(), Broken::NeedlessWait)?;
-        let is_woken = |task: &Task| matches!(task, Task::Waiting { lacks: None, .. });
-        if change == 0 || self.tasks.iter().any(is_woken) {
+        if change == 0 {
             return Ok(());
         }
-        require(!self.rights_at(HOME, asset).allow(change), Broken::NeedlessWait)?;
+        let woken = self.tasks.iter().filter_map(|task| match task {
+            Task::Waiting { lacks: None, amounts, .. } => Some(needed(amounts[asset])),
+            _ => None,
+        });
+        let taken = total(woken);
+        let is_enough =
+            |(spend, room): (i128, i128)| suffices((spend - taken.0, room - taken.1), change);
+        let at_home = total([self.rights_at(HOME, asset)].into_iter());
+        require(!is_enough(at_home), Broken::NeedlessWait)?;
         for silent in 0..BRANCHES {
             if self.mail.iter().all(|(from, to, _)| *from == silent || *to == silent) {
                 let others = (0..=HOME).filter(|it| *it != silent);
                 let rights = total(others.map(|it| self.rights_at(it, asset)));
-                require(!suffices(rights, change), Broken::NeedlessWait)?;
+                require(!is_enough(rights), Broken::NeedlessWait)?;
             }
         }
         Ok(())
@@ -129,8 +140,7 @@ impl World {
 
     /// What the actor as a whole may spend and take in, counting open holds.
     fn free(&self, asset: usize) -> (i128, i128) {
-        let needed = |it: Amounts| Rights { spend: -it[asset].min(0), room: it[asset].max(0) };
-        let (spend, room) = total(self.holds().map(needed));
+        let (spend, room) = total(self.holds().map(|it| needed(it[asset])));
         (self.truth[asset] - spend, MAX - self.truth[asset] - room)
     }
 

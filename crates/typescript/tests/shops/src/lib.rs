@@ -195,6 +195,14 @@ impl Shop {
         ctx.destroy();
     }
 
+    #[public]
+    #[overlapping]
+    async fn merge_and_close(ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().merge().await?;
+        ctx.destroy();
+        Ok(())
+    }
+
     #[view]
     fn stock(&self, ctx: Context<Self>) -> Stock {
         let totals = ctx.escrow().totals();

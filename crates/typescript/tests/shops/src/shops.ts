@@ -135,6 +135,11 @@ export class Shop {
     ctx.destroy();
   }
 
+  @method @overlapping async merge_and_close(): Promise<void> {
+    await ctx.escrow.merge();
+    ctx.destroy();
+  }
+
   @view stock(): { amounts: Record<string, u64>; holds: u64; is_split: boolean } {
     return { ...ctx.escrow.totals(), is_split: ctx.escrow.isSplit };
   }
