@@ -335,6 +335,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-count-stops-kernel](undo-count-stops-kernel.md): Undos on both sides of a point of no return stopped a kernel.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
+- [undo-reaches-a-whole-actors-successor](undo-reaches-a-whole-actors-successor.md): An escrow's undo gave its amounts to the successor of an actor that never split.
 - [undo-sent-for-refused-change](undo-sent-for-refused-change.md): A write to a field got the undo of a refused change sent.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
 - [undos-before-join-refund](undos-before-join-refund.md): Undos that stood before several calls of one crank refunded a charge that was declined.
@@ -388,5 +389,4 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [ts-self-call-that-reads-conflicts](ts-self-call-that-reads-conflicts.md): A TypeScript method that its own actor has called meets a conflict by reading an object.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
-- [undo-reaches-a-whole-actors-successor](undo-reaches-a-whole-actors-successor.md): An escrow's undo gives its amounts to the successor of an actor that never split.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

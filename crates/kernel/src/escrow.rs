@@ -21,7 +21,7 @@ mod sums;
 
 pub(crate) use self::account::Account;
 pub(crate) use self::branch::{AskHome, Branch};
-pub(crate) use self::ending::{destroyed, is_predecessors, objection_to_destroy};
+pub(crate) use self::ending::{destroyed, is_predecessors, note_undo, objection_to_destroy};
 pub(crate) use self::home::{Decision, Home, Request};
 pub(crate) use self::lifecycle::extra_changes;
 pub(crate) use self::message::{Action, Change, Message, Refusal, Ruling, borrow_all, own_all};

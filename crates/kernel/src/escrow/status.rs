@@ -51,6 +51,9 @@ pub(crate) struct Status {
     /// The last split before a `destroy`, which tells an actor from its predecessors.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) ended: u64,
+    /// At a home that has never split: whether it has given an undo for a change, which may outlive it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_given_undo: bool,
 }
 
 /// How far a merge has got. Branches are merged one at a time, the highest first.
@@ -114,8 +117,8 @@ impl Status {
 
     /// The same actor once it has no branches.
     pub(super) fn whole(self) -> Self {
-        let Self { holds, generation, recovery, ended, .. } = self;
-        Self { holds, generation, recovery, ended, ..Self::default() }
+        let Self { holds, generation, recovery, ended, has_given_undo, .. } = self;
+        Self { holds, generation, recovery, ended, has_given_undo, ..Self::default() }
     }
 }
 
@@ -123,7 +126,7 @@ impl Status {
 ///
 /// An actor that has never been hot has only the first three numbers.
 impl Status {
-    pub const BYTES_MAX: usize = 82;
+    pub const BYTES_MAX: usize = 83;
     const BYTES_MIN: usize = 24;
 
     #[inline]
@@ -144,7 +147,8 @@ impl Status {
         (row[60], row[61]) = (self.stage as u8, self.hot_ms.is_some().into());
         row[62..70].copy_from_slice(&self.hot_ms.unwrap_or(0).to_le_bytes());
         row[70..78].copy_from_slice(&self.branch_room.to_le_bytes());
-        row[78..].copy_from_slice(&self.first_grants.to_le_bytes());
+        row[78..82].copy_from_slice(&self.first_grants.to_le_bytes());
+        row[82] = self.has_given_undo.into();
         row
     }
 
@@ -171,6 +175,7 @@ impl Status {
             hot_ms: (take(&mut row)? != [0]).then_some(u64::from_le_bytes(take(&mut row)?)),
             branch_room: i64::from_le_bytes(take(&mut row)?),
             first_grants: u32::from_le_bytes(take(&mut row)?),
+            has_given_undo: take(&mut row)? != [0],
             ..short
         })
     }
@@ -187,7 +192,12 @@ fn a_status_is_read_as_it_was_written() {
     let short = Status { holds: -1, changes: 2, since_ms: 3, ..Status::default() };
     let split = Status { generation: 4, branches: 5, pages: 6, awaited_counts: 7, ..short };
     let lost = Status { stage: Stage::Recovering, recovery: 8, branch_room: 10, ended: 9, ..split };
-    for status in [short, split, lost, Status { hot_ms: Some(0), first_grants: 11, ..short }] {
+    for status in [
+        short,
+        split,
+        lost,
+        Status { hot_ms: Some(0), first_grants: 11, has_given_undo: true, ..short },
+    ] {
         assert_eq!(Status::read(status.write(&mut [0; _])), Some(status));
     }
 }

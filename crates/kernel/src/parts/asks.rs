@@ -20,7 +20,7 @@ use crate::crank::undo::Status;
 use crate::crank::writer::Writer;
 use crate::escrow::{
     Action, AskHome, Branch, Change, Decision, Home, Message, Refusal, Request, Ruling, Store,
-    destroyed, extra_changes, objection_to_destroy, own_all,
+    destroyed, extra_changes, note_undo, objection_to_destroy, own_all,
 };
 use crate::parts::claims::{Claim, Claims, Stage};
 use crate::parts::rows::{Rows, key_of};
@@ -335,6 +335,9 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
             Action::Hold => Message::EndHold { changes, commits: false, recovery },
             Action::Apply => {
                 changes.iter_mut().for_each(|(_, change)| *change = -*change);
+                if parse_branch_id(self.store.writer().actor.id).is_none() {
+                    note_undo(&mut self.store);
+                }
                 Message::Revert { changes, recovery }
             }
         };

@@ -145,9 +145,7 @@ storms!(
     many_huge_amounts_add_up = 12..16
 );
 
-/// This is the known issue `undo-reaches-a-whole-actors-successor`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the successor was given")]
 fn an_undo_leaves_alone_the_successor_of_an_actor_that_never_split() {
     for has_split in [true, false] {
         for (mut cluster, ..) in shops(&[("seats".into(), 100)]) {
@@ -159,7 +157,6 @@ fn an_undo_leaves_alone_the_successor_of_an_actor_that_never_split() {
             cluster.call(SHOP, "open", &[("seats", 10)]).bytes();
             cluster.pass_time(60_000);
             cluster.wait(regret).failure();
-            assert!(seats(&cluster) == 10 || !has_split);
             assert_eq!(seats(&cluster), 10, "the successor was given seats");
         }
     }
