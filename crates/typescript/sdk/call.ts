@@ -119,7 +119,12 @@ export class Call<T> implements PromiseLike<T> {
     // `Promise.all` and its like pass each item through this. To wrap a reply in a second promise would double the task.
     const wrap: Function = Promise.resolve;
     Promise.resolve = function (this: PromiseConstructor, item?: unknown) {
-      return item instanceof Call && this === Promise ? Call.sendIfCall(item).reply : wrap.call(this, item);
+      if (!(item instanceof Call && this === Promise)) return wrap.call(this, item);
+      try {
+        return Call.sendIfCall(item).reply;
+      } catch (error) {
+        return Promise.reject(error);
+      }
     };
   }
 
