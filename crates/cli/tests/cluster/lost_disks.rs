@@ -61,13 +61,26 @@ fn settles_between(cluster: &Cluster, one: u32, other: u32) {
     assert_eq!((cash(&buyer), cash(&seller)), (80, 20));
 }
 
+/// Waits until these nodes have a checkpoint of all that kernel 0 has committed so far. It takes work to bring one on.
+fn wait_for_checkpoint(cluster: &mut Cluster, nodes: &[u64]) {
+    let committed = |cluster: &Cluster| {
+        replica(cluster, 0, cluster.describe().ok()?.kernels[0].leader?)?.committed
+    };
+    let batch = cluster.wait_for("a leader", committed).unwrap();
+    for &node in nodes {
+        let has_it =
+            |cluster: &Cluster| (replica(cluster, 0, node)?.checkpoint? >= batch).then_some(());
+        cluster.wait_for("a checkpoint", has_it).unwrap();
+    }
+}
+
 /// Ruins these nodes' disks, and requires the kernel to shut, reopen, and still know an early firm.
 fn shuts_and_reopens(nodes: &[u64], ruin: impl Fn(&mut Cluster, u64)) {
     let mut cluster = start(3, 1);
     cluster.send(&actors::open_firm("early", 7, &BTreeMap::new())).unwrap();
     let trading = Trading::begin(&mut cluster);
-    // This much work takes several checkpoints.
     trading.goes_on(&mut cluster);
+    wait_for_checkpoint(&mut cluster, &[1, 2, 3]);
     trading.finish();
     cluster.wait_until_serving().unwrap();
 
@@ -270,7 +283,9 @@ fn one_that_was_left_out_halts(comes_back_late: bool, ruin: impl Fn(&Cluster)) {
     cluster.wait_until_serving().unwrap();
     cluster.terminate(&[3]).unwrap();
     let forgotten = open_firm_on(&cluster, 0);
-    Trading::begin(&mut cluster).finish();
+    let trading = Trading::begin(&mut cluster);
+    wait_for_checkpoint(&mut cluster, &[2]);
+    trading.finish();
     cluster.kill(&[1, 2]).and_then(|()| cluster.wipe(1)).unwrap();
     cluster.restart(&[1, 3]).unwrap();
     vouch(&mut cluster, "0");
@@ -321,7 +336,9 @@ fn a_checkpoint_beyond_the_surviving_log_is_what_it_goes_on_from() {
     cluster.wait_until_serving().unwrap();
     cluster.terminate(&[3]).unwrap();
     let kept = open_firm_on(&cluster, 0);
-    Trading::begin(&mut cluster).finish();
+    let trading = Trading::begin(&mut cluster);
+    wait_for_checkpoint(&mut cluster, &[2]);
+    trading.finish();
     cluster.kill(&[1, 2]).and_then(|()| cluster.wipe(1)).unwrap();
     std::fs::remove_dir_all(cluster.node(2).data_dir.join("log")).unwrap();
     cluster.restart(&cluster.all()).unwrap();
@@ -339,6 +356,7 @@ fn a_surviving_log_without_its_checkpoint_is_named_and_can_be_left_out() {
     let trading = Trading::begin(&mut cluster);
     // By then the log no longer begins at the first batch.
     (0..3).for_each(|_| trading.goes_on(&mut cluster));
+    wait_for_checkpoint(&mut cluster, &[3]);
     trading.finish();
     let given_up = replica(&cluster, 0, 3).unwrap().checkpoint;
     cluster.kill(&cluster.all()).unwrap();
