@@ -50,6 +50,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [double-vouch-stalls-new-work](double-vouch-stalls-new-work.md): After a vouch for two kernels, new messages between them were given up.
 - [doubts-outlive-their-keys](doubts-outlive-their-keys.md): A long `tidewater load` asked for an unknown outcome only after its key had expired.
 - [drain-ends-before-handover](drain-ends-before-handover.md): A drain ended while its node had the only copy of some history.
+- [eager-retries-never-open-a-stream](eager-retries-never-open-a-stream.md): A principal that retried faster than its rate could never open a stream.
 - [early-retry-pays-twice](early-retry-pays-twice.md): A repair that failed at once made the next one pay twice after a vouch or a restore.
 - [early-undo-at-split-actor](early-undo-at-split-actor.md): An undo that stood before its change left an effect behind a `failed` at a split actor.
 - [edited-profile-crashes-compiler](edited-profile-crashes-compiler.md): `cargo xtask build` crashed the compiler.

@@ -117,7 +117,8 @@ impl Allowance {
             let detail = "this principal has too much unanswered on this node; wait for answers";
             return Err(too_many("rate_limited", detail));
         }
-        if !account.spend(spent, *rate, now_ns()) {
+        // The request that wants only places may itself have left the account in debt.
+        if spent > 0 && !account.spend(spent, *rate, now_ns()) {
             places.give_back(held);
             let detail = format!("this principal may send {rate} requests a second to each node");
             return Err(too_many("rate_limited", detail));
@@ -273,6 +274,7 @@ mod tests {
         first.give_back(2);
         assert!(two.charge(1000, 1, &mut second).is_ok());
         assert!(two.charge(1, 1, &mut second).is_err(), "it is in debt");
+        assert!(two.charge(0, 1, &mut second).is_ok(), "a debt kept it from a free place");
         drop((first, second));
         assert_eq!(account.places.load(Relaxed), 0);
     }
