@@ -510,3 +510,13 @@ An independent check compared e4e9a1ed with 98b8e31a. Its verdicts are model-lab
 | Eleven planted bugs were renewed | *The same bugs*, and all 35 patches apply. None was run, so it is not shown that each is still caught |
 | Tests take machine code from the cache on disk | *As strict.* An entry is bound to the program, the module and the settings, so replay at another optimisation level still runs other code |
 | `.config/nextest.toml` and `cargo xtask test` | *As strict.* Only priorities and the order changed. Every step still runs, and Clippy still fails the run, though at its end |
+
+## Lost disks, and a quicker start
+
+An independent check, by reading. Model-labelled.
+
+| Change | Verdict |
+|---|---|
+| Four places in `lost_disks` wait for a checkpoint before nodes are killed, in f2692533. Two tests had failed without it | *As strict.* They deleted a log and assumed a newer checkpoint beside it, for which nothing promises a deadline. The kills came half a second into trading, and a checkpoint may now be spread over three. No assertion changed. A kill before that checkpoint is no longer tried by chance |
+
+The new `twins.rs` first compared each part's rows after every order. Its author took that out when it failed, and compares the accounts after a last merge. That has had no independent check.

@@ -3,7 +3,7 @@
 ## The problem
 
 `cargo xtask test` took 33 minutes on 32 cores at `c45a34cd`. Before [the last changes below](#compiling-modules) it took 23 with most dependencies and the apps already built, so an estimated 27 to 30 from nothing.
-The aim is 20. With those changes it took 16.6 minutes, with the dependencies already built and eight other builds beside it. That run had failures, and one test that hung was ended after 99 s.
+The aim is 20. With those changes it took 16.6 minutes, with the dependencies already built and eight other builds beside it. That run had failures, and one test that hung was ended after 99 s. On a quiet machine with everything built, it takes 9.
 All figures here are single runs on a shared machine, most of them beside other builds.
 
 ## What was tried
