@@ -64,3 +64,17 @@ The rest ran only shortened, on a crowded machine, with two kernels, half a core
 
 - That a market of two firms trades. The generator makes the last two firms short, so the hot contract's best rate was nearly zero.
 - The hot firm's best rate was first taken with cheap notices and compared with costly ones, which gave 4%. It was 89%.
+
+## What it shows of `f2692533`
+
+The quick build on 96 nodes, one run each. They saturate at 60,184 settlements a second, so the load is 33,805 requests, nearly twice that above. The usual p99 is 57 ms. The host took back some CPU during the first three runs.
+
+| Workload | Figures | |
+|---|---|---|
+| `small-leader-killed`; `small-leader-paused` | Silent for 101 ms; 358 ms | Met |
+| `small-slow-cpu` | The lead went after 2.15 s, and stayed away | Met |
+| `small-cold-start` | Usual after 3 s, at worst 40 times usual. Nothing given up, and no election | Missed |
+| `small-overload` | 87% of saturation, refusals within 39 ms, and no election. It was not usual again within the run | Missed |
+| `small-cold-stall` | Usual after 12 s, and 53,892 given up | Missed |
+| `small-moving` | 20 slow seconds, at worst 85 times usual, and 144,593 given up | Missed |
+| `small-thin` | It did not end within the 150 s that it was given | No result |

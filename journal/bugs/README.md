@@ -387,6 +387,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
 - [slow-to-recover-from-a-stall](slow-to-recover-from-a-stall.md): After a stall, calls can be slow or refused for over two seconds.
+- [split-firm-overloads-its-home](split-firm-overloads-its-home.md): A firm that was split by hand can still collapse at a slow home.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [ts-self-call-that-reads-conflicts](ts-self-call-that-reads-conflicts.md): A TypeScript method that its own actor has called meets a conflict by reading an object.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
