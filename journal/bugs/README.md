@@ -318,6 +318,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-past-deadline-stalls](ts-past-deadline-stalls.md): In TypeScript, a sleep until a moment that had passed stalled its request.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
 - [ts-row-outlives-destroy](ts-row-outlives-destroy.md): A TypeScript handler wrote a row for an actor that was destroyed while it waited.
+- [ts-self-call-that-reads-conflicts](ts-self-call-that-reads-conflicts.md): A TypeScript method that its own actor has called met a conflict by reading an object.
 - [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md): In TypeScript, a stale copy could be written back by another function.
 - [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
 - [ts-stale-list-refilled](ts-stale-list-refilled.md): In TypeScript, a list could be emptied and filled again from a stale copy.
@@ -389,6 +390,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [slow-to-recover-from-a-stall](slow-to-recover-from-a-stall.md): After a stall, calls can be slow or refused for over two seconds.
 - [split-firm-overloads-its-home](split-firm-overloads-its-home.md): A firm that was split by hand can still collapse at a slow home.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
-- [ts-self-call-that-reads-conflicts](ts-self-call-that-reads-conflicts.md): A TypeScript method that its own actor has called meets a conflict by reading an object.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -22,7 +22,7 @@ The callee begins with a copy of its caller's watch, and the usual rule does the
 
 The price: of two calls to its own actor that an isolated method joins, and that both write, the second meets a conflict. So it would if they were made in turn.
 A send or a forward has no watch, since a method with no await could make the same one.
-If another actor forwards the call back, the callee has the watch, but its SDK does not know. By reading, a write that changes no byte then escapes the check.
+The SDKs first guessed that from the caller's name, so a write that changed no byte escaped if another actor had forwarded the call back. [The entry now says it](ts-self-call-that-reads-conflicts.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A TypeScript method that its own actor has called meets a conflict by reading an object
 
-Found by an independent check of [the fix for calls to one's own actor](self-call-stores-a-stale-value.md). It is open.
+Found by an independent check of [the fix for calls to one's own actor](self-call-stores-a-stale-value.md). It is fixed.
 
 ## How it shows
 
@@ -12,10 +12,10 @@ If it returns `this.count` it succeeds, as a method that only reads should. The 
 The callee has its caller's watch, but cannot ask how that stands: `Ask::Watch` would begin a watch if it had none. Since a write into an object cannot be seen,
 `checkShare` asks for a conflict as soon as one is taken out of the fields.
 
-## What a fix needs
+## Fix
 
-An ask that says whether the task is overtaken and begins no watch. The fields can then be guarded, as an isolated method's are.
+Every entry ends in a byte that says whether the task is overtaken, so neither SDK guesses from its caller's name. An ask for it would have cost every crank a call to the host.
 
 ## Test
 
-`awaits::a_typescript_call_to_its_own_actor_meets_no_conflict_if_it_only_reads`, which is expected to fail.
+`awaits::a_typescript_call_to_its_own_actor_meets_no_conflict_if_it_only_reads`.

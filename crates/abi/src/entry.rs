@@ -17,6 +17,8 @@ pub enum Entry<'a> {
         /// What is being delivered.
         #[serde(borrow)]
         cause: Cause<'a>,
+        /// Whether the task's next effect is a conflict: see [`Watch`](crate::Ask::Watch). It is the entry's last byte.
+        is_overtaken: bool,
     },
     /// Return one stored value in the next shape, or the one before. It runs in pristine memory, and
     /// may ask only `Return`, `Fail` and `Log`.

@@ -32,12 +32,6 @@ thread_local! {
 }
 
 impl Crank {
-    /// Whether the caller is the running actor.
-    #[inline(always)]
-    pub fn is_called_by_itself(&self) -> bool {
-        matches!(self.stamped_caller(), crank_abi::Caller::Actor(from) if self.is_running(from))
-    }
-
     #[inline(always)]
     pub fn is_running(&self, actor: Address<'_>) -> bool {
         (actor.actor_type.len(), actor.id.len()) == (self.actor_type.len(), self.id.len())

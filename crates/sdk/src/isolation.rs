@@ -8,7 +8,7 @@ use std::cell::Cell;
 use crank_abi::Ask;
 
 use crate::call::Message;
-use crate::{crank, host, root};
+use crate::{crank, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -19,6 +19,13 @@ enum Stage {
 
 thread_local! {
     static STAGE: Cell<Stage> = const { Cell::new(Stage::Overlapping) };
+    static IS_OVERTAKEN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Hears from a delivery's entry whether the task is overtaken, under its own watch or its caller's.
+#[inline(always)]
+pub(crate) fn begin_crank(entry: &[u8]) {
+    IS_OVERTAKEN.set(entry.last() == Some(&1));
 }
 
 /// Isolates the rest of the task. It is the first statement of an `#[isolated]` method, so that the mark also holds
@@ -48,15 +55,9 @@ pub(crate) fn note_call(message: &Message) {
 /// The handler is about to change something. This ends the crank if that is a conflict.
 #[inline(always)]
 pub fn check_conflict() {
-    if STAGE.get() == Stage::Watching || may_have_callers_watch() {
+    if IS_OVERTAKEN.get() {
         ask_for_check();
     }
-}
-
-/// A method that its own actor has called may be under its caller's watch, which only the kernel knows.
-#[inline(always)]
-fn may_have_callers_watch() -> bool {
-    crank::with(|crank| crank.is_called_by_itself()) && !root::is_view()
 }
 
 #[cold]

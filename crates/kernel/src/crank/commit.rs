@@ -323,7 +323,8 @@ impl Writer<'_, '_> {
     ) -> Result<Result<Option<Paused>, Failure>, Fault> {
         let Self { program, actor, name, .. } = self;
         let lens = Lens { state: self.crank.state, program, actor, name };
-        let told = lens.write_entry(&mut self.crank.work.entry, cause, &mut self.crank.fuel)?;
+        let is_overtaken = self.task.isolation.is_overtaken();
+        let told = lens.write_entry(&mut self.crank.work.entry, cause, is_overtaken, &mut self.crank.fuel)?;
         if let Err(failure) = told {
             return Ok(Err(failure));
         }

@@ -61,6 +61,10 @@ impl Isolation {
         matches!(self, Self::Watching { .. })
     }
 
+    pub fn is_overtaken(self) -> bool {
+        self == Self::Overtaken
+    }
+
     /// What has become of a watch, now that its actor's counter stands here.
     fn at(self, writes: u64) -> Self {
         if self == (Self::Watching { writes }) { self } else { Self::Overtaken }

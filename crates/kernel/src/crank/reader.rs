@@ -274,6 +274,7 @@ impl Lens<'_> {
         &self,
         entry: &mut Vec<u8>,
         cause: Cause<'_>,
+        is_overtaken: bool,
         fuel: &mut u64,
     ) -> Result<Result<(), Failure>, Fault> {
         let root = self.state.actors.root(self.name)?;
@@ -283,7 +284,7 @@ impl Lens<'_> {
         };
         let now_ms = self.state.head.time.0;
         let scene = Scene { actor: self.actor, now_ms, root: root.as_deref() };
-        encode(entry, &Entry::Deliver { scene, cause });
+        encode(entry, &Entry::Deliver { scene, cause, is_overtaken });
         Ok(Ok(()))
     }
 
@@ -296,7 +297,7 @@ impl Lens<'_> {
         branches: Option<&Branches<'_>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
-        if let Err(failure) = self.write_entry(entry, cause, &mut fuel)? {
+        if let Err(failure) = self.write_entry(entry, cause, false, &mut fuel)? {
             return Ok((fuel, Err(failure)));
         }
         let (spent, result) =

@@ -14,7 +14,7 @@ use crate::apps::shape::Lens;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::Crank;
-use crate::crank::isolation::{self, Isolation};
+use crate::crank::isolation;
 use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
 use crate::crank::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::crank::undo::{Status, Undo};
@@ -149,8 +149,7 @@ impl Answers for Writer<'_, '_> {
                 return Ok(0);
             }
             Ask::Locate(actor) => append(answer, &self.locate(actor)?),
-            Ask::Watch => append(answer, &(self.task.isolation == Isolation::Overtaken)),
-            Ask::CheckConflict => return Ok(0),
+            Ask::Watch | Ask::CheckConflict => return Ok(0),
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
                 self.spend_handle(question)?;

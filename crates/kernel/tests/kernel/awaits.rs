@@ -108,7 +108,8 @@ fn a_call_to_its_own_actor_has_the_callers_watch_however_it_comes_to_write() {
         own(&[Sleep(NAP_MS), Add(0)]),
         own(&[own(&late)]),
         own(&[Sleep(NAP_MS), Forward(a.clone(), vec![Add(100)])]),
-        Call(b, vec![Sleep(NAP_MS), Forward(a.clone(), vec![Add(100)])]),
+        Call(b.clone(), vec![Sleep(NAP_MS), Forward(a.clone(), vec![Add(100)])]),
+        Call(b, vec![Sleep(NAP_MS), Forward(a.clone(), vec![Add(0)])]),
     ];
     for call in &calls {
         let before = cluster.count(&a);
@@ -257,9 +258,7 @@ fn of_tasks_that_race_no_two_succeed_on_the_same_reading() {
     }
 }
 
-/// See `journal/bugs/ts-self-call-that-reads-conflicts.md`.
 #[test]
-#[should_panic(expected = "reading an object has failed")]
 fn a_typescript_call_to_its_own_actor_meets_no_conflict_if_it_only_reads() {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&build_project("probe")).unwrap();

@@ -5,7 +5,7 @@ import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readStored, readValue, writeValue } from "./codec.ts";
 import { drain } from "./engine.ts";
-import { isolate, noteOwnCaller, watch } from "./isolation.ts";
+import { hearIfOvertaken, isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
@@ -70,13 +70,13 @@ export function onCrank(entryLength: number): Status {
     scene.type = typeNamed(readString());
     scene.id = readString();
     view.setFloat64(0, (scene.nowMs = readVarint()), true);
+    hearIfOvertaken(end);
     state.notice();
     if (readByte() === 0) {
       start(end);
     } else {
       deliver();
       seek(end);
-      watch();
       state.reload();
     }
     drain();
@@ -101,7 +101,6 @@ function start(end: number): void {
   const { use, overlaps, handler } = method;
   // A method with no mark can wait only in a way that the build does not see, such as inside a package.
   if (!overlaps) isolate();
-  if (scene.callerName === scene.id && scene.callerType === scene.type.name && use !== "reads") noteOwnCaller();
   if (use === "creates") {
     state.create(construct.bind(undefined, argument));
   } else {

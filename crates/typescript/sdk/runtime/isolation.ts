@@ -3,7 +3,7 @@
 // The kernel finds conflicts, but there are two things that it cannot see. Every crank is given the fields, so it does
 // not know whether the handler has read them. And a write that leaves them as they were is never sent to it.
 
-import { Ask, ask, begin, readByte, seek, tell } from "./wire.ts";
+import { Ask, begin, tell, view } from "./wire.ts";
 
 const enum Stage {
   Overlapping,
@@ -13,20 +13,12 @@ const enum Stage {
 
 let stage = Stage.Overlapping;
 
-/** Whether another delivery has written the actor since this handler, which is isolated, first read it. */
+/** Whether another delivery has written the actor since this handler first read it, or the isolated one that has called it did. */
 export let isOvertaken = false;
 
-/** Whether the handler may be under its caller's watch, and so be overtaken without having heard of it. */
-let mayHaveCallersWatch = false;
-
-/** The handler was called by its own actor. */
-export function noteOwnCaller(): void {
-  mayHaveCallersWatch = true;
-}
-
-/** The handler is about to take an object out of the fields. Unless it has heard how it stands, that counts as a write. */
-export function checkShare(): void {
-  if (mayHaveCallersWatch) checkConflict();
+/** Hears that from the entry that ends at this place in the wire. */
+export function hearIfOvertaken(end: number): void {
+  isOvertaken = view.getUint8(end - 1) === 1;
 }
 
 /** Isolates the rest of the task. */
@@ -39,19 +31,14 @@ export function noteRead(): void {
   if (stage === Stage.Unread) stage = Stage.Read;
 }
 
-/** Has the kernel watch the actor as a wait begins, and hears what it has seen as the wait ends. */
+/** Has the kernel watch the actor, as a wait begins. */
 export function watch(): void {
-  if (stage !== Stage.Read) return;
-  const start = begin(Ask.Watch);
-  ask(start);
-  isOvertaken = readByte() === 1;
-  mayHaveCallersWatch = false;
-  seek(start);
+  if (stage === Stage.Read) tell(begin(Ask.Watch));
 }
 
 /** The handler is about to change something. This ends the crank if that is a conflict. */
 export function checkConflict(): void {
-  if (isOvertaken || mayHaveCallersWatch) tell(begin(Ask.CheckConflict));
+  if (isOvertaken) tell(begin(Ask.CheckConflict));
 }
 
 const refuse = () => (checkConflict(), false);

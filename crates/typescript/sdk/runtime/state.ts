@@ -9,7 +9,7 @@ import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
 import { hasChanged, same } from "./engine.ts";
 import { checkPlain, freeze } from "./freeze.ts";
-import { checkConflict, checkShare, guarded, isOvertaken, noteRead } from "./isolation.ts";
+import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { Ask, at, begin, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
@@ -93,6 +93,7 @@ export function load(method: Method): object {
   const actor = stored === 0 && standing === Standing.Live ? watched(initial()) : scene.type.blank;
   fields = actor.fields;
   if (stored !== 0) read();
+  if (standing === Standing.Live) guardIfOvertaken();
   return (self = method.use === "reads" && standing === Standing.Live ? fields : actor.proxy);
 }
 
@@ -111,6 +112,7 @@ export function reload(): void {
 /** Runs a constructor, whose result becomes the actor. */
 export function create(construct: () => object): void {
   if (stored !== 0 || isBranch()) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
+  checkConflict();
   self = construct();
   noteRead();
   isSet = self !== fields;
@@ -230,7 +232,6 @@ function assumeWrite(): void {
 
 function share(value: unknown): void {
   if (isShared || typeof value !== "object" || value === null) return;
-  checkShare();
   isShared = true;
   hasChanged(fields);
 }

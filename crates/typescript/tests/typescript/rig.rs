@@ -82,7 +82,7 @@ fn entry(actor_type: &str, root: &Value, cause: Cause<'_>) -> Vec<u8> {
     let root = (!root.is_null()).then(|| encode(root));
     let actor = Address { actor_type, id: "one" };
     let scene = Scene { actor, now_ms: 1_800_000_000_000, root: root.as_deref() };
-    postcard::to_allocvec(&Entry::Deliver { scene, cause }).unwrap()
+    postcard::to_allocvec(&Entry::Deliver { scene, cause, is_overtaken: false }).unwrap()
 }
 
 /// Has no rows, numbers every call and timer 0, and keeps the asks.
