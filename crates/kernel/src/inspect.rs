@@ -1,10 +1,15 @@
 //! What an auditor may ask of a kernel between two batches, without running any of its actors.
 
+pub mod actor_list;
 pub mod candidate;
+pub mod cut;
 pub mod heat;
+pub mod in_flight;
 pub mod observer;
 pub mod portrait;
 pub mod query;
+pub mod recent_logs;
+pub mod task_list;
 pub mod trace;
 pub mod traffic;
 pub mod transcript;
@@ -16,7 +21,7 @@ use crate::actors::{ActorName, Place};
 use crate::apps::shape::bare;
 use crate::parts::rows::{shown_name, shown_value};
 use crate::{
-    ActorId, Alarm, Fault, Finished, Hash, Kernel, KernelId, NAME_BYTES_MAX, RequestId,
+    ActorId, Alarm, Fault, Finished, Hash, InFlight, Kernel, KernelId, NAME_BYTES_MAX, RequestId,
     StreamPosition, Version,
 };
 
@@ -51,6 +56,20 @@ impl Kernel {
             }
         }
         Ok(ActorState { root: actors.root(&name)?.map(bare), rows })
+    }
+
+    /// Every actor and branch that has anything stored, in order.
+    pub fn actor_ids(&self) -> Vec<ActorId> {
+        let id = |name: ActorName| name.address().map(|it| ActorId::new(it.actor_type, it.id));
+        let mut ids = Vec::from_iter(self.state.actors.names().filter_map(id));
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    /// Shows all work that it has begun and not ended.
+    pub fn visit_in_flight(&self, mut visit: impl FnMut(InFlight)) -> Result<(), Fault> {
+        self.state.visit_in_flight(in_flight::Wanted::All, &mut visit)
     }
 
     /// Whether an alarm has neither rung nor been cancelled.

@@ -72,6 +72,11 @@ impl Kernel {
                 state.combine(principal, envelope, branches, fuel)?
             }
             Query::Ping => Answer::Pong,
+            Query::Cut => Answer::Cut(state.head.cut, state.last_cut.clone()),
+            Query::Actors(filter) => Answer::Actors(state.list_actors(filter, fuel)),
+            Query::Tasks(filter) => Answer::Tasks(state.list_tasks(filter)?),
+            Query::Callees(calls) => Answer::Callees(state.find_callees(calls)?),
+            Query::Logs(filter) => Answer::Logs(state.logs.page(filter)),
             Query::Request(request, principal) => {
                 Answer::Request(state.request_state(*request, principal)?)
             }

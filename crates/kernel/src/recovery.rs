@@ -198,8 +198,8 @@ impl State {
 
     /// Marks packets as being of this era and batch.
     pub fn stamp(&self, mut packets: Vec<Packet>) -> Vec<Packet> {
-        let stamp = (self.eras.own, self.head.batch);
-        packets.iter_mut().for_each(|packet| (packet.era, packet.batch) = stamp);
+        let stamp = (self.eras.own, self.head.batch, self.head.cut);
+        packets.iter_mut().for_each(|packet| (packet.era, packet.batch, packet.cut) = stamp);
         packets
     }
 

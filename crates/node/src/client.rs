@@ -86,6 +86,13 @@ pub enum Freshness {
     AtLeast(BatchIndex),
     /// The same, from the leader, which first waits a while for a later batch to emit an event.
     News(BatchIndex),
+    /// Linearizable, and the leader first logs a [cut](Command::Cut), which the answer reflects as a rule.
+    Cutting {
+        /// The cut's number.
+        number: u64,
+        /// For how long it is to keep new requests waiting. Zero lets them go.
+        hold: Duration,
+    },
     /// Between nodes: a linearizable view that needs branches. The leader's door makes it, within this time.
     Combined(Duration),
     /// Between nodes: the leader answers for a branch, and lets nothing later leave until the fence is lifted.

@@ -59,4 +59,4 @@ pub use shard::{Shard, Shards};
 pub use speed::Usage;
 pub use status::{ReplicaState, ReplicaStatus, StuckStream};
 pub use tally::Tally;
-pub use timing::Timing;
+pub use timing::{LONGEST_HOLD, Timing};

@@ -168,6 +168,9 @@ timeouts! {
 /// Doors that are in touch hear of a revocation well within this, so their calls are not refused.
 pub const REVOCATION_GRACE: Duration = Duration::from_secs(5);
 
+/// A close keeps requests waiting for no longer than this, which leaves 20 ms of the 300 that traders are promised for catching up.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(280);
+
 /// A fence that holds nothing back may outlast its lease by this long. By then its reader has given up.
 pub const FENCE_FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 

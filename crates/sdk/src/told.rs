@@ -190,7 +190,11 @@ mod tests {
             (Some(&[]), crank_abi::Cause::Resume { call: CallId(u32::MAX), reply: Ok(&long) }),
             (None, crank_abi::Cause::ResumeAll(vec![failed, (CallId(300), Ok(&[1]))])),
         ] {
-            let entry = Entry::Deliver { scene: Scene { actor, now_ms: u64::MAX, root }, cause, is_overtaken: true };
+            let entry = Entry::Deliver {
+                scene: Scene { actor, now_ms: u64::MAX, root },
+                cause,
+                is_overtaken: true,
+            };
             let bytes = postcard::to_allocvec(&entry).unwrap();
             let mut told = Told(&bytes);
             let (scene, cause) = told.delivery().unwrap();
@@ -206,7 +210,10 @@ mod tests {
                     crank_abi::Cause::ResumeAll((0..replies).map(|_| told.reply()).collect())
                 }
             };
-            assert_eq!((Entry::Deliver { scene, cause, is_overtaken: true }, told.0), (entry, &[1][..]));
+            assert_eq!(
+                (Entry::Deliver { scene, cause, is_overtaken: true }, told.0),
+                (entry, &[1][..])
+            );
         }
         assert!(Told(&postcard::to_allocvec(&Entry::Describe).unwrap()).delivery().is_none());
     }

@@ -67,6 +67,7 @@ pub struct Incident {
     pub(crate) lost_run: Option<Lineage>,
     /// Whether `delivery` is a crank that ran. A forced recovery opens incidents without one.
     pub(crate) has_delivery: bool,
+    pub(crate) has_changed_escrow: bool,
     /// Whether what failed was a timer.
     pub(crate) is_timer: bool,
     /// Of what failed. It gives those of its repairs.
@@ -89,6 +90,11 @@ impl Incident {
     /// Names the request that has led to it.
     pub fn request_tag(&self) -> RequestTag {
         RequestTag(self.origin.account)
+    }
+
+    /// Nobody knows what lost batches have done.
+    pub(crate) fn may_have_changed_escrow(&self) -> bool {
+        self.has_changed_escrow || !self.holds.is_empty() || !self.has_delivery
     }
 
     /// About how much memory it takes.
@@ -278,6 +284,10 @@ impl Incidents {
 
     pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
         page(self.dead_letters.range(after.saturating_add(1)..).map(|(_, letter)| letter))
+    }
+
+    pub fn all_stalled(&self) -> impl Iterator<Item = &Incident> {
+        self.stalled.range(..).map(|(_, incident)| &**incident)
     }
 
     pub fn stalled(&self, after: u64) -> Vec<Incident> {

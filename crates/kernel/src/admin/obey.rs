@@ -112,6 +112,7 @@ impl State {
         match command {
             // These are the cluster's own business, or too large for the logbook.
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
+            Command::Cut { .. } => return Ok(()),
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
                 (self.eras.mark, self.eras.restored_by) = (*mark, crate::Time(u64::MAX));

@@ -155,6 +155,11 @@ impl Keys {
         })
     }
 
+    /// The batch that admitted a request, if that has not ended.
+    pub fn admitted_if_running(&self, digest: KeyDigest) -> Option<BatchIndex> {
+        self.running.get(&digest).map(|running| running.admitted)
+    }
+
     pub fn window_ms(&self) -> u64 {
         self.window_ms
     }

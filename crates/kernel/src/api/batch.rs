@@ -143,6 +143,11 @@ pub enum Command {
         /// Tells this future from any other.
         mark: u32,
     },
+    /// Take part in a consistent cut through all kernels, just before this batch, unless a packet has already told of it.
+    Cut {
+        /// It must be higher than that of every earlier cut.
+        number: u64,
+    },
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.

@@ -56,6 +56,8 @@ pub struct Pressure {
     pub unacknowledged: u64,
     /// The kernel's era.
     pub era: Era,
+    /// The number of its last cut.
+    pub cut: u64,
     /// It was reopened, and runs nothing until every peer has answered.
     pub reconciling: bool,
     /// For how long a repeat of a key is safe.

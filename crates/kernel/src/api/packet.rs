@@ -19,6 +19,8 @@ pub struct Packet {
     pub era: Era,
     /// The sender's last batch when this left. A history that holds this packet must hold that batch.
     pub batch: BatchIndex,
+    /// The number of the sender's last [cut](crate::Command::Cut) by then.
+    pub cut: u64,
     /// The sender has taken in the receiver's messages up to this number.
     pub ack: u64,
     /// The number of the first message here or, if there is none, of the next that will be sent.

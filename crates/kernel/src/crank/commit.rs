@@ -324,7 +324,12 @@ impl Writer<'_, '_> {
         let Self { program, actor, name, .. } = self;
         let lens = Lens { state: self.crank.state, program, actor, name };
         let is_overtaken = self.task.isolation.is_overtaken();
-        let told = lens.write_entry(&mut self.crank.work.entry, cause, is_overtaken, &mut self.crank.fuel)?;
+        let told = lens.write_entry(
+            &mut self.crank.work.entry,
+            cause,
+            is_overtaken,
+            &mut self.crank.fuel,
+        )?;
         if let Err(failure) = told {
             return Ok(Err(failure));
         }

@@ -26,6 +26,9 @@ pub(crate) struct Task {
     /// The message that started it, which names its actor and method.
     pub start: Message,
     pub origin: Origin,
+    /// The times of its first crank and its last, for whoever asks what is running.
+    pub began: Time,
+    pub last_ran: Time,
     pub phase: Phase,
     pub isolation: Isolation,
     /// Nothing if the message was one-way, or once it is answered.
@@ -150,6 +153,8 @@ impl Task {
             id,
             start: message,
             origin,
+            began: Time::default(),
+            last_ran: Time::default(),
             phase: Phase::New,
             isolation: Isolation::default(),
             handle,

@@ -70,6 +70,7 @@ pub(crate) struct CrankUndos {
     list: Vec<Undo>,
     heard: Vec<CallId>,
     has_effects: bool,
+    has_changed_escrow: bool,
     is_marked: bool,
     is_final: bool,
     step_has_writes: bool,
@@ -118,8 +119,14 @@ impl CrankUndos {
     /// for a call, it becomes this crank's own.
     pub fn note_escrow_change(&mut self, is_covered: bool, call: Option<CallId>) {
         self.heard.extend(call);
-        self.has_effects = true;
+        (self.has_effects, self.has_changed_escrow) = (true, true);
         self.is_marked |= !is_covered && self.waivers == 0;
+    }
+
+    /// Notes a deposit into the escrow, which has no undo.
+    pub fn note_deposit(&mut self) {
+        self.has_changed_escrow = true;
+        self.note_effect();
     }
 
     pub fn waive(&mut self, begins: bool) {
@@ -154,6 +161,7 @@ pub(crate) struct Undos {
     /// Oldest first.
     list: Vec<Undo>,
     has_effects: bool,
+    has_changed_escrow: bool,
     is_marked: bool,
     /// Whether the task has passed the point of no return. It then keeps only the undos of unheard changes.
     is_final: bool,
@@ -167,6 +175,11 @@ impl Undos {
     /// Whether the task has changed anything, itself or through its calls, with or without an undo.
     pub fn has_effects(&self) -> bool {
         self.has_effects
+    }
+
+    /// Whether it has changed or held an amount, itself or through its calls.
+    pub fn has_changed_escrow(&self) -> bool {
+        self.has_changed_escrow
     }
 
     /// Whether its undos would leave an effect behind.
@@ -207,6 +220,7 @@ impl Undos {
         }
         self.list.append(&mut crank.list);
         self.has_effects |= crank.has_effects;
+        self.has_changed_escrow |= crank.has_changed_escrow;
         self.is_marked |= crank.is_marked() || crank.is_final;
         self.is_final |= crank.is_final;
         if self.is_final {
@@ -221,6 +235,7 @@ impl Undos {
             Verdict::Failed(_) | Verdict::FailedAtOnce(..) => Handover::default(),
             Verdict::Stalled(_) => return self.mark(),
         };
+        self.has_changed_escrow |= call.purpose.is_escrows() && handover.has_effects;
         match call.purpose {
             Purpose::HeldBack => {}
             Purpose::Plain => self.receive(handover, Status::Received),
@@ -241,6 +256,7 @@ impl Undos {
     /// Takes what another task has handed over. Undos for which there is no room are dropped, and mark the task.
     pub fn receive(&mut self, handover: Handover<'_>, status: Status) {
         self.has_effects |= handover.has_effects;
+        self.has_changed_escrow |= handover.has_changed_escrow;
         self.is_marked |= handover.is_marked;
         if handover.undos.is_empty() || self.is_final && status == Status::Received {
             return;
@@ -252,10 +268,14 @@ impl Undos {
 
     /// Gives up the undos of a task that answers. They are encoded into `buffer` if anybody is there to take them.
     pub fn hand_over<'b>(&mut self, buffer: Option<&'b mut Vec<u8>>) -> Handover<'b> {
-        let Self { has_effects, is_marked, .. } = *self;
+        let Self { has_effects, is_marked, has_changed_escrow, .. } = *self;
         // A point of no return after which nothing was changed does not concern the caller.
-        let mut handover =
-            Handover { has_effects, is_marked: is_marked && has_effects, undos: &[] };
+        let mut handover = Handover {
+            has_effects,
+            is_marked: is_marked && has_effects,
+            has_changed_escrow,
+            undos: &[],
+        };
         // A handler that goes on can no longer take back what it has answered for.
         self.is_marked |= has_effects;
         if self.list.is_empty() {
@@ -271,7 +291,7 @@ impl Undos {
                 return Handover { undos: buffer, ..handover };
             }
         }
-        Handover::MARKED
+        Handover { has_changed_escrow, ..Handover::MARKED }
     }
 
     /// Takes the handler's word that it has itself taken back all that it knows of.

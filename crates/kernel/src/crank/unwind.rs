@@ -150,6 +150,7 @@ impl Crank<'_> {
             delivery: self.id,
             // Every delivery costs fuel.
             has_delivery: self.fuel > 0,
+            has_changed_escrow: task.is_some_and(|task| task.undos.has_changed_escrow()),
             is_timer: start.is_some_and(|start| start.manner.is_timer()),
             time: self.state.head.time,
             invocation: start.map(|start| start.envelope.into()),

@@ -53,6 +53,10 @@ impl Answers for Writer<'_, '_> {
             | Ask::Fail(_)
             | Ask::Escrow(EscrowAsk::Standing | EscrowAsk::Total(_) | EscrowAsk::Totals(_)) => {
                 let Self { program, actor, name, .. } = *self;
+                if let Ask::Log { level, text } = ask {
+                    let state = &mut *self.crank.state;
+                    state.logs.add((self.crank.id, state.head.time), actor, level, text);
+                }
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
                 return Reader { lens, logs, branches: None }.read(ask, answer, converted);

@@ -1,13 +1,16 @@
 //! Questions that a kernel answers between batches, without changing.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use crank_abi::{Failure, Manifest, VatId};
+use crank_abi::{CallId, Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, BranchRead, BranchResults, Era, FeedPage, Fetch, Finished, Framing, Hash, Incident,
-    KernelId, LogbookEntry, Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision,
-    Since, Standing, StreamPosition, Traffic, Version,
+    ActorFilter, ActorId, BranchRead, BranchResults, Callee, CutEnd, Era, FeedPage, Fetch,
+    Finished, Framing, Hash, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry,
+    Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing,
+    StreamPosition, TaskFilter, TaskName, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -99,6 +102,16 @@ pub enum Query {
     Ping,
     /// Which messages that lost batches sent for a request have left effects here? The answer is [`Answer::Stalled`].
     LostMessages(RequestTag),
+    /// Which cut was the last, and where did the kernel stand at it?
+    Cut,
+    /// Which actors of a type are there?
+    Actors(Box<ActorFilter>),
+    /// Which tasks wait?
+    Tasks(TaskFilter),
+    /// Who is to answer these calls?
+    Callees(BTreeSet<(TaskName, CallId)>),
+    /// What have actors logged lately?
+    Logs(LogFilter),
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -153,6 +166,16 @@ pub enum Answer {
     Branch(Bytes),
     /// The answer to [`Query::Ping`].
     Pong,
+    /// The cut's number, and its end unless this replica was restored since.
+    Cut(u64, Option<Box<CutEnd>>),
+    /// Their ids, in order.
+    Actors(Vec<String>),
+    /// The tasks, oldest first.
+    Tasks(Vec<ListedTask>),
+    /// Those that this kernel knows of.
+    Callees(Vec<Callee>),
+    /// The lines.
+    Logs(LogPage),
 }
 
 /// What has become of a request.

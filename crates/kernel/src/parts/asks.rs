@@ -280,7 +280,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
             return Ok(Progress::Overflow(asset));
         }
         if !amounts.is_empty() {
-            self.store.writer().crank.work.effects.undos.note_effect();
+            self.store.writer().crank.work.effects.undos.note_deposit();
         }
         Ok(Progress::Done)
     }

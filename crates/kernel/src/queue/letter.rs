@@ -36,6 +36,7 @@ const HAS_TRAIL: u8 = 8;
 const IS_FROM_CLIENT: u8 = 16;
 /// The manner is a call from a task: its vat (8), task (8), call (4) and stamp (4). Any other is postcard.
 const IS_TASKS_CALL: u8 = 32;
+const HAS_CHANGED_ESCROW: u8 = 64;
 
 /// Appends fields of fixed sizes in one piece.
 macro_rules! put {
@@ -174,13 +175,16 @@ fn flag(bit: u8, is_set: bool) -> u8 {
 
 #[inline(always)]
 fn flags_of(handover: &Handover<'_>) -> u8 {
-    flag(HAS_EFFECTS, handover.has_effects) | flag(IS_MARKED, handover.is_marked)
+    flag(HAS_EFFECTS, handover.has_effects)
+        | flag(IS_MARKED, handover.is_marked)
+        | flag(HAS_CHANGED_ESCROW, handover.has_changed_escrow)
 }
 
 #[inline(always)]
 fn read_handover<'a>(flags: u8, rest: &mut Reader<'a>) -> Option<Handover<'a>> {
     let (has_effects, is_marked) = (flags & HAS_EFFECTS != 0, flags & IS_MARKED != 0);
-    Some(Handover { has_effects, is_marked, undos: rest.bytes().ok()? })
+    let has_changed_escrow = flags & HAS_CHANGED_ESCROW != 0;
+    Some(Handover { has_effects, is_marked, has_changed_escrow, undos: rest.bytes().ok()? })
 }
 
 #[inline(always)]
@@ -227,7 +231,12 @@ mod tests {
             TaskId(u64::MAX - 1),
             CallName { id: CallId(3), stamp: Stamp::of_batch(77) },
         );
-        let handover = Handover { has_effects: true, is_marked: false, undos: b"undos" };
+        let handover = Handover {
+            has_effects: true,
+            is_marked: false,
+            has_changed_escrow: true,
+            undos: b"undos",
+        };
         let mut bodies = vec![Body::Wake(TaskId(1), CallId(2))];
         for waiter in [task, Waiter::Client(KeyDigest([1; 16]))] {
             bodies

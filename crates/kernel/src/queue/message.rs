@@ -183,6 +183,8 @@ pub(crate) struct Handover<'a> {
     pub has_effects: bool,
     /// Whether something may have changed that has no undo.
     pub is_marked: bool,
+    /// Whether an escrow may have changed. A close [waits](crate::inspect::in_flight) for such a request.
+    pub has_changed_escrow: bool,
     /// The encoded undos, or no bytes.
     #[serde(with = "serde_bytes")]
     pub undos: &'a [u8],
@@ -190,7 +192,8 @@ pub(crate) struct Handover<'a> {
 
 impl Handover<'_> {
     /// Effects that cannot be taken back.
-    pub const MARKED: Self = Self { has_effects: true, is_marked: true, undos: &[] };
+    pub const MARKED: Self =
+        Self { has_effects: true, is_marked: true, has_changed_escrow: false, undos: &[] };
 }
 
 /// How a method ended.

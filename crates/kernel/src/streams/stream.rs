@@ -23,7 +23,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::{encode, take};
 use crate::collections::prefetch::prefetch;
 use crate::crank::lookahead::Needs;
-use crate::queue::message::{Body, Letter, Manner, Sender, Start};
+use crate::queue::message::{Body, Letter, Manner, Message, Sender, Start};
 use crate::recovery::recent::{Recent, Way};
 use crate::streams::parcel::{Frame, Parcel};
 use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
@@ -225,6 +225,16 @@ impl Streams {
         Ok(packets)
     }
 
+    /// The messages that a peer has not acknowledged, with their numbers.
+    pub fn unacknowledged_messages(&self, peer: KernelId) -> Result<Vec<(u64, Message)>, Fault> {
+        let mut messages = Vec::new();
+        for parcel in self.parcels_to(peer) {
+            let message = |(number, frame): (_, Frame)| Some((number, frame.message()?.clone()));
+            messages.extend(parcel.open()?.filter_map(message));
+        }
+        Ok(messages)
+    }
+
     pub fn positions(&self) -> Vec<StreamPosition> {
         let positions = self.streams.iter().map(|(peer, _)| self.position_with(peer));
         positions.filter(|position| position.sent > 0 || position.received > 0).collect()
@@ -279,11 +289,23 @@ impl Streams {
         }
     }
 
-    /// Its era and batch are filled in as it leaves the kernel.
+    /// Its era, batch and cut are filled in as it leaves the kernel.
     pub fn packet(&self, to: KernelId, first: u64, count: u32, messages: Bytes) -> Packet {
         let (from, ack) = (self.id, self.position(to).received);
-        let (era, batch) = <(Era, _)>::default();
-        Packet { from, to, era, batch, ack, first, count, messages, probe: false, resend: false }
+        let (era, batch, cut) = <(Era, _, _)>::default();
+        Packet {
+            from,
+            to,
+            era,
+            batch,
+            cut,
+            ack,
+            first,
+            count,
+            messages,
+            probe: false,
+            resend: false,
+        }
     }
 
     /// A packet of one or more parcels that follow each other.

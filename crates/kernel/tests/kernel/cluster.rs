@@ -98,8 +98,16 @@ impl Member {
         let mut search = Search::asked_by(&question).unwrap();
         search.read(None, self.log.iter().filter(|_| !self.lacks_history).map(|it| it.0.clone()));
         let (era, batch) = (self.kernel.pressure().era, self.kernel.batch());
-        Packet { from: question.to, to: question.from, era, batch, ack: 0, ..question }
-            .with_finding(search.finding())
+        Packet {
+            from: question.to,
+            to: question.from,
+            era,
+            batch,
+            cut: self.kernel.pressure().cut,
+            ack: 0,
+            ..question
+        }
+        .with_finding(search.finding())
     }
 
     /// Fails if the kernel holds anything that its records do not. A large or old one is checked less often.

@@ -55,7 +55,11 @@ impl Replica {
                 };
                 match answer {
                     Answer::Streams(positions) => {
-                        for packet in lead.streams.take_over(cx, positions, batch) {
+                        for packet in lead.streams.take_over(
+                            cx,
+                            positions,
+                            (batch, self.executor.pressure().cut),
+                        ) {
                             self.take_packet(cx, packet);
                         }
                     }

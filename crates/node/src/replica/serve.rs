@@ -209,6 +209,11 @@ impl Replica {
                 lead.intake.push(Input::Directive(directive), waiter(Until::Saved))
             }
             Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),
+            Operation::Read(query, Freshness::Cutting { number, hold }) => {
+                lead.intake.push_sequel(Input::Command(Command::Cut { number }));
+                lead.intake.hold_for(hold, since, limits);
+                lead.reads.push(query, origin);
+            }
             Operation::Read(
                 ref query @ Query::Branch { ref actor, .. },
                 Freshness::Fenced { pass, lease },

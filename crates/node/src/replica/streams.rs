@@ -35,6 +35,8 @@ pub struct Streams {
     term: u64,
     /// The last batch that anything here was learned from.
     batch: BatchIndex,
+    /// The number of the kernel's last cut, as of that batch or later.
+    cut: u64,
     streams: FxHashMap<KernelId, Stream>,
     /// When the bare acks that wait are sent anyway.
     acks_due: Option<Instant>,
@@ -73,7 +75,16 @@ struct Stream {
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
         let (batch, streams, idle_acks) = Default::default();
-        Self { me, term, batch, streams, acks_due: None, idle_acks, early: Some(BTreeMap::new()) }
+        Self {
+            me,
+            term,
+            batch,
+            cut: 0,
+            streams,
+            acks_due: None,
+            idle_acks,
+            early: Some(BTreeMap::new()),
+        }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
@@ -83,9 +94,9 @@ impl Streams {
         &mut self,
         cx: &mut Context,
         positions: Vec<StreamPosition>,
-        batch: BatchIndex,
+        (batch, cut): (BatchIndex, u64),
     ) -> Vec<Packet> {
-        self.batch = self.batch.max(batch);
+        (self.batch, self.cut) = (self.batch.max(batch), self.cut.max(cut));
         for StreamPosition { peer, sent, acked, received } in positions {
             let stream = self.streams.entry(peer).or_default();
             stream.sent = stream.sent.max(sent);
@@ -98,7 +109,7 @@ impl Streams {
     }
 
     pub fn send(&mut self, cx: &mut Context, mut packet: Packet) {
-        self.batch = self.batch.max(packet.batch);
+        (self.batch, self.cut) = (self.batch.max(packet.batch), self.cut.max(packet.cut));
         let stream = self.streams.entry(packet.to).or_default();
         if packet.ack > stream.received {
             (stream.received, stream.queued.1) = (packet.ack, cx.now.steady);
@@ -283,6 +294,7 @@ impl Streams {
             to,
             era: era_of(self.term),
             batch: self.batch,
+            cut: self.cut,
             ack: received,
             first,
             count: 0,
@@ -349,7 +361,7 @@ mod tests {
     fn acking(from: u32, ack: u64) -> Packet {
         let (era, batch, messages) = Default::default();
         let (from, to, probe, resend) = (KernelId(from), KernelId(0), false, false);
-        Packet { from, to, era, batch, ack, first: 1, count: 0, messages, probe, resend }
+        Packet { from, to, era, batch, cut: 0, ack, first: 1, count: 0, messages, probe, resend }
     }
 
     #[test]

@@ -74,7 +74,8 @@ impl<'a> Actor<'a> {
     fn crank(&mut self, cause: Cause<'_>, task: Option<&Image>) -> Outcome {
         let actor = Address { actor_type: self.actor_type, id: "one" };
         let scene = Scene { actor, now_ms: self.now_ms, root: self.root.as_deref() };
-        let entry = postcard::to_allocvec(&Entry::Deliver { scene, cause, is_overtaken: false }).unwrap();
+        let entry =
+            postcard::to_allocvec(&Entry::Deliver { scene, cause, is_overtaken: false }).unwrap();
         let run = self.module.run(&entry, task, FUEL, self).unwrap();
         Outcome { run, asks: std::mem::take(&mut self.asks) }
     }

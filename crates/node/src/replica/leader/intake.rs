@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::credits::Credits;
+use super::hold::Hold;
 use super::refusals::Refusals;
 use super::sender::{SAMPLE, Sender, majority};
 use super::waiting_room::{Batches, Queued, WaitingRoom};
@@ -45,11 +46,12 @@ pub struct Waiter {
     pub mark: Option<Hash>,
 }
 
-/// Invariant: a waiter is in exactly one of the three collections.
+/// Invariant: a waiter is in exactly one of the collections.
 pub struct Intake {
     /// Not yet in a batch. Packets and answers from outside carry on what was admitted before, so they never wait behind clients.
     packets: VecDeque<(Input, usize)>,
     packet_bytes: usize,
+    hold: Option<Hold>,
     room: WaitingRoom,
     credits: Credits,
     /// How many clients' inputs the last batch took, if it had no room for more.
@@ -70,6 +72,7 @@ impl Intake {
         Self {
             packets: VecDeque::new(),
             packet_bytes: 0,
+            hold: None,
             room: WaitingRoom::default(),
             credits: Credits::new(limits),
             full_batch: None,
@@ -154,6 +157,7 @@ impl Intake {
             held.extend((name(origin) == name(door)).then_some(origin.slip.number))
         };
         self.room.for_each(|it| note(&it.waiter));
+        self.hold.iter().flat_map(Hold::waiting).for_each(|it| note(&it.waiter));
         self.attempts.values().chain(self.running.values().flatten()).for_each(note);
         held.sort_unstable();
         held
@@ -176,7 +180,27 @@ impl Intake {
     }
 
     pub fn push(&mut self, input: Input, waiter: Waiter) {
-        self.room.push(Queued { bytes: size(&input), input, waiter });
+        let queued = Queued { bytes: size(&input), input, waiter };
+        let passed = if let Some(hold) = &mut self.hold { hold.keep(queued) } else { Some(queued) };
+        passed.into_iter().for_each(|queued| self.room.push(queued));
+    }
+
+    /// Begins a [`Hold`], unless there is one. With no time, it ends that.
+    pub fn hold_for(&mut self, span: Duration, now: Instant, limits: &Limits) {
+        match span {
+            Duration::ZERO => self.end_hold_if(|_| true),
+            _ => _ = self.hold.get_or_insert_with(|| Hold::new(now, span, limits)),
+        }
+    }
+
+    pub fn hold_deadline(&self) -> Option<Instant> {
+        self.hold.as_ref().map(Hold::deadline)
+    }
+
+    pub fn end_hold_if(&mut self, is_over: impl FnOnce(&mut Hold) -> bool) {
+        if let Some(hold) = self.hold.take_if(is_over) {
+            hold.into_waiting().into_iter().for_each(|queued| self.room.push(queued));
+        }
     }
 
     pub fn push_packet(&mut self, packet: Packet) {
@@ -286,6 +310,7 @@ impl Intake {
     /// Drops the clients' inputs that are in no batch, and returns who sent them. Packets stay: their
     /// acks have been heard, so nobody would ask for them again.
     pub fn drop_queued(&mut self) -> impl Iterator<Item = Origin> {
+        self.end_hold_if(|_| true);
         std::mem::take(&mut self.room).into_waiters().map(|waiter| waiter.origin)
     }
 

@@ -75,10 +75,16 @@ impl Lead {
             .patience
             .deadline()
             .filter(|_| self.quorum.followers().any(|it| it.1.is_standby()));
-        [self.wake, late, self.streams.deadline(), self.fences.deadline()]
-            .into_iter()
-            .flatten()
-            .fold(self.next_heartbeat, Ord::min)
+        [
+            self.wake,
+            late,
+            self.streams.deadline(),
+            self.fences.deadline(),
+            self.intake.hold_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.next_heartbeat, Ord::min)
     }
 
     fn take_idle_acks(&mut self) {
@@ -276,6 +282,7 @@ impl Replica {
     pub(in crate::replica) fn cut_batches(&mut self, cx: &mut Context) {
         let Some(lead) = self.role.lead_mut() else { return };
         lead.wake = None;
+        lead.intake.end_hold_if(|hold| hold.is_over(cx.now.steady));
         if lead.has_cut && !self.may_cut(cx) {
             return;
         }

@@ -2,6 +2,7 @@
 
 pub mod credits;
 mod fair_queue;
+mod hold;
 pub mod intake;
 pub mod lead;
 mod memory;

@@ -24,7 +24,7 @@ impl Sender {
         Self::named((&request.principal, &request.actor.actor_type, &request.method))
     }
 
-    /// The reader of a query that runs an actor's code. Where that names no principal, the actor stands in.
+    /// The reader of a query that runs an actor's code, or looks at every actor. Where that names no principal, the actor stands in.
     pub fn of_view(query: &Query) -> Option<Self> {
         match query {
             Query::View { principal, .. } | Query::Combine { principal, .. }
@@ -35,6 +35,7 @@ impl Sender {
             Query::View { actor, .. }
             | Query::Combine { actor, .. }
             | Query::Branch { actor, .. } => Some(Self::named((&actor.actor_type, &actor.id))),
+            Query::Actors(filter) => Some(Self::named((&filter.principal, &filter.actor_type))),
             _ => None,
         }
     }

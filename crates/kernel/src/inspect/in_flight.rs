@@ -1,0 +1,178 @@
+//! The work that a kernel has begun and not ended, and which of it keeps the books from balancing.
+//!
+//! Amounts are part-way from one escrow to another only while a *trade is open*. That is so wherever there is
+//!
+//! - a task that has a hold, or has changed an escrow itself or through its calls;
+//! - a reply or a forward from such a task, or an incident that it has stalled in;
+//! - or a one-way message from an actor that has an escrow to another actor.
+
+use crank_abi::{Address, Caller, home_id};
+use serde::{Deserialize, Serialize};
+
+use crate::crank::task::{Task, open_start};
+use crate::parts::holds::abandoned_task;
+use crate::queue::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
+use crate::state::State;
+use crate::{Fault, Invocation, KernelId, RequestId, Source, Time};
+
+/// One piece of unfinished work.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InFlight {
+    /// What it is.
+    pub kind: InFlightKind,
+    /// The method that it runs or is to run. A reply has none.
+    pub invocation: Option<Invocation>,
+    /// What caused it. A trace of that leads to its request.
+    pub source: Source,
+    /// The request that it is to answer, if that is one of this kernel's.
+    pub request: Option<RequestId>,
+    /// When a task began or stalled, or when a timer is due.
+    pub time: Option<Time>,
+    /// The kernel to which it was sent, and its number in that stream. That kernel may have taken it in already.
+    pub sent: Option<(KernelId, u64)>,
+    /// Whether it is part of an open trade.
+    pub is_open_trade: bool,
+}
+
+/// The kinds of unfinished work.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InFlightKind {
+    /// A handler that waits.
+    Task,
+    /// A client's request that has not had its first crank.
+    Request,
+    /// A call from an actor.
+    Call,
+    /// A one-way message.
+    Message,
+    /// The reply to a call.
+    Reply,
+    /// A timer.
+    Timer,
+    /// A task that failed midway, and waits for an operator.
+    Stalled,
+}
+
+/// Which work to list.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    All,
+    OpenTrades,
+}
+
+impl State {
+    /// Shows each piece of work, in an order that is the same on every replica.
+    pub fn visit_in_flight(
+        &self,
+        wanted: Wanted,
+        visit: &mut dyn FnMut(InFlight),
+    ) -> Result<(), Fault> {
+        let is_wanted = |is_open_trade| is_open_trade || wanted == Wanted::All;
+        let mut tasks = Vec::from_iter(self.tasks.values().filter(|it| is_wanted(is_trading(it))));
+        tasks.sort_unstable_by_key(|task| task.id);
+        for task in tasks {
+            visit(InFlight {
+                kind: InFlightKind::Task,
+                invocation: Some(open_start(&task.start)?.envelope.into()),
+                source: task.start.open()?.source,
+                request: self.request_answered_by(task),
+                time: Some(task.began),
+                sent: None,
+                is_open_trade: is_trading(task),
+            });
+        }
+        for incident in self.incidents.all_stalled() {
+            let is_open_trade = incident.may_have_changed_escrow();
+            if is_wanted(is_open_trade) {
+                visit(InFlight {
+                    kind: InFlightKind::Stalled,
+                    invocation: incident.invocation.clone(),
+                    source: Source::Delivery(incident.delivery),
+                    request: incident.request,
+                    time: Some(incident.time),
+                    sent: None,
+                    is_open_trade,
+                });
+            }
+        }
+        let mut show = |message: &Message, time, sent| {
+            let work = self.describe_message(message, wanted)?;
+            work.into_iter().for_each(|work| visit(InFlight { time, sent, ..work }));
+            Ok::<_, Fault>(())
+        };
+        self.visit_messages(&mut |message, sent| show(message, None, sent))?;
+        if wanted == Wanted::All {
+            self.alarms.range(..).try_for_each(|(due, alarm)| show(alarm, Some(due.0), None))?;
+        }
+        Ok(())
+    }
+
+    /// Shows each message that waits here, and each that was sent and not acknowledged, with its kernel and number.
+    pub(super) fn visit_messages(
+        &self,
+        visit: &mut impl FnMut(&Message, Option<(KernelId, u64)>) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        self.mail.waiting().try_for_each(|message| visit(message, None))?;
+        for stream in self.mail.streams.positions() {
+            for (number, message) in self.mail.streams.unacknowledged_messages(stream.peer)? {
+                visit(&message, Some((stream.peer, number)))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn request_answered_by(&self, task: &Task) -> Option<RequestId> {
+        let Some(Handle { waiter: Waiter::Client(key), .. }) = task.handle else { return None };
+        self.keys.admitted_if_running(key).map(|batch| self.request_id(key, batch))
+    }
+
+    /// Nothing for the kernel's own housekeeping.
+    fn describe_message(
+        &self,
+        message: &Message,
+        wanted: Wanted,
+    ) -> Result<Option<InFlight>, Fault> {
+        let letter = message.open()?;
+        let (kind, envelope, is_open_trade) = match letter.body {
+            Body::Wake(..) => return Ok(None),
+            Body::Start(start) if start.is_between_parts() && abandoned_task(start).is_none() => {
+                return Ok(None);
+            }
+            Body::Start(start) if start.is_escrows() && start.manner.is_timer() => return Ok(None),
+            Body::Start(start) => {
+                let (kind, is_open_trade) = match start.manner {
+                    Manner::Request(..) => (InFlightKind::Request, false),
+                    Manner::Call(_) => (InFlightKind::Call, start.handover.has_changed_escrow),
+                    Manner::OneWay => (InFlightKind::Message, self.may_carry_amounts(&start)),
+                    Manner::Timer(..) | Manner::BranchTimer(_) => (InFlightKind::Timer, false),
+                };
+                (kind, Some(start.envelope), is_open_trade)
+            }
+            Body::Reply(_, Verdict::Returned { handover, .. }) => {
+                (InFlightKind::Reply, None, handover.has_changed_escrow)
+            }
+            Body::Reply(..) => (InFlightKind::Reply, None, false),
+        };
+        Ok((is_open_trade || wanted == Wanted::All).then(|| {
+            let (invocation, source) = (envelope.map(Into::into), letter.source);
+            let (request, time, sent) = Default::default();
+            InFlight { kind, invocation, source, request, time, sent, is_open_trade }
+        }))
+    }
+
+    fn may_carry_amounts(&self, one_way: &Start<'_>) -> bool {
+        let to = one_way.envelope.to;
+        let is_another = |from: Address<'_>| {
+            (from.actor_type, home_id(from.id)) != (to.actor_type, home_id(to.id))
+        };
+        one_way.handover.has_changed_escrow
+            || one_way.is_escrows()
+            || matches!(one_way.caller, Caller::Actor(from) if is_another(from) && self.has_escrow(from))
+    }
+}
+
+/// A change that a branch has asked its home for counts from the moment of asking.
+fn is_trading(task: &Task) -> bool {
+    task.undos.has_changed_escrow() || task.calls.iter().any(|call| call.purpose.is_escrows())
+}

@@ -1,0 +1,160 @@
+//! Listing the tasks that wait, and finding what each waits for.
+//!
+//! A task does not record whom it has called. Whoever is to answer holds its handle, so every kernel is asked for those.
+
+use std::collections::BTreeSet;
+
+use crank_abi::{CallId, Caller, Envelope, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::crank::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::queue::message::{Body, Handle, Manner, Start, Waiter};
+use crate::state::State;
+use crate::{ActorId, Fault, KernelId, RequestId, Time};
+
+/// Which tasks to list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskFilter {
+    /// Only those that this principal's requests have started.
+    pub principal: Option<String>,
+    /// Only those that began at this time or later, and of those that began at just this time only from this number on.
+    pub from: (Time, u64),
+    /// How many.
+    pub most: u16,
+}
+
+/// Names a task in the whole cluster, by its vat and its number.
+pub type TaskName = (VatId, u64);
+
+/// A handler that waits.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedTask {
+    /// Its name.
+    pub name: TaskName,
+    /// Its actor and method.
+    pub handler: (ActorId, String),
+    /// The request that it is to answer, if that is one of this kernel's.
+    pub request: Option<RequestId>,
+    /// When it had its first crank.
+    pub began: Time,
+    /// When it had its last.
+    pub last_ran: Time,
+    /// Whether it has failed, and is being undone.
+    pub is_failing: bool,
+    /// The first of its open calls and sleeps, each with the time at which it will end or time out.
+    pub waits: Vec<(Awaited, Option<Time>)>,
+    /// How many it has in all.
+    pub wait_count: u64,
+}
+
+/// One thing that a task waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// The end of a sleep.
+    Sleep,
+    /// The other parts of its actor, for a change to the escrow.
+    Escrow,
+    /// The reply to a call.
+    Reply(CallId),
+}
+
+/// Who owes a task the reply to one call.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Callee {
+    /// The task and its call.
+    pub call: (TaskName, CallId),
+    /// The actor and method, unless the call is to the outside.
+    pub handler: Option<(ActorId, String)>,
+    /// How far the call has got.
+    pub stage: CallStage,
+}
+
+/// How far a call has got. A later stage is the newer news.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallStage {
+    /// The receiver's kernel has not acknowledged it.
+    InTransit,
+    /// It waits for its turn.
+    Queued,
+    /// Its receiver is paused.
+    Paused,
+    /// Its handler has begun, and waits in turn.
+    Running,
+    /// It is a request to a server outside.
+    Outside,
+}
+
+/// How many of a task's open calls are listed.
+const WAITS_MAX: usize = 8;
+
+impl State {
+    /// The oldest tasks first.
+    pub fn list_tasks(&self, filter: &TaskFilter) -> Result<Vec<ListedTask>, Fault> {
+        let mut tasks = Vec::new();
+        for task in self.tasks.values().filter(|task| (task.began, task.id.0) >= filter.from) {
+            let is_wanted = match &filter.principal {
+                Some(principal) => open_start(&task.start)?.caller == Caller::Client(principal),
+                None => true,
+            };
+            tasks.extend(is_wanted.then_some(task));
+        }
+        tasks.sort_unstable_by_key(|task| (task.began, task.id));
+        tasks.into_iter().take(filter.most.into()).map(|task| self.list_task(task)).collect()
+    }
+
+    fn list_task(&self, task: &Task) -> Result<ListedTask, Fault> {
+        let awaited = |call: &OpenCall| match call.wait {
+            _ if call.purpose.is_escrows() || call.is_ended_by_escrow() => Awaited::Escrow,
+            Wait::Sleep => Awaited::Sleep,
+            Wait::Reply | Wait::LateReply => Awaited::Reply(call.id),
+        };
+        let waits = task.calls.iter().map(|call| (awaited(call), call.alarm.map(|due| due.0)));
+        Ok(ListedTask {
+            name: (task.start.lane.to, task.id.0),
+            handler: handler(open_start(&task.start)?.envelope),
+            request: self.request_answered_by(task),
+            began: task.began,
+            last_ran: task.last_ran,
+            is_failing: matches!(task.phase, Phase::Draining(_) | Phase::Undoing(..)),
+            waits: waits.take(WAITS_MAX).collect(),
+            wait_count: task.calls.len() as u64,
+        })
+    }
+
+    /// Those of these calls that this kernel has the handle of.
+    pub fn find_callees(&self, calls: &BTreeSet<(TaskName, CallId)>) -> Result<Vec<Callee>, Fault> {
+        let wanted = |Handle { vat, waiter }| match waiter {
+            Waiter::Task(task, call) => calls.get(&((vat, task.0), call.id)).copied(),
+            Waiter::Client(_) | Waiter::Repair(..) => None,
+        };
+        let outside = |call| Callee { call, handler: None, stage: CallStage::Outside };
+        let mut found =
+            Vec::from_iter(self.fetches.handles()?.into_iter().filter_map(wanted).map(outside));
+        for task in self.tasks.values() {
+            if let Some(call) = task.handle.and_then(wanted) {
+                let handler = Some(handler(open_start(&task.start)?.envelope));
+                found.push(Callee { call, handler, stage: CallStage::Running });
+            }
+        }
+        self.visit_messages(&mut |message, _| {
+            if let Body::Start(Start { manner: Manner::Call(handle), envelope, .. }) =
+                message.open()?.body
+                && let Some(call) = wanted(handle)
+            {
+                let stage = match message.lane.to {
+                    vat if self.mail.slots.owner(vat) != self.id => CallStage::InTransit,
+                    vat if self.mail.is_paused(vat) => CallStage::Paused,
+                    _ => CallStage::Queued,
+                };
+                found.push(Callee { call, handler: Some(handler(envelope)), stage });
+            }
+            Ok(())
+        })?;
+        Ok(found)
+    }
+}
+
+fn handler(Envelope { to, method, .. }: Envelope<'_>) -> (ActorId, String) {
+    (ActorId::new(to.actor_type, to.id), method.into())
+}

@@ -1,0 +1,96 @@
+//! A cut is consistent whatever is under way, and the books balance at one that has no open trade.
+
+use crank_kernel::{Answer, Command, CutEnd, InFlightKind, Input, Kernel, KernelId, Query};
+use probe_actors::Step::{Add, Call, Sleep};
+use rand::RngExt;
+
+use crate::cluster::{Cluster, SANDBOX};
+use crate::network::Weather::{Calm, Stormy};
+
+impl Cluster {
+    /// Tells the kernels of a cut one by one, with batches in between, so that packets tell some of them first.
+    fn cut(&mut self, number: u64) -> Vec<CutEnd> {
+        let end = |kernel| {
+            let ticket = self.submit_to(kernel, Input::Command(Command::Cut { number }));
+            self.wait(ticket);
+            let Answer::Cut(_, Some(end)) = self.query(kernel, &Query::Cut) else {
+                panic!("kernel {kernel} has taken no cut")
+            };
+            assert_eq!(end.number, number);
+            *end
+        };
+        (0..3).map(end).collect()
+    }
+
+    /// The same kernels as they stood at a cut.
+    fn at(&self, ends: &[CutEnd]) -> Self {
+        let mut past = Self::with_settings(&self.settings, &[], Calm, 0);
+        for (index, end) in ends.iter().enumerate() {
+            let mut kernel =
+                Kernel::new(KernelId(index as u32), self.settings.clone(), SANDBOX.clone());
+            for (batch, _) in &self.members[index].log[..end.batch.0 as usize] {
+                for input in &batch.inputs {
+                    if let Input::Packet(packet) = input {
+                        assert!(packet.batch <= ends[packet.from.0 as usize].batch);
+                    }
+                }
+                kernel.run(batch).unwrap();
+            }
+            assert_eq!(kernel.hash(), end.hash);
+            past.members[index].kernel = kernel;
+        }
+        past
+    }
+}
+
+#[test]
+fn the_books_balance_at_every_cut_that_names_no_open_trade() {
+    let (mut closed, mut unbalanced) = (0, 0);
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
+        let firms = [0, 1, 2].map(|kernel| cluster.open_firm(kernel, (900, 90), kernel == 2));
+        let contracts =
+            [(0, 0, 1), (2, 1, 0), (1, 2, 0), (0, 1, 2)].map(|(kernel, buyer, seller)| {
+                cluster.open_contract(kernel, &firms[buyer], &firms[seller])
+            });
+        for number in 1..=40 {
+            let (contract, qty) =
+                (cluster.random.random_range(0..4), cluster.random.random_range(1..40));
+            cluster.offer(&contracts[contract], qty, 7);
+            (0..cluster.random.random_range(0..250)).for_each(|_| cluster.step());
+            let ends = cluster.cut(number);
+            let past = cluster.at(&ends);
+            let books = firms.iter().map(|firm| past.books(firm));
+            let totals =
+                books.fold((0, 0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1, sum.2 + it.2));
+            if CutEnd::open_trades(&ends).next().is_none() {
+                assert_eq!(totals, (2700, 270, 0), "seed {seed}, cut {number}");
+                closed += 1;
+            }
+            unbalanced += u32::from(totals.0 != 2700);
+        }
+        cluster.drain();
+        assert_eq!(CutEnd::open_trades(&cluster.cut(41)).next(), None);
+    }
+    assert!(
+        closed >= 10 && unbalanced >= 5,
+        "{closed} cuts closed, and {unbalanced} did not balance"
+    );
+}
+
+#[test]
+fn a_trade_that_waits_is_named_and_a_request_that_moves_no_amount_is_not() {
+    let mut cluster = Cluster::new(3, &["tidewater", "probe"], Calm, 0);
+    cluster.begin("a", &[Add(1), Call("b".into(), vec![Add(1), Sleep(60_000)])]);
+    let firms = [0, 1].map(|kernel| cluster.open_firm(kernel, (900, 90), false));
+    let contract = cluster.open_contract(0, &firms[0], &firms[1]);
+    assert_eq!(CutEnd::open_trades(&cluster.cut(1)).next(), None);
+
+    cluster.offer(&contract, 1, 1);
+    cluster.pull(&format!("firm/{}", firms[1]), Command::Pause);
+    cluster.drain();
+    let ends = cluster.cut(2);
+    let named =
+        CutEnd::open_trades(&ends).map(|it| (it.kind, &*it.invocation.as_ref().unwrap().method));
+    assert_eq!(Vec::from_iter(named), [(InFlightKind::Task, "exchange")]);
+}
