@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::crank::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::queue::message::{Body, Handle, Manner, Start, Waiter};
 use crate::state::State;
-use crate::{ActorId, Fault, KernelId, RequestId, Time};
+use crate::{ActorId, Fault, RequestId, Time};
 
 /// Which tasks to list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
