@@ -140,6 +140,9 @@ pub struct AlarmView {
 pub struct EventView {
     pub topic: String,
     pub data: Json,
+    /// Each as `type/id`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub recipients: Vec<String>,
 }
 
 /// A call to the world outside.
@@ -291,7 +294,8 @@ impl From<&Alarm> for AlarmView {
 
 impl From<&Event> for EventView {
     fn from(event: &Event) -> Self {
-        Self { topic: event.topic.clone(), data: Json::of(&event.data) }
+        let recipients = event.recipients.iter().map(ToString::to_string).collect();
+        Self { topic: event.topic.clone(), data: Json::of(&event.data), recipients }
     }
 }
 

@@ -10,8 +10,8 @@ use crate::admin::obey::Objection;
 use crate::checkpoint::{Listing, Part};
 use crate::state::State;
 use crate::{
-    Answer, Batch, BatchIndex, Delta, Fault, Hash, KernelId, Observer, Outputs, Pressure, Query,
-    Restorer, Settings,
+    Answer, Batch, BatchIndex, Delta, Fault, Hash, KernelId, Mark, Observer, Outputs, Pressure,
+    Query, Restorer, Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.
@@ -172,6 +172,13 @@ impl Kernel {
     /// Its chain hash.
     pub fn hash(&self) -> Hash {
         self.state.head.hash
+    }
+
+    /// Where it stands.
+    pub fn mark(&self) -> Mark {
+        let State { head, feed, eras, .. } = &self.state;
+        let era = feed.shifted(eras.own);
+        Mark { batch: head.batch, time: head.time, hash: head.hash, era }
     }
 
     /// How many cranks have run since the first batch.

@@ -194,6 +194,7 @@ mod tests {
         others_fuel: u64,
     ) -> u64 {
         let outputs = Outputs {
+            decisions: Vec::new(),
             transcript: Default::default(),
             batch: BatchIndex(1),
             hash: Hash::default(),

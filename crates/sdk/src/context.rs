@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::actor::Handle;
 use crate::bytes::{equal, to_string};
 use crate::call::milliseconds;
-use crate::encoding::encode;
+use crate::encoding::{encode, encode_onto};
 use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::undo::{self, RemovedUndo};
@@ -239,9 +239,21 @@ impl<A: Actor> Context<A> {
             .expect("the host draws 32 bytes")
     }
 
-    /// Publishes an event to the world outside.
+    /// Publishes an event to the world outside, in this actor's feed and in its kernel's.
     pub fn emit(self, topic: &str, data: &impl Serialize) {
         host::tell(&Ask::Emit { topic, data: &encode(data) });
+    }
+
+    /// Publishes an event in the feeds of 1 to 16 actors of type `B`, and nowhere else:
+    /// `ctx.emit_to::<Firm>(&[&buyer, &seller], "settled", &trade)`. No code of theirs runs, and they need not exist.
+    pub fn emit_to<B: Actor>(self, ids: &[&str], topic: &str, data: &impl Serialize) {
+        let mut question = Question::new(Tag::EmitTo);
+        question.name(B::NAME);
+        question.number(ids.len() as u64);
+        ids.iter().for_each(|id| question.bytes(id));
+        question.name(topic);
+        question.measured(|bytes| encode_onto(bytes, data));
+        question.tell();
     }
 
     /// Writes an HTTP request to a server that the operator has allowed: `ctx.fetch("GET", url).await?`.

@@ -45,6 +45,7 @@ pub enum Tag {
     Escrow = 24,
     Step = 27,
     Waive = 28,
+    EmitTo = 29,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.

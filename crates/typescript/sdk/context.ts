@@ -178,9 +178,26 @@ export const ctx = {
     return fetch(url, options);
   },
 
-  /** Publishes an event to the world outside. */
+  /** Publishes an event to the world outside, in this actor's feed and in its kernel's. */
   emit(topic: string, data: unknown): void {
     const start = begin(Ask.Emit);
+    writeString(topic);
+    writeValue(ANYTHING, data, "event");
+    tell(start);
+  },
+
+  /**
+   * Publishes an event in the feeds of 1 to 16 actors of one type, and nowhere else:
+   * `ctx.emitTo(Firm, [buyer, seller], "settled", trade)`. No code of theirs runs, and they need not exist.
+   */
+  emitTo(type: Class, ids: readonly string[], topic: string, data: unknown): void {
+    if (!Array.isArray(ids) || ids.length === 0) throw new TypeError("an event needs a list of at least one id");
+    let name = "";
+    for (let at = 0; at < ids.length; at++) name = checkName(type, ids[at]);
+    const start = begin(Ask.EmitTo);
+    writeString(name);
+    writeVarint(ids.length);
+    for (let at = 0; at < ids.length; at++) writeString(ids[at]);
     writeString(topic);
     writeValue(ANYTHING, data, "event");
     tell(start);

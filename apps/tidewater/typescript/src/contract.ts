@@ -65,6 +65,7 @@ export class Contract {
     if (objection !== null) return rejected(objection);
     this.qty += qty;
     this.count++;
+    ctx.emitTo(Firm, [buyer, seller], "settled", { buyer, seller, symbol, qty, price });
     return { status: "settled" };
   }
 

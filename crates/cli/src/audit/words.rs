@@ -80,8 +80,11 @@ pub fn alarm(alarm: &AlarmView) -> String {
     format!("sets    {} for {}", message(&alarm.message), time(alarm.due_ms))
 }
 
-pub fn event(EventView { topic, data }: &EventView) -> String {
-    format!("emits   {topic} {data}")
+pub fn event(EventView { topic, data, recipients }: &EventView) -> String {
+    match recipients.is_empty() {
+        true => format!("emits   {topic} {data}"),
+        false => format!("emits   {topic} {data} to {}", recipients.join(", ")),
+    }
 }
 
 pub fn write(WriteView { map, key, value }: &WriteView) -> Vec<String> {

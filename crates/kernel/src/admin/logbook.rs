@@ -54,14 +54,17 @@ impl Logbook {
         }
     }
 
-    /// Gives the batch's decisions their receipt.
-    pub fn finish_batch(&mut self, hash: Hash) {
-        while let Some(attempt) = self.unsealed.pop() {
+    /// Gives the batch's decisions their receipt, and returns them.
+    pub fn finish_batch(&mut self, hash: Hash) -> Vec<Finished> {
+        let mut decided = Vec::new();
+        for attempt in self.unsealed.drain(..) {
             let Some(kept) = self.entries.get(&attempt) else { continue };
             let (entry, mut decision) = <(_, _)>::clone(kept);
             decision.iter_mut().for_each(|decision| decision.finished.hash = hash);
+            decided.extend(decision.iter().map(|decision| decision.finished.clone()));
             self.entries.insert(attempt, Arc::new((entry, decision)));
         }
+        decided
     }
 
     /// The commands that took effect after a time, unless some of those are no longer kept.

@@ -111,6 +111,7 @@ impl State {
         let (time, mut decided) = (self.head.time, None);
         match command {
             // These are the cluster's own business, or too large for the logbook.
+            Command::Tick => return Ok(()),
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
             Command::Cut { .. } => return Ok(()),
             Command::Restored { mark } => {

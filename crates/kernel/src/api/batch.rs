@@ -1,7 +1,11 @@
 //! What goes into a kernel. The log holds these and nothing else.
 
+use std::fmt;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::fault::decode_own;
@@ -148,6 +152,8 @@ pub enum Command {
         /// It must be higher than that of every earlier cut.
         number: u64,
     },
+    /// Do nothing. The batch that carries it shows the readers of feeds that the kernel's time has moved on.
+    Tick,
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.
@@ -251,6 +257,25 @@ impl Input {
             Self::Command(command) => Some(command),
             Self::Directive(directive) => Some(&directive.command),
             Self::Request(_) | Self::Packet(_) | Self::Fetched(_) => None,
+        }
+    }
+}
+
+/// As a client writes it. Only the hyphenated form is a UUID.
+impl From<&str> for Key {
+    fn from(text: &str) -> Self {
+        match Uuid::try_parse(text) {
+            Ok(uuid) if text.len() == Hyphenated::LENGTH => Self::Uuid(uuid.into_bytes()),
+            _ => Self::Text(text.to_owned()),
+        }
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Uuid(bytes) => Uuid::from_bytes(*bytes).fmt(formatter),
+            Self::Text(text) => text.fmt(formatter),
         }
     }
 }

@@ -21,6 +21,8 @@ pub struct Outputs {
     pub hash: Hash,
     /// For clients, in order.
     pub notices: Vec<Notice>,
+    /// The final outcomes that operators have given to stalled requests.
+    pub decisions: Vec<Finished>,
     /// For other kernels: whatever their windows had room for, and an ack for each that sent messages.
     pub packets: Vec<Packet>,
     /// For the world.
@@ -114,6 +116,27 @@ pub struct Event {
     pub topic: String,
     /// Its value, as CBOR.
     pub data: Bytes,
+    /// The actors whose feeds it is for. With none, it is for its emitter's and its kernel's.
+    pub recipients: Vec<ActorId>,
+    /// The place of its crank among those of the batch. A kernel's feed does not keep this, nor the next.
+    #[serde(skip)]
+    pub crank: u64,
+    /// The request that the same crank has answered, if it has answered one.
+    #[serde(skip)]
+    pub request: Option<RequestId>,
+}
+
+/// Where a kernel stands between two batches.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The last batch that it has run.
+    pub batch: BatchIndex,
+    /// Its time.
+    pub time: Time,
+    /// Its chain hash.
+    pub hash: Hash,
+    /// Changes with each reopening and each restore. Within one, a released batch is never replaced.
+    pub era: Era,
 }
 
 /// A batch's notices as they are hashed, and how many bytes that leaves out. A large result is spelt out

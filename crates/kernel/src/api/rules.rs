@@ -148,6 +148,9 @@ pub(crate) const REQUEST_BYTES: RangeInclusive<u64> = 16 << 20..=256 << 20;
 /// What a task weighs besides its bytes, and what a timer, an open call or an undo does.
 pub(crate) const TASK_ENTRY_BYTES: u64 = 512;
 pub(crate) const ALARM_ENTRY_BYTES: u64 = 192;
+/// How many actors one event may be addressed to.
+pub(crate) const RECIPIENTS_MAX: usize = 16;
+
 /// How much of its latest events a kernel keeps for readers, and what each weighs besides its bytes.
 pub(crate) const FEED_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const FEED_ENTRY_BYTES: u64 = 64;

@@ -48,6 +48,11 @@ pub(crate) struct Effects {
 }
 
 impl Effects {
+    pub fn emit(&mut self, event: Event) {
+        self.undos.note_event();
+        self.events.push(event);
+    }
+
     /// Forgets everything, but keeps the buffers.
     pub fn clear(&mut self) {
         self.access = Access::default();

@@ -177,6 +177,7 @@ fn is_other_effect(ask: &Ask<'_>) -> bool {
             | Ask::Fetch(_)
             | Ask::CancelTimer(_)
             | Ask::Emit { .. }
+            | Ask::EmitTo { .. }
             | Ask::Escrow(EscrowAsk::Change(..) | EscrowAsk::Deposit(_))
             | Ask::CheckConflict
     )

@@ -22,7 +22,7 @@ use crate::parts::ESCROW;
 use crate::parts::branches::refuse_branch;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::queue::message::{Body, CallName, Handle, Manner, Stamp, Start, Waiter};
-use crate::{ActorId, Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+use crate::{Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// How many of a branch's changes may wait for a home that is overloaded.
 const ASKS_OF_BUSY_HOME_MAX: u64 = 16;
@@ -135,13 +135,14 @@ impl Answers for Writer<'_, '_> {
                 answer.extend_from_slice(draw.as_bytes());
             }
             Ask::Emit { topic, data } => {
-                check_size("an event's topic", topic, NAME_BYTES_MAX)?;
-                check_size("an event", data, VALUE_BYTES_MAX)?;
-                // Readers and their tokens know a split actor only by its own name.
-                let actor = ActorId::new(self.actor.actor_type, home_id(self.actor.id));
-                let (topic, data) = (topic.into(), Bytes::copy_from_slice(data));
-                self.crank.work.effects.undos.note_event();
-                self.crank.work.effects.events.push(Event { actor, topic, data });
+                self.crank.work.effects.emit(Event::new(self.crank.id, self.actor, topic, data)?);
+            }
+            Ask::EmitTo { actor_type, ids, topic, data } => {
+                let event = Event::new(self.crank.id, self.actor, topic, data)?;
+                let event = event.addressed_to(actor_type, &ids)?;
+                let fuel = event.fuel_for_copies();
+                self.crank.work.effects.emit(event);
+                return Ok(EFFECT_FUEL + fuel);
             }
             Ask::Return(result) => {
                 check_size("a result", result, VALUE_BYTES_MAX)?;

@@ -2,7 +2,7 @@
 //!
 //! The feed is kernel state. So an event has the same number on every replica, after any restart or move, and a
 //! reader's whole position is one [`Cursor`]: nothing is remembered about who reads. The oldest events make room
-//! for new ones, and a reader who has missed some is told so.
+//! for new ones, and a reader who has missed some is told so. Events that have recipients are left to the index.
 
 use std::fmt;
 use std::str::FromStr;
@@ -93,12 +93,13 @@ impl Feed {
     pub fn publish(&mut self, events: &[Event], (era, batch, time): (Era, BatchIndex, Time)) {
         let era = self.shifted(era);
         let (extent, mut scratch) = (&mut *self.extent, Vec::new());
-        for event in events {
+        let unaddressed = events.iter().filter(|event| event.recipients.is_empty());
+        for Event { actor, topic, data, .. } in unaddressed {
             extent.last += 1;
             if extent.eras.last().is_none_or(|first| first.era != era) {
                 extent.eras.push(Cursor { number: extent.last, era });
             }
-            let stored = Stored::new(encode(&mut scratch, &(batch, time, event)));
+            let stored = Stored::new(encode(&mut scratch, &(batch, time, actor, topic, data)));
             extent.weight += weight(&stored);
             self.events.insert(extent.last, stored);
         }
@@ -113,7 +114,8 @@ impl Feed {
         self.extent.shift = by;
     }
 
-    fn shifted(&self, era: Era) -> Era {
+    /// The era as cursors name it.
+    pub fn shifted(&self, era: Era) -> Era {
         Era(era.0.wrapping_add(self.extent.shift))
     }
 
@@ -130,7 +132,9 @@ impl Feed {
         }
         let (mut events, mut bytes) = (Vec::new(), 0);
         for (&number, stored) in self.events.range(after.number + 1..) {
-            let (batch, time, event) = decode_own(stored.read()?)?;
+            let (batch, time, actor, topic, data) = decode_own(stored.read()?)?;
+            let event =
+                Event { actor, topic, data, recipients: Vec::new(), crank: 0, request: None };
             events.push(Published { cursor: self.cursor(number), batch, time, event });
             bytes += weight(stored);
             if bytes >= PAGE_BYTES_MAX {
@@ -213,7 +217,8 @@ mod tests {
 
     fn publish(feed: &mut Feed, era: u32, count: usize, bytes: usize) {
         let (actor, data) = (ActorId::new("type", "id"), vec![0; bytes].into());
-        let events = vec![Event { actor, topic: "topic".into(), data }; count];
+        let (topic, recipients) = ("topic".into(), Vec::new());
+        let events = vec![Event { actor, topic, data, recipients, crank: 0, request: None }; count];
         feed.publish(&events, (Era(era), BatchIndex(1), Time(1)));
     }
 

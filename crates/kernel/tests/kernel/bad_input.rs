@@ -197,11 +197,28 @@ fn oversized_output() {
         Ask::Put { map: &long, key: b"", value: Some(b"") },
         Ask::Put { map: "rows", key: long.as_bytes(), value: Some(b"") },
         Ask::Emit { topic: &long, data: b"" },
+        Ask::EmitTo { actor_type: &long, ids: vec!["a"], topic: "topic", data: b"" },
+        Ask::EmitTo { actor_type: "mimic", ids: vec!["a", &long], topic: "topic", data: b"" },
+        Ask::EmitTo { actor_type: "mimic", ids: vec![], topic: "topic", data: b"" },
+        Ask::EmitTo { actor_type: "mimic", ids: vec!["a"; 17], topic: "topic", data: b"" },
         Ask::Locate(to),
         Ask::Locate(Address { actor_type: &long, ..VICTIM }),
     ] {
         assert_fails(&mut cluster, FailureKind::Violation, &[say(&ask), answer(b"")]);
     }
+}
+
+#[test]
+fn an_event_with_recipients_stays_out_of_its_kernels_feed() {
+    let mut cluster = mimics();
+    let addressed = Ask::EmitTo { actor_type: "mimic", ids: vec!["a"], topic: "own", data: b"" };
+    let public = Ask::Emit { topic: "public", data: b"" };
+    act(&mut cluster, &[say(&addressed), say(&public), answer(b"")]);
+    let topics = |kernel| match cluster.query(kernel, &Query::Events(crank_kernel::Since::Oldest)) {
+        Answer::Events(page) => page.events.into_iter().map(|it| it.event.topic),
+        other => panic!("{other:?}"),
+    };
+    assert!((0..2).flat_map(topics).eq(["public"]));
 }
 
 #[test]

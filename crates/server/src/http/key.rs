@@ -5,7 +5,6 @@ use std::borrow::Cow;
 use axum::http::HeaderMap;
 use crank_kernel::Key;
 use uuid::Uuid;
-use uuid::fmt::Hyphenated;
 
 use super::error::ApiError;
 
@@ -48,10 +47,7 @@ pub fn key_of(text: Option<&str>) -> Result<Key, ApiError> {
     if !(1..=KEY_BYTES_MAX).contains(&text.len()) {
         return Err(ApiError::bad_request(format!("a key must have 1 to {KEY_BYTES_MAX} bytes")));
     }
-    Ok(match Uuid::try_parse(text) {
-        Ok(uuid) if text.len() == Hyphenated::LENGTH => Key::Uuid(uuid.into_bytes()),
-        _ => Key::Text(text.to_owned()),
-    })
+    Ok(text.into())
 }
 
 #[cfg(test)]

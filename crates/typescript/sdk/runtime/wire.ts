@@ -38,6 +38,7 @@ export const enum Ask {
   CheckConflict,
   Step,
   Waive,
+  EmitTo,
 }
 
 /** The glue sets this byte when the engine reads the time. */

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use crank_kernel::{
-    ActorId, Answer, BATCH_FUEL, Batch, Command, Hash, Input, Kernel, KernelId, Key, Notice,
+    ActorId, Answer, BATCH_FUEL, Batch, Command, Event, Hash, Input, Kernel, KernelId, Key, Notice,
     Optimize, Outcome, Query, Request, Sandbox, Settings, Time,
 };
 use serde_json::{Value, json};
@@ -21,6 +21,8 @@ pub struct Exchange {
     /// What the latest requests cost, all together.
     pub deliveries: u64,
     pub fuel: u64,
+    /// All that has been emitted.
+    pub events: Vec<Event>,
 }
 
 impl Exchange {
@@ -33,8 +35,15 @@ impl Exchange {
         static SANDBOX: LazyLock<Sandbox> =
             LazyLock::new(|| crank_code_cache::sandbox(Optimize::Speed).unwrap());
         let kernel = Kernel::new(KernelId(0), Settings::new(kernels), SANDBOX.clone());
-        let mut exchange =
-            Self { kernel, requests: 0, now_ms: 1, principal: "", deliveries: 0, fuel: 0 };
+        let mut exchange = Self {
+            kernel,
+            requests: 0,
+            now_ms: 1,
+            principal: "",
+            deliveries: 0,
+            fuel: 0,
+            events: Vec::new(),
+        };
         let wasm = crank_forge::app(crate::APP);
         let activate = Command::Activate { module: Hash::of(&wasm) };
         let commands = [Command::Install { module: wasm.into() }, activate];
@@ -109,6 +118,7 @@ impl Exchange {
             let outputs = self.kernel.run(&batch).unwrap();
             self.deliveries += outputs.deliveries;
             self.fuel += outputs.fuel_used;
+            self.events.extend(outputs.events);
             replies.extend(outputs.notices.into_iter().filter_map(reply));
             batch.inputs.clear();
             match outputs.pressure.next_due {

@@ -1,6 +1,7 @@
 //! Tidewater's rules at their edges, on one real kernel. The app in `nine` runs the same tests.
 
 mod drills;
+mod events;
 mod exchange;
 mod parties;
 mod settlement;

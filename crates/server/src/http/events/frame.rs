@@ -24,7 +24,7 @@ pub struct Frame {
 impl Frame {
     /// JSON escapes line breaks, so nothing that an actor says can end the frame or forge another.
     pub fn new(kernel: KernelId, Published { cursor, batch, time, event }: Published) -> Self {
-        let Event { actor, topic, data } = event;
+        let Event { actor, topic, data, .. } = event;
         let time_ms = time.0;
         let mut text = format!(
             "id: {cursor}\ndata: {{\"cursor\":\"{cursor}\",\"kernel\":{kernel},\"batch\":{batch},\
