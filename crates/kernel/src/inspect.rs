@@ -18,6 +18,7 @@ use bytes::Bytes;
 use crank_abi::{Manifest, VatId};
 
 use crate::actors::{ActorName, Place};
+use crate::api::id::InVat;
 use crate::apps::shape::bare;
 use crate::parts::rows::{shown_name, shown_value};
 use crate::{
@@ -74,7 +75,7 @@ impl Kernel {
 
     /// Whether an alarm has neither rung nor been cancelled.
     pub fn awaits(&self, alarm: &Alarm) -> bool {
-        self.state.alarms.contains(&(alarm.due, alarm.number))
+        self.state.alarms.contains(&InVat((alarm.due, alarm.number), alarm.vat))
     }
 
     /// The outcome that an operator gave to a stalled request, while the logbook remembers it.

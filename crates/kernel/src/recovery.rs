@@ -77,7 +77,9 @@ impl State {
         // The tallies may show more frames that must be searched.
         (self.eras.evidence.suspects, self.eras.evidence.searched) = Default::default();
         // A reply to a task that is lost must not find a new task of the same number.
-        self.head.number += u64::from(era.0 - self.eras.own.0) * NUMBERS_PER_ERA;
+        let eras = u64::from(era.0 - self.eras.own.0);
+        self.head.number += eras * NUMBERS_PER_ERA;
+        self.head.branch_timers.skip(eras);
         (self.eras.own, self.eras.ask_at) = (era, Some(time));
         self.eras.recovery().awaited = self.peers().collect();
         self.resume_if_reconciled(at, work)

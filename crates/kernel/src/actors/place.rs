@@ -1,9 +1,10 @@
 //! The names of actors, and of the places where each keeps its values.
 
-use crank_abi::{Address, SLOTS, TimerId, VatId};
+use crank_abi::{Address, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::api::id::{from_slot_first, slot_first};
 use crate::collections::encoding::{append, text};
 use crate::collections::name::Name;
 
@@ -53,8 +54,7 @@ pub(super) struct Sought<'a> {
 
 impl ActorName {
     pub fn new(vat: VatId, Address { actor_type, id }: Address<'_>) -> Self {
-        let vat = vat.0.rotate_right(SLOTS.ilog2()).to_be_bytes();
-        Self::from_parts(vat, actor_type.as_bytes(), id.as_bytes())
+        Self::from_parts(slot_first(vat), actor_type.as_bytes(), id.as_bytes())
     }
 
     #[inline(always)]
@@ -84,6 +84,10 @@ impl ActorName {
 
     pub(super) fn of(bytes: &[u8]) -> Self {
         Self(Name::of([bytes]))
+    }
+
+    pub fn vat(&self) -> VatId {
+        from_slot_first(self.bytes().first_chunk().copied().unwrap_or_default())
     }
 
     pub fn address(&self) -> Option<Address<'_>> {

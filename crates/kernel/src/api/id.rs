@@ -3,8 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crank_abi::{Address, VatId};
-use serde::{Deserialize, Serialize};
+use crank_abi::{Address, SLOTS, VatId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A kernel's number, from 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,9 +72,38 @@ pub struct RequestId {
     pub key: KeyDigest,
 }
 
-/// Names a task among those of its kernel. It is never used again.
+/// Names a task among those of its vat. It is never used again there.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TaskId(pub u64);
+
+/// The whole name of a task or an alarm, whose number need only be unique within its vat.
+///
+/// As the key of a record it begins with the slot and the vat, so that all of a vat's lie together. In memory the vat only
+/// breaks ties, so alarms are in the order of their times.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct InVat<T>(pub T, pub VatId);
+
+impl<T: Serialize> Serialize for InVat<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (slot_first(self.1), &self.0).serialize(serializer)
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for InVat<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (vat, name) = Deserialize::deserialize(deserializer)?;
+        Ok(Self(name, from_slot_first(vat)))
+    }
+}
+
+/// A vat as the keys of records spell it.
+pub(crate) fn slot_first(vat: VatId) -> [u8; 8] {
+    vat.0.rotate_right(SLOTS.ilog2()).to_be_bytes()
+}
+
+pub(crate) fn from_slot_first(vat: [u8; 8]) -> VatId {
+    VatId(u64::from_be_bytes(vat).rotate_left(SLOTS.ilog2()))
+}
 
 /// Text that does not spell the id that it was parsed as.
 #[derive(Debug, thiserror::Error)]
@@ -200,7 +229,7 @@ impl fmt::Display for ModuleTag {
     }
 }
 
-/// When a timer, sleep or timeout falls due, and a number that orders those of the same time.
+/// When a timer, sleep or timeout falls due, and a number that no other of its vat has.
 pub(crate) type Due = (Time, u64);
 
 /// The stretch of a kernel's life between two reopenings. The first is 0.

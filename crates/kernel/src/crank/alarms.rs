@@ -6,7 +6,7 @@ use std::ops::Deref;
 use crank_abi::VatId;
 
 use crate::admission::usage::Usage;
-use crate::api::id::Due;
+use crate::api::id::{Due, InVat};
 use crate::api::origin::Origin;
 use crate::api::rules::ALARM_ENTRY_BYTES;
 use crate::checkpoint::table::Table;
@@ -15,7 +15,7 @@ use crate::queue::message::{Body, Message};
 use crate::{Fault, Time};
 
 pub(crate) struct Alarms {
-    table: Table<Due, Message>,
+    table: Table<InVat<Due>, Message>,
     /// Of the timers. A sleep or a timeout counts as a part of its task.
     usage: Usage,
     /// Derived: each vat's alarms, and the first of each vat.
@@ -25,11 +25,12 @@ pub(crate) struct Alarms {
 
 impl Alarms {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
-        let (table, mut usage) = (Table::restore(Section::Alarms, saved)?, Usage::new());
+        let (table, mut usage) =
+            (Table::<InVat<Due>, _>::restore(Section::Alarms, saved)?, Usage::new());
         for (origin, bytes) in table.range(..).filter_map(|(_, message)| timer_usage(message)) {
             usage.add(origin, bytes);
         }
-        let by_vat: BTreeSet<_> = table.range(..).map(|(due, it)| (it.lane.to, *due)).collect();
+        let by_vat: BTreeSet<_> = table.range(..).map(|(&InVat(due, vat), _)| (vat, due)).collect();
         let mut last = None;
         let firsts = by_vat.iter().filter(|(vat, _)| last.replace(*vat) != Some(*vat));
         let firsts = firsts.map(|&(vat, due)| (due, vat)).collect();
@@ -47,17 +48,19 @@ impl Alarms {
             self.firsts.insert((due, vat));
         }
         self.by_vat.insert((vat, due));
-        assert!(self.table.insert(due, message).is_none(), "each alarm has its own number");
+        assert!(
+            self.table.insert(InVat(due, vat), message).is_none(),
+            "each alarm has its own number"
+        );
     }
 
-    pub fn remove(&mut self, due: &Due) -> Option<Message> {
-        let message = self.table.remove(due)?;
+    pub fn remove(&mut self, alarm @ InVat(due, vat): InVat<Due>) -> Option<Message> {
+        let message = self.table.remove(&alarm)?;
         if let Some((origin, bytes)) = timer_usage(&message) {
             self.usage.remove(origin, bytes);
         }
-        let vat = message.lane.to;
-        self.by_vat.remove(&(vat, *due));
-        if self.firsts.remove(&(*due, vat)) {
+        self.by_vat.remove(&(vat, due));
+        if self.firsts.remove(&(due, vat)) {
             let next = self.of_vat(vat).next();
             self.firsts.extend(next.map(|next| (next, vat)));
         }
@@ -68,16 +71,18 @@ impl Alarms {
     /// vat gets an even share, so that no vat's alarms wait behind all those of another.
     pub fn take_due(&mut self, now: Time, most: usize) -> Vec<Message> {
         let is_due = |due: &Due| due.0 <= now;
-        let all = self.table.range(..).map(|(due, _)| *due);
-        let mut chosen: Vec<_> = all.take_while(is_due).take(most + 1).collect();
+        let all = self.table.range(..).map(|(alarm, _)| *alarm);
+        let mut chosen: Vec<_> = all.take_while(|alarm| is_due(&alarm.0)).take(most + 1).collect();
         if chosen.len() > most {
             let vats = self.firsts.iter().take_while(|(due, _)| is_due(due)).take(most);
             let share = most / vats.clone().count();
-            let shares = vats.flat_map(|&(_, vat)| self.of_vat(vat).take_while(is_due).take(share));
+            let shares = vats.flat_map(|&(_, vat)| {
+                self.of_vat(vat).take_while(is_due).take(share).map(move |due| InVat(due, vat))
+            });
             chosen = shares.collect();
             chosen.sort_unstable();
         }
-        chosen.iter().map(|due| self.remove(due).expect("just found")).collect()
+        chosen.into_iter().map(|alarm| self.remove(alarm).expect("just found")).collect()
     }
 
     fn of_vat(&self, vat: VatId) -> impl Iterator<Item = Due> {
@@ -86,10 +91,10 @@ impl Alarms {
     }
 
     /// Inserts or, with no message, removes.
-    pub fn set(&mut self, due: &Due, message: Option<Message>) {
+    pub fn set(&mut self, alarm: InVat<Due>, message: Option<Message>) {
         match message {
-            Some(message) => self.insert(*due, message),
-            None => _ = self.remove(due),
+            Some(message) => self.insert(alarm.0, message),
+            None => _ = self.remove(alarm),
         }
     }
 
@@ -109,7 +114,7 @@ pub(crate) fn timer_usage(message: &Message) -> Option<(Origin, u64)> {
 }
 
 impl Deref for Alarms {
-    type Target = Table<Due, Message>;
+    type Target = Table<InVat<Due>, Message>;
 
     fn deref(&self) -> &Self::Target {
         &self.table

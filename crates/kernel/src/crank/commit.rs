@@ -8,7 +8,7 @@ use crank_sandbox::Paused;
 use crate::actors::ActorName;
 use crate::admission::room::Prospect;
 use crate::api::fault::decode_own;
-use crate::api::id::Due;
+use crate::api::id::{Due, InVat};
 use crate::api::rules::BYTE_FUEL;
 use crate::apps::Program;
 use crate::apps::shape::Lens;
@@ -60,7 +60,7 @@ impl Crank<'_> {
             Phase::Waiting { image: Some(image), .. } => Some(Paused::from(image.clone())),
             Phase::Waiting { image: None, .. } => {
                 let lost = || Fault::Damaged("a live task has no instance".into());
-                Some(self.work.live.take(task.id).ok_or_else(lost)?)
+                Some(self.work.live.take(task.name()).ok_or_else(lost)?)
             }
             _ => None,
         };
@@ -156,7 +156,7 @@ impl Crank<'_> {
             if let (Some(trace), Some(message)) = (&mut self.trace, &message) {
                 trace.alarms.push(Alarm::of(due, message)?);
             }
-            self.state.alarms.set(&due, message);
+            self.state.alarms.set(InVat(due, self.vat), message);
         }
         if let Some(trace) = &mut self.trace {
             trace.events.clone_from(&effects.events);
@@ -223,7 +223,7 @@ impl Crank<'_> {
     pub fn cancel_alarm(&mut self, alarm: Option<Due>) {
         if let Some(due) = alarm {
             self.note_cancelled(due);
-            self.state.alarms.remove(&due);
+            self.state.alarms.remove(InVat(due, self.vat));
         }
     }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::actors::ActorName;
+use crate::api::id::InVat;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::crank::reader::Halt;
@@ -121,7 +122,7 @@ pub(crate) fn inherit(tasks: &Tasks, task: &Task, actor: Address<'_>) -> Result<
     let Some(Handle { vat, waiter: Waiter::Task(id, _) }) = task.handle else {
         return Ok(Isolation::Unwatched);
     };
-    let caller = if vat == task.start.lane.to { tasks.get(&id) } else { None };
+    let caller = if vat == task.start.lane.to { tasks.get(&InVat(id, vat)) } else { None };
     let Some(caller) = caller.filter(|it| it.isolation != Isolation::Unwatched) else {
         return Ok(Isolation::Unwatched);
     };

@@ -9,7 +9,7 @@
 use crank_sandbox::{Image, Paused};
 use smallvec::SmallVec;
 
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::checkpoint::chain::{Chain, Link};
 use crate::collections::encoding::Word;
 use crate::crank::task::Task;
@@ -25,7 +25,7 @@ const FAN_OUT_CALLS: usize = 16;
 pub(crate) struct LiveTasks(SmallVec<[Live; LIVE_MAX]>);
 
 struct Live {
-    task: TaskId,
+    task: InVat<TaskId>,
     instance: Paused,
     outlasts_turn: bool,
 }
@@ -44,7 +44,7 @@ impl LiveTasks {
         let outlasts_turn = task.calls.len() >= FAN_OUT_CALLS
             && self.0.iter().filter(|it| it.outlasts_turn).count() < FANNED_OUT_MAX;
         if paused.is_live() && (turn_goes_on || outlasts_turn) && self.0.len() < LIVE_MAX {
-            self.0.push(Live { task: task.id, instance: paused, outlasts_turn });
+            self.0.push(Live { task: task.name(), instance: paused, outlasts_turn });
             return None;
         }
         Some(image_of(paused, chain))
@@ -52,7 +52,7 @@ impl LiveTasks {
 
     /// The instance of a task that is about to go on, if it is live.
     #[inline]
-    pub fn take(&mut self, task: TaskId) -> Option<Paused> {
+    pub fn take(&mut self, task: InVat<TaskId>) -> Option<Paused> {
         let place = self.0.iter().rposition(|it| it.task == task)?;
         Some(self.0.remove(place).instance)
     }

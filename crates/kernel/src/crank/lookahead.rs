@@ -11,7 +11,7 @@ use crank_abi::{Address, VatId};
 
 use crate::actors::ActorName;
 use crate::admission::keys::Claim;
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::collections::prefetch::{prefetch, prefetch_shared, prefetch_whole};
 use crate::crank::task::Task;
 use crate::queue::message::{Body, Handle, Waiter};
@@ -25,7 +25,7 @@ const NEEDS_MAX: usize = 320;
 #[derive(Default)]
 pub(crate) struct Needs {
     actors: Vec<(VatId, ActorName)>,
-    tasks: Vec<TaskId>,
+    tasks: Vec<InVat<TaskId>>,
 }
 
 impl Needs {
@@ -38,7 +38,9 @@ impl Needs {
         match body {
             _ if self.actors.len() + self.tasks.len() >= NEEDS_MAX => {}
             Body::Start(start) => self.note_actor(vat, start.envelope.to),
-            Body::Reply(Waiter::Task(task, _), _) | Body::Wake(task, _) => self.tasks.push(*task),
+            Body::Reply(Waiter::Task(task, _), _) | Body::Wake(task, _) => {
+                self.tasks.push(InVat(*task, vat))
+            }
             Body::Reply(..) => {}
         }
     }
@@ -98,7 +100,7 @@ impl State {
 
     fn local_caller(&self, task: &Task) -> Option<&Arc<Task>> {
         let Handle { vat, waiter: Waiter::Task(caller, _) } = task.handle? else { return None };
-        (self.mail.slots.owner(vat) == self.id).then(|| self.tasks.get(&caller))?
+        (self.mail.slots.owner(vat) == self.id).then(|| self.tasks.get(&InVat(caller, vat)))?
     }
 
     /// The actor that this one is placed beside, and so is likely to call within the batch.

@@ -51,7 +51,7 @@ impl Crank<'_> {
         }
         // A run that may be taken back and tried again needs an image to begin from.
         if (woken.is_some() || self.state.apps.may_hold_back())
-            && let Some(instance) = self.work.live.take(task.id)
+            && let Some(instance) = self.work.live.take(task.name())
         {
             task.set_image(image_of(instance, &mut self.work.chain));
         }

@@ -5,7 +5,7 @@ use crank_sandbox::Image;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::actors::ActorName;
-use crate::api::id::{Due, TaskId};
+use crate::api::id::{Due, InVat, TaskId};
 use crate::api::origin::Origin;
 use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_CALLS_MAX, TASK_ENTRY_BYTES};
 use crate::checkpoint::stored::Stored;
@@ -168,6 +168,10 @@ impl Task {
             undos,
             claims: Claims::default(),
         }
+    }
+
+    pub fn name(&self) -> InVat<TaskId> {
+        InVat(self.id, self.start.lane.to)
     }
 
     /// Whether it has a further crank to come, and so belongs in the table.

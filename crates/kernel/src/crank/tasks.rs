@@ -10,7 +10,7 @@ use crank_sandbox::Image;
 
 use crate::actors::ActorName;
 use crate::admission::usage::Usage;
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
@@ -23,7 +23,7 @@ use crate::{Fault, Hash};
 const UNCOUNTED_BYTES: u64 = 64 << 10;
 
 pub(crate) struct Tasks {
-    table: HashedTable<TaskId, Arc<Task>>,
+    table: HashedTable<InVat<TaskId>, Arc<Task>>,
     write_counters: WriteCounters,
     /// Derived. There are seldom more than two.
     counts: Vec<(Hash, u64)>,
@@ -40,7 +40,7 @@ pub(crate) struct Tasks {
 
 impl Tasks {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
-        let table = HashedTable::<TaskId, Arc<Task>>::restore(Section::Tasks, saved)?;
+        let table = HashedTable::<InVat<TaskId>, Arc<Task>>::restore(Section::Tasks, saved)?;
         let (mut counts, mut bytes, mut undecided) = (Vec::new(), 0, BTreeMap::new());
         for (_, task) in table.sorted() {
             count(&mut counts, task, 1);
@@ -58,11 +58,11 @@ impl Tasks {
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
         self.weigh(task.origin, task.weight().cast_signed());
-        let earlier = self.table.insert(&{ task.id }, task);
+        let earlier = self.table.insert(&task.name(), task);
         assert!(earlier.is_none(), "a task is out of the table while it runs");
     }
 
-    pub fn remove(&mut self, id: &TaskId) -> Option<Arc<Task>> {
+    pub fn remove(&mut self, id: &InVat<TaskId>) -> Option<Arc<Task>> {
         let mut task = self.table.remove(id)?;
         if let Some(actor) = watched_by(&task) {
             Arc::make_mut(&mut task).isolation =
@@ -83,7 +83,7 @@ impl Tasks {
     }
 
     /// Saves what a [live](crate::crank::live) task waits in.
-    pub fn give_image(&mut self, id: TaskId, image: Image) {
+    pub fn give_image(&mut self, id: InVat<TaskId>, image: Image) {
         let mut task = self.table.remove(&id).expect("a live task is in the table");
         self.weigh(task.origin, image.0.len() as i64);
         Arc::make_mut(&mut task).set_image(image);
@@ -126,9 +126,11 @@ impl Tasks {
     pub fn account_of(&self, message: &Message) -> Account {
         match message.open().map(|letter| letter.body) {
             Ok(Body::Start(start)) => start.origin.account,
-            Ok(Body::Reply(Waiter::Task(id, _), _) | Body::Wake(id, _)) => {
-                self.table.get(&id).map(|task| task.origin.account).unwrap_or_default()
-            }
+            Ok(Body::Reply(Waiter::Task(id, _), _) | Body::Wake(id, _)) => self
+                .table
+                .get(&InVat(id, message.lane.to))
+                .map(|task| task.origin.account)
+                .unwrap_or_default(),
             _ => Account::default(),
         }
     }
@@ -173,7 +175,7 @@ fn count_undecided(undecided: &mut BTreeMap<VatId, u64>, task: &Task, change: i6
 }
 
 impl Deref for Tasks {
-    type Target = HashedTable<TaskId, Arc<Task>>;
+    type Target = HashedTable<InVat<TaskId>, Arc<Task>>;
 
     fn deref(&self) -> &Self::Target {
         &self.table

@@ -392,7 +392,7 @@ impl<'a> Writer<'a, '_> {
 
     pub fn set_timer(&mut self, at: Time, envelope: Envelope<'_>) -> Result<TimerId, Fault> {
         let timer = self.crank.new_timer(self.actor);
-        let due = (at, timer.0);
+        let due = (at, self.crank.state.head.next_number());
         let start = self.start(envelope, Manner::Timer(timer, self.crank.split_of(self.actor)?));
         let message = self.crank.alarm(Body::Start(start));
         self.crank.work.effects.alarms.push((due, Some(message)));

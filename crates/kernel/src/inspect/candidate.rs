@@ -16,7 +16,7 @@ use crank_abi::{Address, Ask, Cause, Failure, FailureKind, Manifest};
 use crank_sandbox::{Image, Paused, Sandbox};
 
 use crate::actors::ActorName;
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::apps::Program;
 use crate::apps::shape::Lens;
 use crate::collections::encoding::decode;
@@ -31,7 +31,7 @@ use crate::{Alarm, Event, Fault, Invocation, Kernel, Sent, Time, Write};
 pub struct Candidate {
     program: Arc<Program>,
     /// Its own memory of each task that it has played alike so far.
-    images: BTreeMap<TaskId, Image>,
+    images: BTreeMap<InVat<TaskId>, Image>,
     /// It only sees those tasks to their end.
     retiring: bool,
 }
@@ -139,13 +139,13 @@ impl Crank<'_> {
         let Some(candidate) = self.state.candidate.as_mut().filter(|it| it.plays(actor)) else {
             return Ok(None);
         };
-        let (program, image) = (&*candidate.program.clone(), candidate.images.remove(&task.id));
+        let (program, image) = (&*candidate.program.clone(), candidate.images.remove(&task.name()));
         if image.is_none() && (candidate.retiring || !matches!(task.phase, Phase::New)) {
             self.observe(|trace| trace.trial = Some(Trial::Skipped));
             return Ok(None);
         }
         // With the same next number, its timers and timeouts get the names that the real ones will.
-        let before = (self.trace.take(), self.fuel, self.state.head.number);
+        let before = (self.trace.take(), self.fuel, self.state.head.clone());
         let refusal = match task.phase {
             Phase::New => self.refusal(program, &open_start(&task.start)?),
             _ => None,
@@ -157,7 +157,7 @@ impl Crank<'_> {
         };
         let conduct = self.conduct(&end)?;
         self.roll_back();
-        (self.trace, self.fuel, self.state.head.number) = before;
+        (self.trace, self.fuel, *self.state.head) = before;
         Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten().map(Paused::into_image) })))
     }
 
@@ -171,7 +171,7 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         let trial = Trial::of(self.conduct(end)?, conduct);
         if let (Trial::Same, Some(image), Some(it)) = (&trial, image, &mut self.state.candidate) {
-            it.images.insert(task.id, image);
+            it.images.insert(task.name(), image);
         }
         self.observe(|trace| trace.trial = Some(trial));
         Ok(())

@@ -3,7 +3,7 @@
 use crank_abi::VatId;
 
 use crate::actors::ActorName;
-use crate::api::id::Due;
+use crate::api::id::{Due, InVat};
 use crate::apps::shape::bare;
 use crate::crank::Crank;
 use crate::crank::work::Work;
@@ -85,7 +85,7 @@ impl Crank<'_> {
     /// Tells the observer of an alarm that is about to be removed.
     pub fn note_cancelled(&mut self, due: Due) {
         if let Some(trace) = &mut self.trace {
-            let has_rung = !self.state.alarms.contains(&due);
+            let has_rung = !self.state.alarms.contains(&InVat(due, self.vat));
             trace.cancelled.push(Cancelled { number: due.1, has_rung });
         }
     }

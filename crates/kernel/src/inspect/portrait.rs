@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{ActorName, Place, Span};
 use crate::admin::obey::{Objection, require};
 use crate::api::fault::decode_own;
-use crate::api::id::Due;
+use crate::api::id::{Due, InVat};
 use crate::apps::shape::unmark;
 use crate::apps::unknown_type;
 use crate::crank::task::{Phase, Task, open_start};
@@ -134,7 +134,7 @@ impl State {
 
     fn timer(&self, name: &ActorName, timer: &Place) -> Result<(Time, Option<Invocation>), Fault> {
         let due: Due = decode_own(self.actors.get(name, timer)?.unwrap_or_default())?;
-        let start = self.alarms.get(&due).map(open_start).transpose()?;
+        let start = self.alarms.get(&InVat(due, name.vat())).map(open_start).transpose()?;
         Ok((due.0, start.map(|start| brief(start.envelope))))
     }
 }

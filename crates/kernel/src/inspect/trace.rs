@@ -46,7 +46,9 @@ pub struct Sent {
 pub struct Alarm {
     /// When it falls due.
     pub due: Time,
-    /// Tells it from the kernel's other alarms.
+    /// The vat that it is for.
+    pub vat: VatId,
+    /// Tells it from that vat's other alarms.
     pub number: u64,
     /// What is delivered then, unless it is cancelled.
     pub content: Content,
@@ -194,7 +196,7 @@ impl Sent {
 
 impl Alarm {
     pub(crate) fn of((due, number): Due, message: &Message) -> Result<Self, Fault> {
-        Ok(Self { due, number, content: Content::of(message)? })
+        Ok(Self { due, vat: message.lane.to, number, content: Content::of(message)? })
     }
 }
 

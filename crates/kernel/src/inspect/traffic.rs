@@ -6,6 +6,7 @@ use crank_abi::{Address, Caller, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::actors::ActorName;
+use crate::api::id::InVat;
 use crate::crank::task::open_start;
 use crate::queue::message::{Body, Message, Sender, Waiter};
 use crate::state::State;
@@ -104,7 +105,7 @@ impl State {
         let (caller, receiver) = match first.open()?.body {
             Body::Start(start) => (Some(start.caller), Some(start.envelope.to)),
             Body::Reply(Waiter::Task(task, _), _) | Body::Wake(task, _) => {
-                let task = self.tasks.get(&task).filter(|task| task.start.lane.to == first.lane.to);
+                let task = self.tasks.get(&InVat(task, first.lane.to));
                 let start = task.map(|task| open_start(&task.start)).transpose()?;
                 (None, start.map(|start| start.envelope.to))
             }

@@ -9,7 +9,8 @@
 //! A branch remembers its last split after it has closed, since a handler may still run there. News of a `destroy` leaves it
 //! with a number of the old actor's, since no handler of a successor runs there until it is opened again.
 
-use crank_abi::{Address, Caller, Envelope, TimerId, home_id, parse_branch_id};
+use crank_abi::{Address, Caller, Envelope, SLOTS, TimerId, home_id, parse_branch_id};
+use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::actors::ActorName;
@@ -18,32 +19,70 @@ use crate::crank::reader::Halt;
 use crate::parts::rows::Rows;
 use crate::queue::message::{Manner, Start};
 
+/// A branch's timer has an odd number, whose next bits name the branch. Every other actor's are even, since its type may come to split.
+const BRANCH_BITS: u32 = SLOTS.ilog2() + 1;
+/// How many of them a reopening skips for each era, which is a second.
+const TIMERS_PER_ERA: u64 = 1 << 15;
+
+/// Numbers the timers of a kernel's branches.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BranchTimers {
+    count: u64,
+    /// The last number that format 5 gave out, and how many kernels there were. Actors may still hold such numbers,
+    /// which name their branch by a remainder.
+    converted: Option<(u64, u32)>,
+}
+
+impl BranchTimers {
+    #[allow(dead_code, reason = "for the conversion of format 5")]
+    pub fn converted(last: u64, kernels: u32) -> Self {
+        Self { count: last >> BRANCH_BITS, converted: Some((last, kernels)) }
+    }
+
+    /// Passes all numbers that lost batches may have given out.
+    pub fn skip(&mut self, eras: u64) {
+        self.count += eras * TIMERS_PER_ERA;
+    }
+
+    fn next(&mut self, branch: u32) -> TimerId {
+        self.count += 1;
+        TimerId(self.count << BRANCH_BITS | u64::from(branch % SLOTS) << 1 | 1)
+    }
+
+    /// Whether a timer's number is one of this branch's or, with none, of the home's.
+    fn is_of(&self, TimerId(number): TimerId, branch: Option<u32>) -> bool {
+        let Some(branch) = branch else { return number % 2 == 0 };
+        let branches = self.converted.filter(|it| number <= it.0).map_or(SLOTS, |it| it.1);
+        number % (2 * u64::from(branches)) == 2 * u64::from(branch % branches) + 1
+    }
+}
+
+fn branch_of(part: Address<'_>) -> Option<u32> {
+    parse_branch_id(part.id).map(|(_, branch)| branch)
+}
+
 impl Crank<'_> {
-    /// Takes the kernel's next number that names this part.
+    /// Takes a new number that names this part.
     pub fn new_timer(&mut self, part: Address<'_>) -> TimerId {
-        let (step, remainder) = self.timer_numbers(part);
         let head = &mut self.state.head;
-        head.number = head.next_number().next_multiple_of(step) + remainder;
-        TimerId(head.number)
+        let Some(branch) = branch_of(part) else {
+            head.number = head.next_number().next_multiple_of(2);
+            return TimerId(head.number);
+        };
+        head.branch_timers.next(branch)
     }
 
     /// Fails if another part of the actor has set the timer.
     pub fn check_cancel(&self, part: Address<'_>, timer: TimerId) -> Result<(), Halt> {
-        let (step, remainder) = self.timer_numbers(part);
-        if timer.0 % step != remainder && self.state.has_escrow(part) {
+        if !self.state.head.branch_timers.is_of(timer, branch_of(part))
+            && self.state.has_escrow(part)
+        {
             return Err(Halt::violation(
                 "this timer was set at another part of a split actor, and only that part can cancel \
                  it; set and cancel it at the home, through `ctx.actor` and not `ctx.nearest`",
             ));
         }
         Ok(())
-    }
-
-    /// The step between the numbers of a part's timers, and their remainder. The branches share the odd numbers. Every
-    /// other actor has even ones, since its type may come to split.
-    fn timer_numbers(&self, part: Address<'_>) -> (u64, u64) {
-        let step = 2 * u64::from(self.state.mail.slots.kernels);
-        parse_branch_id(part.id).map_or((2, 0), |(_, at)| (step, (2 * u64::from(at) + 1) % step))
     }
 
     /// The last split that the running actor was a branch of, or 0 if it is no branch.
@@ -77,4 +116,17 @@ impl Crank<'_> {
         let home = self.state.escrow_status(timer.envelope.to)?;
         Ok(home.is_some_and(|home| (1..=home.ended()).contains(&split)))
     }
+}
+
+#[test]
+fn a_number_names_its_part_whether_it_was_given_before_or_after_a_conversion() {
+    // On three kernels, format 5 gave branch 1 the numbers 3, 9, 15 and so on.
+    let mut timers = BranchTimers::converted(600_003, 3);
+    let parts = [None, Some(0), Some(1), Some(2)];
+    for timer in [TimerId(9), TimerId(600_003), timers.next(1), timers.next(1)] {
+        assert_eq!(parts.map(|part| timers.is_of(timer, part)), [false, false, true, false]);
+    }
+    let of_new_kernel = timers.next(4);
+    assert!(timers.is_of(of_new_kernel, Some(4)) && !timers.is_of(of_new_kernel, Some(1)));
+    assert!(timers.is_of(TimerId(8), None) && !timers.is_of(TimerId(8), Some(1)));
 }

@@ -11,7 +11,7 @@ use crank_abi::HoldId;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::ActorName;
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::crank::task::{Phase, Task, open_start};
 use crate::crank::work::Work;
 use crate::escrow::{Held, Message};
@@ -92,7 +92,7 @@ impl State {
         if let Some(held) = row {
             self.put_hold(part, name, recovery.map(|recovery| Held { recovery, ..held }));
         } else if let Some((task, hold)) = parse_name(name)
-            && let Some(mut task) = self.tasks.remove(&task)
+            && let Some(mut task) = self.tasks.remove(&InVat(task, part.vat()))
         {
             Arc::make_mut(&mut task).claims.renew(hold, recovery);
             self.tasks.insert(task);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use crank_abi::{Address, CallId, Envelope, branch_id, home_id};
 use serde::Serialize;
 
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
@@ -218,7 +218,8 @@ impl Store for PartStore<'_, '_, '_> {
 
     fn wake(&mut self, asset: &str, change: i64, ticket: Ticket) -> bool {
         self.end_wait(&waiter_key(Some((asset, change)), ticket), ticket);
-        let task = self.writer.crank.state.tasks.get(&TaskId(ticket.0));
+        let task =
+            self.writer.crank.state.tasks.get(&InVat(TaskId(ticket.0), self.writer.crank.vat));
         task.is_some_and(|task| task.find_call(CallId(ticket.1)).is_some())
     }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use crank_abi::{CallId, Failure, FailureKind};
 use serde::{Deserialize, Serialize};
 
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::api::origin::Account;
 use crate::crank::Crank;
 use crate::crank::task::{OpenCall, Phase, Task, Wait};
@@ -53,7 +53,7 @@ pub(crate) struct Doubt {
 struct Reach {
     /// The requests, each with the calls of it that they may have answered.
     requests: BTreeMap<Account, Vec<Handle>>,
-    calls: BTreeMap<TaskId, BTreeMap<CallId, Past>>,
+    calls: BTreeMap<InVat<TaskId>, BTreeMap<CallId, Past>>,
 }
 
 impl State {
@@ -130,7 +130,8 @@ impl State {
         let ended = |it: Handle| (it, Past { may_have_ended: true, ..Past::default() });
         let timed_out = Past { may_have_timed_out: true, ..Past::default() };
         let mut events = Vec::new();
-        let overdue = self.alarms.range(..).take_while(|(due, _)| due.0 <= until).map(|it| it.1);
+        let overdue =
+            self.alarms.range(..).take_while(|(InVat(due, _), _)| due.0 <= until).map(|it| it.1);
         for message in self.mail.waiting().chain(overdue).chain(&evidence.displaced) {
             let vat = message.lane.to;
             match message.open()?.body {
@@ -166,9 +167,8 @@ impl State {
 
         while let Some((Handle { vat, waiter }, more)) = events.pop() {
             let Waiter::Task(id, call) = waiter else { continue };
-            let call = call.id;
-            // A task on another kernel may have the same number.
-            let task = self.tasks.get(&id).filter(|task| task.start.lane.to == vat);
+            let (id, call) = (InVat(id, vat), call.id);
+            let task = self.tasks.get(&id);
             let Some(task) = task.filter(|task| task.find_call(call).is_some()) else { continue };
             if !reach.calls.contains_key(&id) {
                 reach.requests.entry(task.origin.account).or_default().extend(task.handle);

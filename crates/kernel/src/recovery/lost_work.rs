@@ -18,6 +18,7 @@ use crank_abi::{Failure, FailureKind, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::incident::Kind;
+use crate::api::id::InVat;
 use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::outside::lineage::Lineage;
@@ -273,8 +274,10 @@ impl State {
         self.mail.slots.owner(vat) == self.id
             && match waiter {
                 Waiter::Task(task, call) => {
-                    let open =
-                        self.tasks.get(&task).and_then(|it| Some(it.calls[it.find_call(call.id)?]));
+                    let open = self
+                        .tasks
+                        .get(&InVat(task, vat))
+                        .and_then(|it| Some(it.calls[it.find_call(call.id)?]));
                     open.is_some_and(|open| open.stamp == call.stamp)
                 }
                 Waiter::Client(key) => {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use crank_abi::{Failure, FailureKind, VatId};
 
+use crate::api::id::InVat;
 use crate::api::origin::Account;
 use crate::crank::Crank;
 use crate::crank::task::{Phase, Task};
@@ -35,23 +36,24 @@ impl State {
         let (mut messages, mut answered) = (displaced, BTreeSet::new());
         for message in self.mail.drain() {
             if let Body::Reply(Waiter::Task(task, _), _) = message.open()?.body {
-                answered.insert(task);
+                answered.insert(InVat(task, message.lane.to));
             }
             match self.is_written_off(&message, requests)? {
                 true => messages.push(message),
                 false => self.mail.post(message),
             }
         }
-        let overdue = self.alarms.range(..).take_while(|(due, _)| due.0 <= self.head.time);
+        let overdue =
+            self.alarms.range(..).take_while(|(InVat(due, _), _)| due.0 <= self.head.time);
         for (due, alarm) in Vec::from_iter(overdue.map(|(due, alarm)| (*due, alarm.clone()))) {
             if self.is_written_off(&alarm, requests)? {
-                messages.extend(self.alarms.remove(&due));
+                messages.extend(self.alarms.remove(due));
             }
         }
 
         let is_awake = |task: &Task| {
             let has_rung = task.calls.iter().any(|call| call.past.may_have_timed_out);
-            requests.contains(&task.origin.account) && (has_rung || answered.contains(&task.id))
+            requests.contains(&task.origin.account) && (has_rung || answered.contains(&task.name()))
         };
         let awake = self.tasks.sorted().filter(|(_, task)| is_awake(task)).map(|(&id, _)| id);
         let awake = Vec::from_iter(awake);
@@ -139,7 +141,10 @@ impl State {
             }
             Body::Start(start) => Some(start.origin.account),
             Body::Reply(Waiter::Task(task, call), _) => {
-                let task = self.tasks.get(&task).filter(|it| it.may_have_had_the_end_of(call.id));
+                let task = self
+                    .tasks
+                    .get(&InVat(task, message.lane.to))
+                    .filter(|it| it.may_have_had_the_end_of(call.id));
                 task.map(|task| task.origin.account)
             }
             Body::Reply(..) | Body::Wake(..) => None,
