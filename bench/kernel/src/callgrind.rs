@@ -5,6 +5,7 @@
 const RUNNING_ON_VALGRIND: u64 = 0x1001;
 const TOGGLE_COLLECT: u64 = 0x4354_0002;
 const START_INSTRUMENTATION: u64 = 0x4354_0004;
+const STOP_INSTRUMENTATION: u64 = 0x4354_0005;
 
 pub fn is_running() -> bool {
     request(RUNNING_ON_VALGRIND) != 0
@@ -13,6 +14,11 @@ pub fn is_running() -> bool {
 /// Ends the set-up, of which nothing is counted.
 pub fn start() {
     request(START_INSTRUMENTATION);
+}
+
+/// Lets the final checks run at Valgrind's full speed.
+pub fn stop() {
+    request(STOP_INSTRUMENTATION);
 }
 
 pub fn count<T>(work: impl FnOnce() -> T) -> T {
