@@ -103,7 +103,7 @@ impl State {
         };
         self.visit_messages(&mut |message, sent| show(message, None, sent))?;
         if wanted == Wanted::All {
-            self.alarms.range(..).try_for_each(|(due, alarm)| show(alarm, Some(due.0), None))?;
+            self.alarms.range(..).try_for_each(|(due, alarm)| show(alarm, Some(due.0.0), None))?;
         }
         Ok(())
     }
