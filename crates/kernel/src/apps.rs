@@ -121,7 +121,7 @@ impl Apps {
         let mut kept = Vec::new();
         for (hash, wasm) in modules.range(..) {
             let damaged = |why| Fault::Damaged(format!("module {hash} no longer loads: {why}"));
-            kept.push(Kept::new(Program::load(&sandbox, wasm.read()?)?.map_err(damaged)?));
+            kept.push(Kept::new(Program::load_kept(&sandbox, wasm.read()?)?.map_err(damaged)?));
         }
         let (types, has_migrations, has_new_maps) = Default::default();
         let pending = Table::restore(Section::PendingReleases, saved)?;
@@ -233,6 +233,11 @@ impl Apps {
             self.careers.remove(&hash);
             self.derive();
         }
+    }
+
+    /// Every module that is kept.
+    pub fn programs(&self) -> impl Iterator<Item = &Program> {
+        self.kept.iter().map(|kept| &*kept.program)
     }
 
     /// The module that a task is pinned to.

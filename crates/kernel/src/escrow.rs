@@ -11,6 +11,7 @@
 mod account;
 mod branch;
 mod ending;
+mod format_5;
 mod home;
 mod lifecycle;
 mod message;

@@ -10,6 +10,7 @@ pub mod branches;
 pub mod claims;
 mod delivery;
 pub mod holds;
+pub mod old_rows;
 pub mod rows;
 mod store;
 pub mod totals;

@@ -80,6 +80,8 @@ pub struct Incident {
     /// The module that `invocation` was written for, and that of each of `undos`.
     pub(crate) written_for: ModuleTag,
     pub(crate) undos_written_for: Vec<ModuleTag>,
+    /// The places in `undos` of those that a module of format 5 has registered. They are calls from the task's actor.
+    pub(crate) old_undos: Vec<usize>,
 }
 
 /// What the incidents of one request have in common, on every kernel.
@@ -147,6 +149,14 @@ impl Incident {
                 && as_copied(it).is_some_and(|argument| argument == call.argument)
         };
         own.find(is_it).unwrap_or(call)
+    }
+
+    /// Whether a call is one of its undos that an actor has written to itself.
+    pub(crate) fn is_receivers_undo(&self, call: &Invocation) -> bool {
+        self.undos
+            .iter()
+            .enumerate()
+            .any(|(place, undo)| undo == call && !self.old_undos.contains(&place))
     }
 
     /// The module that a repair's call was written for. One that an operator has written is for the active one.

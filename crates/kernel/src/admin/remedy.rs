@@ -71,7 +71,7 @@ impl State {
         require(!is_escrows, Code::Forbidden, advice)?;
         let (sender, calls) = calls_for(kind, &incident, remedy)?;
         // An undo is a call from an actor to itself, whoever has sent it.
-        let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.undos.contains(call);
+        let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.is_receivers_undo(call);
         let senders = calls.iter().map(|it| if is_undo(it) { &it.actor } else { &sender });
         let senders: Vec<_> = senders.cloned().collect();
         let vats = calls.iter().zip(&senders).map(|(call, sender)| {

@@ -214,6 +214,11 @@ impl Keys {
         Time(clock + now.0.saturating_sub(at).min(self.step_ms()))
     }
 
+    /// Has the keys' clock say this at a batch time, for keys that come from [an earlier format](crate::import).
+    pub fn set_clock(&mut self, reading: Time, at: Time) {
+        self.open.clock = (reading, at);
+    }
+
     /// Whether a key that ended after this reading of the keys' clock may have been forgotten.
     pub fn may_have_forgotten_since(&self, reading: Time, now: Time) -> bool {
         self.has_expired(reading, self.clock(now))

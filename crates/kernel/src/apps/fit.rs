@@ -22,6 +22,11 @@ impl Apps {
     pub(super) fn check_fit(&self, program: &Program) -> Result<(), Problem> {
         let new = &program.manifest;
         self.check_types(new).map_err(|why| Problem::new(Code::BadModule, why))?;
+        if program.has_old_escrow() {
+            let detail = "this version has an escrow and was built before `crank upgrade`, so it \
+                          cannot be active again; rebuild it with this build's SDK, and deploy that";
+            return Err(Problem::new(Code::BadModule, detail));
+        }
         let role = self.find(program.hash).map(|kept| kept.role);
         if let Ok(Role::Active | Role::Previous) = role {
             // What came after it was checked against it, and is kept for the messages that it cannot run.

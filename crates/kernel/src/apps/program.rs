@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use crank_abi::{Access, ActorType, Manifest, Method, Splitting, VERSION, split_version};
+use crank_format_5::guest::VERSION as OLD_VERSION;
 use crank_sandbox::{LoadError, Module, Sandbox};
 
 use crate::api::rules::MANIFEST_LIST_MAX;
 use crate::apps::shape::Shape;
 use crate::collections::encoding::decode;
 use crate::crank::reader::describe;
+use crate::import::adapter;
 use crate::parts::rows;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
 
@@ -18,12 +20,20 @@ pub(crate) struct Program {
     pub module: Module,
     pub manifest: Arc<Manifest>,
     pub manifest_bytes: usize,
+    /// Whether it was built for format 5, and so runs through the [`adapter`].
+    pub is_old: bool,
     has_migrations: bool,
 }
 
 impl Program {
     /// The inner error says why no kernel would take it.
     pub fn load(sandbox: &Sandbox, wasm: &[u8]) -> Result<Result<Self, String>, Fault> {
+        let is_new = |it: Self| if it.is_old { Err(other_version(OLD_VERSION)) } else { Ok(it) };
+        Ok(Self::load_kept(sandbox, wasm)?.and_then(is_new))
+    }
+
+    /// The same for a module that a kernel has already, which may be an old one.
+    pub fn load_kept(sandbox: &Sandbox, wasm: &[u8]) -> Result<Result<Self, String>, Fault> {
         let module = match sandbox.load(wasm) {
             Ok(module) => module,
             Err(LoadError::Refused(why)) => return Ok(Err(why)),
@@ -31,6 +41,7 @@ impl Program {
         };
         let description = describe(&module)?;
         let manifest_bytes = description.as_ref().map_or(0, Vec::len);
+        let is_old = description.as_ref().is_ok_and(|it| split_version(it).0 == OLD_VERSION);
         let manifest = description
             .map_err(|failure| format!("the module failed to give its manifest: {failure}"))
             .and_then(|description| read_manifest(&description))
@@ -40,7 +51,7 @@ impl Program {
             let has_migrations = manifest.types.iter().any(|it| !it.migrations.is_empty());
             let hash = Hash::of(wasm);
             let manifest = share(hash, manifest);
-            Self { hash, module, manifest, manifest_bytes, has_migrations }
+            Self { hash, module, manifest, manifest_bytes, is_old, has_migrations }
         }))
     }
 
@@ -52,6 +63,11 @@ impl Program {
     /// Whether its code for a type has an escrow. No other code knows of branches and holds.
     pub fn has_escrow(&self, actor_type: &str) -> bool {
         self.splitting(actor_type).is_some()
+    }
+
+    /// Whether it keeps an escrow with a library of its own, which cannot split an actor any more.
+    pub fn has_old_escrow(&self) -> bool {
+        self.is_old && self.manifest.types.iter().any(|it| it.escrow.is_some())
     }
 
     /// What it says of that escrow.
@@ -114,11 +130,18 @@ fn read_manifest(description: &[u8]) -> Result<Manifest, String> {
     match split_version(description) {
         (VERSION, manifest) => decode(manifest)
             .ok_or("the module's manifest is malformed; rebuild it with the SDK".into()),
-        (other, _) => Err(format!(
-            "the module's manifest is for version {other} of the guest ABI, and this build runs only \
-             version {VERSION}; rebuild it with this build's SDK"
-        )),
+        (OLD_VERSION, manifest) => {
+            adapter::read_manifest(manifest).ok_or_else(|| other_version(OLD_VERSION))
+        }
+        (other, _) => Err(other_version(other)),
     }
+}
+
+fn other_version(version: u8) -> String {
+    format!(
+        "the module's manifest is for version {version} of the guest ABI, and this build runs only \
+         version {VERSION}; rebuild it with this build's SDK"
+    )
 }
 
 /// The kernel keeps those maps. They are listed so that tools can show them, and so that no upgrade drops them unawares.

@@ -19,6 +19,7 @@ use crate::crank::reader::{Halt, run_guest};
 use crate::crank::task::{Phase, Task, Wait};
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
+use crate::import::adapter;
 use crate::queue::message::{Manner, Start, Verdict, Waiter};
 use crate::{Alarm, Code, Fault, Problem, Write};
 
@@ -143,6 +144,9 @@ impl Crank<'_> {
             self.note_escrow_waits();
         }
         self.account(task);
+        if run.program.is_old {
+            task.undos.list_only();
+        }
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
@@ -334,7 +338,10 @@ impl Writer<'_, '_> {
             return Ok(Err(failure));
         }
         let entry = mem::take(&mut self.crank.work.entry);
-        let (fuel, end) = run_guest(&program.module, &entry, memory, &mut self)?;
+        let (fuel, end) = match program.is_old {
+            true => adapter::run_method(&entry, memory, &mut self)?,
+            false => run_guest(&program.module, &entry, memory, &mut self)?,
+        };
         self.crank.work.entry = entry;
         self.crank.fuel += fuel;
         self.count_escrow_fuel(fuel)?;

@@ -9,6 +9,7 @@ use crate::api::rules::{
 };
 use crate::apps::shape::Lens;
 use crate::collections::encoding::{append, decode, encode};
+use crate::import::adapter;
 use crate::parts::branches::{Branches, standing};
 use crate::parts::rows;
 use crate::parts::totals::Adder;
@@ -76,6 +77,20 @@ pub(crate) trait Answers {
         converted: &mut u64,
     ) -> Result<u64, Halt>;
 
+    /// The same for an ask as the guest has put it.
+    #[inline(always)]
+    fn answer_encoded(
+        &mut self,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        match decode(question) {
+            Some(ask) => self.answer(ask, question, answer, converted),
+            None => Err(malformed_question()),
+        }
+    }
+
     /// The most that the guest may spend.
     fn fuel(&self) -> u64 {
         CRANK_FUEL
@@ -114,11 +129,7 @@ struct Decoder<'a, A> {
 
 impl<A: Answers> Host for Decoder<'_, A> {
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop> {
-        let fuel = match decode(question) {
-            Some(ask) => self.answers.answer(ask, question, answer, &mut self.converted),
-            None => Err(Halt::violation("the guest put a malformed question to the host")),
-        };
-        match fuel {
+        match self.answers.answer_encoded(question, answer, &mut self.converted) {
             Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),
             Err(halt) => {
                 self.halt = Some(halt);
@@ -216,9 +227,12 @@ impl Reader<'_> {
     }
 
     /// Runs a guest that may only read and return.
-    pub fn run(self, module: &Module, entry: &[u8]) -> Result<Viewed, Fault> {
+    pub fn run(self, module: &Module, is_old: bool, entry: &[u8]) -> Result<Viewed, Fault> {
         let mut view = View { reader: self, result: None };
-        let (fuel, end) = run_guest(module, entry, None, &mut view)?;
+        let (fuel, end) = match is_old {
+            true => adapter::run_view(module, entry, &mut view)?,
+            false => run_guest(module, entry, None, &mut view)?,
+        };
         let result = end.and_then(|image| {
             let message = "a view must return a result, and cannot wait";
             let result = view.result.filter(|_| image.is_none());
@@ -257,6 +271,10 @@ impl Answers for View<'_> {
     }
 }
 
+pub(crate) fn malformed_question() -> Halt {
+    Halt::violation("the guest put a malformed question to the host")
+}
+
 pub(crate) fn answered_twice() -> Halt {
     Halt::violation("the reply handle is already spent: a handler answers once")
 }
@@ -264,7 +282,7 @@ pub(crate) fn answered_twice() -> Halt {
 /// A module's encoded manifest.
 pub(crate) fn describe(module: &Module) -> Result<Result<Vec<u8>, Failure>, Fault> {
     let reader = Reader { lens: None, logs: None, branches: None };
-    Ok(reader.run(module, encode(&mut Vec::new(), &Entry::Describe))?.1)
+    Ok(reader.run(module, false, encode(&mut Vec::new(), &Entry::Describe))?.1)
 }
 
 impl Lens<'_> {
@@ -300,8 +318,11 @@ impl Lens<'_> {
         if let Err(failure) = self.write_entry(entry, cause, false, &mut fuel)? {
             return Ok((fuel, Err(failure)));
         }
-        let (spent, result) =
-            Reader { lens: Some(self), logs, branches }.run(&self.program.module, entry)?;
+        let (spent, result) = Reader { lens: Some(self), logs, branches }.run(
+            &self.program.module,
+            self.program.is_old,
+            entry,
+        )?;
         Ok((fuel + spent, result))
     }
 }

@@ -48,6 +48,8 @@ pub(crate) enum Status {
     UnheardHold(CallId),
     /// Another task has committed its change, and has handed it over.
     Received,
+    /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
+    Old(Option<CallId>),
 }
 
 impl Undo {
@@ -123,7 +125,7 @@ impl CrankUndos {
         self.is_marked |= !is_covered && self.waivers == 0;
     }
 
-    /// Notes a deposit into the escrow, which has no undo.
+    /// Notes a change to the escrow that has no undo, such as a deposit.
     pub fn note_deposit(&mut self) {
         self.has_changed_escrow = true;
         self.note_effect();
@@ -165,9 +167,30 @@ pub(crate) struct Undos {
     is_marked: bool,
     /// Whether the task has passed the point of no return. It then keeps only the undos of unheard changes.
     is_final: bool,
+    is_list_only: bool,
 }
 
 impl Undos {
+    /// Format 5 did not tell a change to an escrow from other effects, so in an app that has one, any may be.
+    pub fn of_old_task(
+        list: Vec<Undo>,
+        (has_effects, is_marked): (bool, bool),
+        app_has_escrow: bool,
+    ) -> Self {
+        let has_changed_escrow = has_effects && app_has_escrow;
+        Self { list, has_effects, is_marked, has_changed_escrow, ..Self::default() }
+    }
+
+    /// Has the task send and hand over no undo, so that any effect marks it. This is for code that was built for format 5. It
+    /// takes back its callees' changes itself, and their own undos would do that a second time.
+    pub fn list_only(&mut self) {
+        self.is_list_only = true;
+    }
+
+    pub fn is_list_only(&self) -> bool {
+        self.is_list_only
+    }
+
     pub fn list(&self) -> &[Undo] {
         &self.list
     }
@@ -184,7 +207,7 @@ impl Undos {
 
     /// Whether its undos would leave an effect behind.
     pub fn is_marked(&self) -> bool {
-        self.is_marked
+        self.is_marked || self.is_list_only && self.has_effects
     }
 
     pub fn mark(&mut self) {
@@ -215,7 +238,7 @@ impl Undos {
                 Status::UnheardChange(call) | Status::UnheardHold(call) => {
                     crank.heard.binary_search(&call).is_err()
                 }
-                Status::Due | Status::Received | Status::AwaitsFetch(_) => true,
+                Status::Due | Status::Received | Status::AwaitsFetch(_) | Status::Old(_) => true,
             });
         }
         self.list.append(&mut crank.list);
@@ -230,6 +253,12 @@ impl Undos {
 
     /// Takes over from a call that has ended.
     pub fn end_call(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
+        if self.is_list_only
+            && !verdict.tells_of_effects()
+            && !matches!(verdict, Verdict::Stalled(_))
+        {
+            self.list.retain(|undo| undo.status != Status::Old(Some(call.id)));
+        }
         let handover = match verdict {
             Verdict::Returned { handover, .. } => *handover,
             Verdict::Failed(_) | Verdict::FailedAtOnce(..) => Handover::default(),
@@ -269,6 +298,14 @@ impl Undos {
     /// Gives up the undos of a task that answers. They are encoded into `buffer` if anybody is there to take them.
     pub fn hand_over<'b>(&mut self, buffer: Option<&'b mut Vec<u8>>) -> Handover<'b> {
         let Self { has_effects, is_marked, has_changed_escrow, .. } = *self;
+        if self.is_list_only {
+            return Handover {
+                has_effects,
+                is_marked: has_effects,
+                has_changed_escrow,
+                undos: &[],
+            };
+        }
         // A point of no return after which nothing was changed does not concern the caller.
         let mut handover = Handover {
             has_effects,
@@ -296,6 +333,7 @@ impl Undos {
 
     /// Takes the handler's word that it has itself taken back all that it knows of.
     pub fn forget(&mut self) {
+        self.is_list_only = false;
         self.list.retain(Undo::is_unheard);
         self.is_marked = self.list.iter().any(|undo| !undo.is_for_unheard_hold());
     }

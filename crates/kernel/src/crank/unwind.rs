@@ -79,7 +79,7 @@ impl Crank<'_> {
             // One that is not sent takes an id too, so that an id gives an undo's place.
             let id = CallId(task.next_call);
             task.next_call += 1;
-            if let Status::AwaitsFetch(_) = undo.status {
+            if matches!(undo.status, Status::AwaitsFetch(_)) || task.undos.is_list_only() {
                 continue;
             }
             let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
@@ -173,6 +173,10 @@ impl Crank<'_> {
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
             vat: self.vat,
             written_for: start.map(|start| start.written_for).unwrap_or_default(),
+            old_undos: (0..)
+                .zip(task.iter().flat_map(|task| task.undos.list()))
+                .filter_map(|(place, undo)| matches!(undo.status, Status::Old(_)).then_some(place))
+                .collect(),
             undos_written_for: task
                 .iter()
                 .flat_map(|task| task.undos.list())

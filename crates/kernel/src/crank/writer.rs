@@ -453,7 +453,7 @@ impl<'a> Writer<'a, '_> {
     }
 }
 
-fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) -> Result<(), Halt> {
+pub(crate) fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) -> Result<(), Halt> {
     check_size("an actor's type", to.actor_type, NAME_BYTES_MAX)?;
     check_size("an actor's id", to.id, NAME_BYTES_MAX)?;
     check_size("a method's name", method, NAME_BYTES_MAX)?;

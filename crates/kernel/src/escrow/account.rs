@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crank_format_5::escrow as old;
 use serde::{Deserialize, Serialize};
 
 use super::status::Status;
@@ -320,6 +321,35 @@ impl Account {
         let last_heard =
             *[Word::Nothing, Word::Grant, Word::Recall].get(usize::from(flags >> 1))?;
         Some(Self { owned, outgoing, incoming, last_heard, loans })
+    }
+}
+
+/// # In format 5
+impl Account {
+    /// An account at a home with this status or, with none, at a branch.
+    pub fn from_old(old: old::Account, home: Option<&Status>) -> Self {
+        let old::Account { owned, outgoing, incoming, recall } = old;
+        let account = Self { owned, outgoing, incoming, ..Self::default() };
+        let Some(status @ &Status { generation, branches, .. }) = home else {
+            // Without rights it waits for a grant, since the home may have no row that counts it as a borrower.
+            let has_rights = account.rights(0) != Rights::default();
+            let granted = if has_rights { Word::Grant } else { Word::Nothing };
+            return Self { last_heard: recall.map_or(granted, |_| Word::Recall), ..account };
+        };
+        let loans = match recall.filter(|it| it.generation == generation) {
+            _ if branches == 0 => return account,
+            Some(old::Recall { awaited, until_ms, large_change, .. }) => {
+                Loans { generation, awaited, until_ms, large_change, ..Loans::default() }
+            }
+            None => Loans { generation, borrowers: u64::MAX, ..Loans::default() },
+        };
+        Self { loans, ..account }.to_store(status)
+    }
+
+    /// An account of a whole actor.
+    pub fn to_old(self) -> old::Account {
+        let Self { owned, outgoing, incoming, .. } = self;
+        old::Account { owned, outgoing, incoming, recall: None }
     }
 }
 

@@ -148,7 +148,7 @@ impl Mail {
     }
 
     /// Puts a message that was made on this kernel in the run queue, or in the outbox for another kernel.
-    fn enqueue(&mut self, kernel: KernelId, message: Message) {
+    pub fn enqueue(&mut self, kernel: KernelId, message: Message) {
         match message.lane.from {
             Sender::Client(_) => self.queued_requests += 1,
             Sender::Clock | Sender::Kernel => {}

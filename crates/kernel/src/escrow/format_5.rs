@@ -1,0 +1,130 @@
+//! The statuses and messages of format 5, in today's terms.
+//!
+//! The amounts and the rights are the same, so a split, a recall or a merge goes on from wherever it was. The old home did not
+//! record who had borrowed an asset, so [every branch counts as a borrower](Account::from_old) until the next recall.
+
+use crank_format_5::escrow as old;
+
+use super::account::{Account, Rights};
+use super::message::{Action, Message, Step};
+use super::status::{Stage, Status};
+
+impl Status {
+    /// A split that was only being prepared is forgotten. If the actor is still hot, it begins another.
+    pub fn from_old(old: old::Status) -> Self {
+        let old::Status {
+            holds,
+            changes,
+            since_ms,
+            generation,
+            branch_room,
+            branches,
+            pages,
+            recovery,
+            ended,
+            ..
+        } = old;
+        let stage = match old.stage {
+            old::Stage::Steady => Stage::Steady,
+            old::Stage::Merging => Stage::Merging,
+            old::Stage::Moving => Stage::Moving,
+            old::Stage::Recovering => Stage::Recovering,
+        };
+        let awaited_counts = if branches > 0 { old.awaited_counts } else { 0 };
+        Self {
+            holds,
+            changes,
+            since_ms,
+            generation,
+            branch_room,
+            branches,
+            stage,
+            pages,
+            awaited_counts,
+            recovery,
+            ended,
+            ..Self::default()
+        }
+    }
+
+    /// What the library of a whole actor needs of it.
+    pub fn to_old(self) -> old::Status {
+        let Self { holds, generation, recovery, ended, .. } = self;
+        old::Status { holds, generation, recovery, ended, ..old::Status::default() }
+    }
+
+    /// The same, after that library has taken or ended a hold.
+    pub fn with_holds(self, holds: i64) -> Self {
+        Self { holds, ..self }
+    }
+}
+
+impl Message {
+    /// Gives nothing for the probe before a split, and for its answer.
+    pub fn from_old(old: old::Message) -> Option<Self> {
+        use old::Message as Old;
+        let shares = |all: old::Changes| {
+            all.into_iter().map(|(asset, spend)| (asset, Rights { spend, room: 0 })).collect()
+        };
+        Some(match old {
+            Old::Probe { .. } | Old::Ready { .. } => return None,
+            // Branches ask for what was still to be handed out. The timer must ring to be spent, and no split has this number.
+            Old::HandOut { .. } => Self::CheckLoad { generation: 0 },
+            Old::Change { action, changes, lacking, recovery, split } => {
+                let action = match action {
+                    old::Action::Apply => Action::Apply,
+                    old::Action::Hold => Action::Hold,
+                };
+                Self::Change { action, changes, wants: lacking.map(|it| vec![it]), recovery, split }
+            }
+            Old::Open { generation, room, spend, recalled, recovery, ended } => Self::Open {
+                generation,
+                shares: shares(spend),
+                room,
+                withheld: recalled,
+                recovery,
+                ended,
+            },
+            Old::Shares { spend } => Self::Grant { shares: shares(spend) },
+            Old::Grant { asset, rights: old::Rights { spend, room } } => {
+                Self::Grant { shares: vec![(asset, Rights { spend, room })] }
+            }
+            Old::Return { generation, asset, rights: old::Rights { spend, room } } => {
+                Self::Return { generation, asset, rights: Rights { spend, room } }
+            }
+            Old::Absorb { accounts, holds } => {
+                let accounts = accounts
+                    .into_iter()
+                    .map(|(asset, it)| (asset, Account::from_old(it, None).without_loans()));
+                Self::Absorb { accounts: accounts.collect(), holds }
+            }
+            Old::Rebuild { recovery, step, from } => {
+                let step = match step {
+                    old::Step::Accounts => Step::Accounts,
+                    old::Step::Moved => Step::Moved,
+                    old::Step::Holds => Step::Holds,
+                    old::Step::Amounts => Step::Amounts,
+                };
+                Self::Rebuild { recovery, step, from }
+            }
+            Old::Revert { changes, recovery } => Self::Revert { changes, recovery },
+            Old::EndHold { changes, commits, recovery } => {
+                Self::EndHold { changes, commits, recovery }
+            }
+            Old::Abandon { name, commits } => Self::Abandon { name, commits },
+            Old::Recall { generation, asset } => Self::Recall { generation, asset },
+            Old::CheckLoad { generation } => Self::CheckLoad { generation },
+            Old::Count { generation } => Self::Count { generation },
+            Old::Counted { generation, changes } => Self::Counted { generation, changes },
+            Old::Close => Self::Close,
+            Old::Absorbed { page } => Self::Absorbed { page },
+            Old::Destroyed { ended } => Self::Destroyed { ended },
+            Old::Lost => Self::Lost,
+            Old::Recover => Self::Recover,
+            Old::Surrender { recovery, ended } => Self::Surrender { recovery, ended },
+            Old::Report { recovery, moved, holds } => Self::Report { recovery, moved, holds },
+            Old::Surrendered { recovery } => Self::Surrendered { recovery },
+            Old::Corrected { words } => Self::Corrected { words },
+        })
+    }
+}
