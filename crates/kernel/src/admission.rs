@@ -1,10 +1,9 @@
 //! Which requests a kernel takes: idempotency keys, quotas and backpressure.
 
-pub mod congestion;
+pub mod backpressure;
 pub mod credits;
 pub mod door;
 pub mod floods;
-pub mod jams;
 pub mod keys;
 pub mod limits;
 pub mod memory;

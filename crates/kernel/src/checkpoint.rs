@@ -53,10 +53,8 @@ pub(crate) enum Section {
     SuspendedVats = 15,
     Streams = 16,
     Unacknowledged = 17,
-    Warnings = 18,
     DeadLetters = 19,
     Stalled = 20,
-    BusyVats = 21,
     Eras = 22,
     Logbook = 23,
     Quotas = 24,
@@ -78,11 +76,10 @@ pub(crate) enum Section {
     FeedExtent = 51,
     Fetches = 52,
     WaitingFetches = 53,
-    Jams = 70,
-    JamFeeders = 71,
-    JamCounts = 72,
-    HeardJams = 73,
     Credits = 74,
+    ToldFull = 75,
+    Blamed = 76,
+    HeardFull = 77,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

@@ -243,13 +243,13 @@ impl State {
             self.list_lost_work(peer, loss, &waiting, work)?;
         }
         for peer in self.peers() {
-            self.mail.forget_loads_of(peer);
             let loss = losses.remove(&peer).unwrap_or_default();
             self.mail.streams.send(peer, Frame::Loss(Box::new(loss.clone())));
             if !loss.orphaned.is_empty() || !loss.lost.is_empty() {
                 let number = self.mail.streams.position_with(peer).sent;
                 self.eras.told.entry(peer).or_default().push((number, loss));
             }
+            self.mail.renew_reports(peer);
             self.renew_limits(peer);
         }
         if was_seen {

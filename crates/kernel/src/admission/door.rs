@@ -70,7 +70,7 @@ impl State {
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
         let lineage = Lineage::of_request(claim, work.seed, attempt);
         let client = xxh3_64(principal.as_bytes());
-        let trail = self.mail.jams.trail(self.id, request);
+        let trail = self.mail.backpressure.trail(self.id, request);
         // An older UUIDv7 may have been sent to the cluster that was lost, and gives the same lineage.
         let is_old = claim.made.is_some_and(|made| made < self.eras.restored_by);
         let mark = if is_old { 0 } else { self.eras.mark };

@@ -13,7 +13,7 @@ pub(crate) struct Origin {
     pub account: Account,
     /// It is part of an undo or a repair, for which room is kept.
     pub is_undo: bool,
-    /// It has one only if its kernel knew of a [jam](crate::admission::jams) when it came in.
+    /// It has one only if its kernel knew of a [full queue](crate::admission::backpressure) when it came in.
     pub trail: Option<Trail>,
     /// The mark of the last restore, if the request is known to be younger than that, and not in doubt at both ends of a message.
     pub mark: u32,
@@ -103,7 +103,7 @@ impl Origin {
     }
 }
 
-/// A short hash of some parts of a request. A collision only has a request refused while a jam lasts.
+/// A short hash of some parts of a request. A collision only has a request refused while a queue is full.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Likeness([u8; 4]);
 

@@ -87,7 +87,7 @@ impl Crank<'_> {
     }
 
     /// Whether the run that has just ended would leave work behind for a principal that has too much of it, or of a
-    /// kind that ends up in a jam.
+    /// kind that ends up in a full queue.
     pub fn over_quota(&self, task: &Task, run: &Run<'_>) -> Option<Problem> {
         let Effects { messages, alarms, forwarded_to, .. } = &self.work.effects;
         let leaves_work = !matches!(run.end, Ok(None))
@@ -96,12 +96,12 @@ impl Crank<'_> {
             || alarms.iter().any(|(_, alarm)| alarm.is_some());
         let account = task.origin.account;
         let messages = || self.state.refusal_for_messages(account);
-        let is_suspect = task.origin.trail.is_some_and(|it| self.state.mail.jams.suspects(it));
+        let is_blamed = task.origin.trail.is_some_and(|it| self.state.mail.backpressure.is_blamed(it));
         let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \
                       try again shortly";
-        let jammed = || is_suspect.then(|| Problem::new(Code::Overloaded, detail));
+        let blamed = || is_blamed.then(|| Problem::new(Code::Overloaded, detail));
         leaves_work
-            .then(|| self.state.refusal_for_tasks(task.origin).or_else(messages).or_else(jammed))?
+            .then(|| self.state.refusal_for_tasks(task.origin).or_else(messages).or_else(blamed))?
     }
 
     /// Whether the run that has just ended would feed something that is over its limit.

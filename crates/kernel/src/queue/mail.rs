@@ -3,11 +3,8 @@
 //! A send never fails and a stream's messages are always taken in. Pressure travels backwards
 //! instead, in three stages:
 //!
-//! 1. A vat over its backlog limit is *busy*. Kernels that send to it are told so, on their stream,
-//!    and one that goes on flooding it is told to keep the rest in its outbox. A flood thus piles
-//!    up where it is made.
-//! 2. A client's request is refused if its first crank would feed a busy vat or a swamped kernel, or if
-//!    a later one is likely to: see [`jams`](crate::admission::jams).
+//! 1. Whoever adds to a full queue [is told](crate::admission::backpressure), and refuses the requests that would add more.
+//! 2. A kernel that goes on flooding a full vat keeps the rest in its outbox. A flood thus piles up where it is made.
 //! 3. A vat whose own messages pile up far beyond that is [*parked*](parking): it gets no cranks until half of
 //!    them have gone.
 //!
@@ -21,7 +18,6 @@ mod news;
 mod parking;
 mod rests;
 mod suspects;
-mod undecided;
 
 use std::collections::BTreeMap;
 
@@ -34,9 +30,8 @@ pub use self::levers::{Pause, Standing};
 use self::news::News;
 use self::suspects::Suspects;
 use crate::admin::dead_letters::Culprits;
-use crate::admission::congestion::{Congestion, Load};
+use crate::admission::backpressure::Backpressure;
 use crate::admission::credits::Credits;
-use crate::admission::jams::Jams;
 use crate::api::slots::Slots;
 use crate::checkpoint::{Delta, Listing, Part, Saved};
 use crate::collections::lookup::Lookup;
@@ -71,8 +66,7 @@ pub(crate) struct Mail {
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
     credits: Credits,
-    congestion: Congestion,
-    pub jams: Jams,
+    pub backpressure: Backpressure,
     /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
     unsettled: Lookup<VatId, u64>,
     backlog: Backlog,
@@ -120,8 +114,7 @@ impl Mail {
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
             credits: Credits::restore(saved)?,
-            congestion: Congestion::restore(saved)?,
-            jams: Jams::restore(saved)?,
+            backpressure: Backpressure::restore(saved)?,
             unsettled: unsettled.into_iter().collect(),
             backlog,
             queued_requests,
@@ -173,7 +166,7 @@ impl Mail {
             match frame {
                 Frame::Loss(loss) => {
                     news.losses.push((*loss, self.queued_from(peer)));
-                    self.forget_loads_of(peer);
+                    self.renew_reports(peer);
                 }
                 Frame::Taken(progress) => self.streams.recent.hear_progress(peer, *progress),
                 Frame::Roll(roll) => news.rolls.push(*roll),
@@ -183,41 +176,19 @@ impl Mail {
                 Frame::Ping => {}
                 Frame::Resume(vat) => self.resume(vat),
                 Frame::NotPaused(vat) => self.end_inherited_pause(vat),
-                Frame::Jam(jam, report) => self.jams.hear(peer, jam, report),
-                Frame::Load(vat, load) => {
-                    self.congestion.heard(vat, peer, load);
-                    match load {
-                        Load::Full => self.queue(peer).suspend(vat),
-                        Load::Busy | Load::Clear => self.queue(peer).resume(vat),
-                    }
-                }
+                Frame::Backpressure(queue, report) => self.hear(peer, queue, report),
                 Frame::Message(message) => {
                     let (vat, weight) = (message.lane.to, message.weight());
                     news.messages.extend(lists.then(|| (number, message.clone())));
                     self.backlog.count(&message, 1);
                     let backlog = self.run_queue.push(message);
-                    // Others' settlements would wait for a paused vat with their holds open.
-                    let backlog = if self.levers.is_paused(vat) { u64::MAX } else { backlog };
-                    let fill = (backlog, self.backlog_limit(vat));
-                    let growth = (!self.excuses_senders(vat)).then_some(weight);
-                    if let Some(load) = self.congestion.arrived(vat, peer, growth, fill) {
-                        self.streams.send(peer, Frame::Load(vat, load));
-                    }
+                    self.arrived(vat, peer, weight, backlog);
                 }
             }
         }
         // What has waited gets the room that the ack made, before this batch's cranks can take it.
         self.fill_window(peer);
         news
-    }
-
-    /// Takes a peer's vats to be clear, since the news that they are may have been lost.
-    pub fn forget_loads_of(&mut self, peer: KernelId) {
-        self.jams.forget(peer);
-        for vat in self.congestion.busy(peer) {
-            self.congestion.heard(vat, peer, Load::Clear);
-            self.queue(peer).resume(vat);
-        }
     }
 
     /// Takes out every message that waits for a crank or for a number.
@@ -289,9 +260,8 @@ impl Mail {
             Sender::Client(_) | Sender::Clock | Sender::Kernel => self.id,
         };
         self.credits.delivered(vat, backlog);
-        let fill = (if self.is_stuck(vat) { u64::MAX } else { backlog }, self.backlog_limit(vat));
-        for (peer, load) in self.congestion.delivered(vat, from, message.weight(), fill) {
-            self.streams.send(peer, Frame::Load(vat, load));
+        if from != self.id {
+            self.backpressure.change_share(vat, from, |it| it.saturating_sub(message.weight()));
         }
         if self.posted.0 > FLOOD_BURST {
             return Some([vat, self.posted.1]);
@@ -308,7 +278,7 @@ impl Mail {
             self.fill_window(peer);
         }
         self.credits.review(time, |vat| self.run_queue.lane_length(vat));
-        self.end_jams();
+        self.report_drained();
         self.outboxes.values_mut().for_each(Queue::adopt_young);
         self.run_queue.adopt_if_long();
         self.run_queue.make_room(0);
@@ -417,8 +387,7 @@ impl Part for Mail {
         self.suspects.checkpoint(delta);
         self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
         self.streams.checkpoint(delta);
-        self.congestion.checkpoint(delta);
-        self.jams.checkpoint(delta);
+        self.backpressure.checkpoint(delta);
         self.credits.checkpoint(delta);
         self.levers.checkpoint(delta);
     }
@@ -435,8 +404,7 @@ impl Part for Mail {
             outboxes,
             streams,
             credits,
-            congestion,
-            jams,
+            backpressure,
             unsettled,
             backlog,
             queued_requests,
@@ -451,8 +419,7 @@ impl Part for Mail {
         }
         streams.list(listing);
         credits.list(listing);
-        congestion.list(listing);
-        jams.list(listing);
+        backpressure.list(listing);
         levers.list(listing);
         listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));
         listing.unsaved("Mail::unsettled", || BTreeMap::from_iter(unsettled.unordered(0).copied()));

@@ -3,8 +3,7 @@
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::congestion::Load;
-use crate::admission::jams::{Jam, Report};
+use crate::admission::backpressure::{Queue, Report};
 use crate::admission::limits::Limits;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
@@ -18,8 +17,8 @@ use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Message(Message),
-    /// News of one of the sender's vats.
-    Load(VatId, Load),
+    /// News of one of the sender's queues.
+    Backpressure(Queue, Report),
     /// The sender has lost batches that some kernel had heard from.
     Loss(Box<Loss>),
     /// Whatever follows may come from this release of the named app.
@@ -36,8 +35,6 @@ pub(crate) enum Frame {
     Roll(Box<Roll>),
     /// How far the sender has come. See [`recent`](crate::recovery::recent).
     Taken(Box<Progress>),
-    /// News of messages that pile up at the sender.
-    Jam(Jam, Report),
     /// It says nothing. Its acknowledgement shows that the receiver is up.
     Ping,
 }

@@ -1,100 +1,156 @@
-//! Which new work is turned away, and how a kernel tells the others of its [jams](crate::admission::jams).
+//! Applies [the rule of backpressure](crate::admission::backpressure) to a kernel's queues.
 
 use crank_abi::VatId;
 
 use super::Mail;
 use crate::KernelId;
-use crate::admission::jams::{Jam, Report};
+use crate::admission::backpressure::{Queue, Report};
 use crate::api::origin::Trail;
-use crate::queue::Queue;
 use crate::streams::parcel::Frame;
 
 impl Mail {
+    /// How much waits in a queue, and how much may.
+    #[inline]
+    fn fill(&self, queue: Queue) -> (u64, u64) {
+        match queue {
+            Queue::Vat(vat) if self.slots.owner(vat) == self.id => {
+                let undecided = self.backpressure.share(vat, self.id).unwrap_or(0);
+                (self.run_queue.backlog(vat).max(undecided), self.backlog_limit(vat))
+            }
+            Queue::Vat(vat) => {
+                let outbox = self.outboxes.get(&self.slots.owner(vat));
+                (outbox.map_or(0, |outbox| outbox.backlog(vat)), self.quotas.vat_backlog)
+            }
+            Queue::Kernel(kernel) if kernel == self.id => {
+                (self.run_queue.spread_backlog(), self.quotas.kernel_backlog)
+            }
+            Queue::Kernel(kernel) => {
+                let waiting = self.outboxes.get(&kernel).map_or(0, |it| it.spread_backlog());
+                (waiting + self.streams.unacknowledged_by(kernel), self.quotas.kernel_backlog)
+            }
+            Queue::Share(vat, peer) => {
+                let share = self.backpressure.share(vat, peer);
+                let share = share.filter(|_| !self.excuses_senders(vat)).unwrap_or(0);
+                (share, self.backlog_limit(vat).div_ceil(2).max(1))
+            }
+        }
+    }
+
+    #[inline]
+    fn is_full(&self, queue: Queue) -> bool {
+        let (backlog, limit) = self.fill(queue);
+        backlog >= limit
+    }
+
     /// Why new work for a vat should be turned away, if it should.
     pub fn overload(&self, vat: VatId) -> Option<&'static str> {
         let kernel = self.slots.owner(vat);
-        if kernel == self.id {
-            let full = self.run_queue.backlog(vat) >= self.backlog_limit(vat) || self.is_stuck(vat);
-            return (full || self.run_queue.is_suspended(vat)).then_some("vat");
+        let is_full = |queue| self.is_full(queue) || self.backpressure.has_heard(kernel, queue);
+        if kernel != self.id && is_full(Queue::Kernel(kernel)) {
+            return Some("kernel");
         }
-        match self.jam_before(vat) {
-            Some(Jam::Kernel(_)) => Some("kernel"),
-            jam => (jam.is_some() || self.congestion.is_busy(vat, kernel)).then_some("vat"),
-        }
+        (is_full(Queue::Vat(vat)) || self.run_queue.is_suspended(vat)).then_some("vat")
     }
 
     /// Why this kernel should queue no more requests at all, if it should not.
     pub fn own_overload(&self) -> Option<&'static str> {
-        (self.run_queue.spread_backlog() >= self.quotas.kernel_backlog).then_some("kernel")
+        self.is_full(Queue::Kernel(self.id)).then_some("kernel")
     }
 
     /// Whether the kernel of the vat `by` has said that its messages to `vat` pile up.
     pub fn is_stuck_between(&self, by: VatId, vat: VatId) -> bool {
-        let jams = [Jam::Vat(vat), Jam::Kernel(self.slots.owner(vat))];
-        jams.into_iter().any(|jam| self.jams.has_heard_of(self.slots.owner(by), jam))
+        let queues = [Queue::Vat(vat), Queue::Kernel(self.slots.owner(vat))];
+        queues.into_iter().any(|queue| self.backpressure.has_heard(self.slots.owner(by), queue))
     }
 
-    /// The jam that a message to a vat would add to. A vat of this kernel makes one only while it gets no cranks.
-    pub fn jam_before(&self, vat: VatId) -> Option<Jam> {
-        let kernel = self.slots.owner(vat);
-        let is_full = |jam: &Jam| {
-            let (backlog, limit) = self.fill(*jam);
-            backlog >= limit
-        };
+    /// The full queue in which a crank's message to a vat would be stuck: an outbox, or a vat that gets no cranks.
+    #[inline]
+    pub fn stuck_before(&self, vat: VatId) -> Option<Queue> {
+        let (kernel, is_full) = (self.slots.owner(vat), |queue: &Queue| self.is_full(*queue));
         match kernel == self.id {
-            true => self.run_queue.is_suspended(vat).then_some(Jam::Vat(vat)).filter(is_full),
-            false => [Jam::Kernel(kernel), Jam::Vat(vat)].into_iter().find(is_full),
+            true => self.run_queue.is_suspended(vat).then_some(Queue::Vat(vat)).filter(is_full),
+            false => [Queue::Kernel(kernel), Queue::Vat(vat)].into_iter().find(is_full),
         }
     }
 
-    /// A crank adds to a jam, for the request with that trail if there is one to blame.
-    pub fn feed(&mut self, jam: Jam, trail: Option<Trail>) {
-        if self.jams.begin(jam) {
-            self.report_to_all(jam, Report::Began);
+    /// A crank adds to such a queue. Its request may have come in anywhere, and is blamed if it has left a trail.
+    pub fn feed(&mut self, queue: Queue, trail: Option<Trail>) {
+        // A kernel tells itself only when it tells all.
+        if !self.backpressure.has_heard(self.id, queue) {
+            (0..self.slots.kernels).for_each(|kernel| self.tell_full(queue, KernelId(kernel)));
         }
         if let Some(trail) = trail.filter(|trail| trail.kernel.0 < self.slots.kernels)
-            && let Some(likeness) = self.jams.blame(jam, trail, &self.quotas)
+            && let Some(likeness) = self.backpressure.blame(queue, trail, &self.quotas)
         {
-            self.report(trail.kernel, jam, Report::FedBy(likeness));
+            self.report(trail.kernel, queue, Report::FedBy(likeness));
         }
     }
 
-    /// Ends the jams that are down to half of their limit.
-    pub(super) fn end_jams(&mut self) {
-        for jam in self.jams.own().collect::<Vec<_>>() {
-            let (backlog, limit) = self.fill(jam);
-            if backlog <= limit / 2 {
-                self.jams.end(jam);
-                self.report_to_all(jam, Report::Ended);
+    /// A peer's message of this weight has raised a vat's backlog to so much.
+    #[inline]
+    pub(super) fn arrived(&mut self, vat: VatId, peer: KernelId, weight: u64, backlog: u64) {
+        if self.backpressure.share(vat, peer).is_some() {
+            self.backpressure.change_share(vat, peer, |share| share + weight);
+            if self.is_full(Queue::Share(vat, peer)) {
+                self.tell_full(Queue::Share(vat, peer), peer);
+            }
+        // Others' settlements would wait for a paused vat with their holds open.
+        } else if backlog >= self.backlog_limit(vat) || self.levers.is_paused(vat) {
+            self.tell_full(Queue::Vat(vat), peer);
+        }
+    }
+
+    /// So many changes wait in a split actor's home, for rights that a kernel has yet to return. Each is a sleeping task, and in
+    /// no lane. Once they fill the vat, they count as this kernel's own share of it.
+    #[inline]
+    pub fn count_undecided(&mut self, vat: VatId, count: u64) {
+        if count > 0 && count >= self.backlog_limit(vat) {
+            self.feed(Queue::Vat(vat), None);
+        }
+        self.backpressure.change_share(vat, self.id, |_| count);
+    }
+
+    /// Reports the queues that are down to half of their limit.
+    pub(super) fn report_drained(&mut self) {
+        for queue in self.backpressure.full() {
+            let (backlog, limit) = self.fill(queue);
+            if backlog <= limit / 2 && !matches!(queue, Queue::Vat(vat) if self.is_paused(vat)) {
+                for kernel in self.backpressure.end(queue) {
+                    self.report(kernel, queue, Report::Drained);
+                }
             }
         }
     }
 
-    /// How much waits here for a vat or for another kernel, and how much may.
-    fn fill(&self, jam: Jam) -> (u64, u64) {
-        match jam {
-            Jam::Vat(vat) if self.slots.owner(vat) == self.id => {
-                (self.run_queue.backlog(vat), self.backlog_limit(vat))
-            }
-            Jam::Vat(vat) => {
-                let outbox = self.outboxes.get(&self.slots.owner(vat));
-                (outbox.map_or(0, |outbox| outbox.backlog(vat)), self.quotas.vat_backlog)
-            }
-            Jam::Kernel(kernel) => {
-                let waiting = self.outboxes.get(&kernel).map_or(0, Queue::spread_backlog);
-                (waiting + self.streams.unacknowledged_by(kernel), self.quotas.kernel_backlog)
-            }
+    pub(super) fn hear(&mut self, teller: KernelId, queue: Queue, report: Report) {
+        self.backpressure.hear(teller, queue, report);
+        match (queue, report) {
+            (Queue::Share(vat, _), Report::Full) => self.queue(teller).suspend(vat),
+            (Queue::Share(vat, _), Report::Drained) => self.queue(teller).resume(vat),
+            _ => {}
         }
     }
 
-    fn report_to_all(&mut self, jam: Jam, report: Report) {
-        (0..self.slots.kernels).for_each(|kernel| self.report(KernelId(kernel), jam, report));
+    /// Forgets a peer's reports and repeats ours, since batches are lost in which either may have been made.
+    pub fn renew_reports(&mut self, peer: KernelId) {
+        for queue in self.backpressure.heard_from(peer) {
+            self.hear(peer, queue, Report::Drained);
+        }
+        for queue in self.backpressure.retell(peer) {
+            self.report(peer, queue, Report::Full);
+        }
     }
 
-    fn report(&mut self, to: KernelId, jam: Jam, report: Report) {
+    fn tell_full(&mut self, queue: Queue, kernel: KernelId) {
+        if self.backpressure.tell(queue, kernel) {
+            self.report(kernel, queue, Report::Full);
+        }
+    }
+
+    fn report(&mut self, to: KernelId, queue: Queue, report: Report) {
         match to == self.id {
-            true => self.jams.hear(to, jam, report),
-            false => self.streams.send(to, Frame::Jam(jam, report)),
+            true => self.hear(to, queue, report),
+            false => self.streams.send(to, Frame::Backpressure(queue, report)),
         }
     }
 }

@@ -65,8 +65,7 @@ impl Mail {
         let may_go = spent < DIRECT_FUEL
             && self.direct.is_open
             && self.run_queue.would_overtake_nobody(lane)
-            && !self.suspects.do_any_rest(self.run_queue.batches())
-            && !self.is_stuck(lane.to);
+            && !self.suspects.do_any_rest(self.run_queue.batches());
         may_go.then(|| self.direct.messages.remove(0))
     }
 

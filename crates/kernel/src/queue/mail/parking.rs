@@ -8,9 +8,7 @@ use crank_abi::VatId;
 
 use super::Mail;
 use crate::ParkedVat;
-use crate::admission::congestion::Load;
 use crate::queue::message::{Lane, Sender};
-use crate::streams::parcel::Frame;
 
 /// With this much waiting for a parked vat, it counts against its senders after all: vats that make ever more
 /// messages for each other must stop somewhere. It is the default quota, so a lower one stops nobody else for good.
@@ -33,11 +31,6 @@ impl Mail {
             return;
         }
         self.run_queue.suspend(vat);
-        if self.excuses_senders(vat) {
-            for peer in self.congestion.hold_back_nobody(vat) {
-                self.streams.send(peer, Frame::Load(vat, Load::Busy));
-            }
-        }
         let has_sent_to_it = |other: &VatId| self.sent_between(*other, vat) > 0;
         let senders: Vec<_> = self.run_queue.suspended().filter(has_sent_to_it).collect();
         senders.into_iter().for_each(|sender| self.wake_if_due(sender));
