@@ -64,8 +64,8 @@ pub(crate) const SUSPECT_BATCHES: u64 = 256;
 /// New work is refused if it would join a queue that takes longer than this to drain. A client then has its answer well
 /// within a second, and a queue still has enough to keep its receiver busy while the news of its state travels.
 pub const DRAIN_TIME_MS: u64 = 200;
-/// However slow a vat is, so many senders may wait for it. A stall of its kernel must not shut out a trickle.
-pub(crate) const VAT_CREDITS_MIN: u64 = 256;
+/// However slow a queue is, so many may wait for their turn. A stall of its kernel must not shut out a trickle.
+pub(crate) const CREDITS_MIN: u64 = 256;
 /// However few they are, a vat is busy once it has so many times its credits waiting, which is two seconds of work.
 pub(crate) const LANE_LENGTH_MAX: u64 = 10;
 

@@ -96,7 +96,8 @@ impl Crank<'_> {
             || alarms.iter().any(|(_, alarm)| alarm.is_some());
         let account = task.origin.account;
         let messages = || self.state.refusal_for_messages(account);
-        let is_blamed = task.origin.trail.is_some_and(|it| self.state.mail.backpressure.is_blamed(it));
+        let is_blamed =
+            task.origin.trail.is_some_and(|it| self.state.mail.backpressure.is_blamed(it));
         let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \
                       try again shortly";
         let blamed = || is_blamed.then(|| Problem::new(Code::Overloaded, detail));

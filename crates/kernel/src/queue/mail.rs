@@ -30,7 +30,7 @@ pub use self::levers::{Pause, Standing};
 use self::news::News;
 use self::suspects::Suspects;
 use crate::admin::dead_letters::Culprits;
-use crate::admission::backpressure::Backpressure;
+use crate::admission::backpressure::{self, Backpressure};
 use crate::admission::credits::Credits;
 use crate::api::slots::Slots;
 use crate::checkpoint::{Delta, Listing, Part, Saved};
@@ -259,7 +259,7 @@ impl Mail {
             Sender::Vat(sender) => self.slots.owner(sender),
             Sender::Client(_) | Sender::Clock | Sender::Kernel => self.id,
         };
-        self.credits.delivered(vat, backlog);
+        self.credits.delivered(backpressure::Queue::Vat(vat), 1, backlog);
         if from != self.id {
             self.backpressure.change_share(vat, from, |it| it.saturating_sub(message.weight()));
         }
@@ -277,16 +277,17 @@ impl Mail {
         for peer in waiting.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.fill_window(peer);
         }
-        self.credits.review(time, |vat| self.run_queue.lane_length(vat));
-        self.report_drained();
+        self.review_queues(time);
         self.outboxes.values_mut().for_each(Queue::adopt_young);
         self.run_queue.adopt_if_long();
         self.run_queue.make_room(0);
         self.streams.flush(time)
     }
 
-    /// Must end each batch, before [`Self::culprits`] is asked.
-    pub fn review_backlog(&mut self) {
+    /// Must end each batch, which has made so many deliveries, before [`Self::culprits`] is asked.
+    pub fn review_backlog(&mut self, deliveries: u64) {
+        let whole = backpressure::Queue::Kernel(self.id);
+        self.credits.delivered(whole, deliveries, self.vats_in_line());
         let queues = self.outboxes.values().chain([&self.run_queue]);
         self.backlog.review(queues.flat_map(Queue::messages));
     }

@@ -3,10 +3,10 @@
 use crank_abi::VatId;
 
 use super::Mail;
-use crate::KernelId;
 use crate::admission::backpressure::{Queue, Report};
 use crate::api::origin::Trail;
 use crate::streams::parcel::Frame;
+use crate::{KernelId, Time};
 
 impl Mail {
     /// How much waits in a queue, and how much may.
@@ -22,7 +22,7 @@ impl Mail {
                 (outbox.map_or(0, |outbox| outbox.backlog(vat)), self.quotas.vat_backlog)
             }
             Queue::Kernel(kernel) if kernel == self.id => {
-                (self.run_queue.spread_backlog(), self.quotas.kernel_backlog)
+                (self.vats_in_line(), self.credits.limit(queue))
             }
             Queue::Kernel(kernel) => {
                 let waiting = self.outboxes.get(&kernel).map_or(0, |it| it.spread_backlog());
@@ -54,7 +54,8 @@ impl Mail {
 
     /// Why this kernel should queue no more requests at all, if it should not.
     pub fn own_overload(&self) -> Option<&'static str> {
-        self.is_full(Queue::Kernel(self.id)).then_some("kernel")
+        let is_over_quota = self.run_queue.spread_backlog() >= self.quotas.kernel_backlog;
+        (is_over_quota || self.is_full(Queue::Kernel(self.id))).then_some("kernel")
     }
 
     /// Whether the kernel of the vat `by` has said that its messages to `vat` pile up.
@@ -89,6 +90,9 @@ impl Mail {
     /// A peer's message of this weight has raised a vat's backlog to so much.
     #[inline]
     pub(super) fn arrived(&mut self, vat: VatId, peer: KernelId, weight: u64, backlog: u64) {
+        if self.is_full(Queue::Kernel(self.id)) {
+            self.tell_full(Queue::Kernel(self.id), peer);
+        }
         if self.backpressure.share(vat, peer).is_some() {
             self.backpressure.change_share(vat, peer, |share| share + weight);
             if self.is_full(Queue::Share(vat, peer)) {
@@ -110,8 +114,12 @@ impl Mail {
         self.backpressure.change_share(vat, self.id, |_| count);
     }
 
-    /// Reports the queues that are down to half of their limit.
-    pub(super) fn report_drained(&mut self) {
+    /// Ends a batch: renews the credits, and reports the queues that are down to half of their limit.
+    pub(super) fn review_queues(&mut self, now: Time) {
+        self.credits.review(now, |queue| match queue {
+            Queue::Vat(vat) => self.run_queue.lane_length(vat),
+            Queue::Kernel(_) | Queue::Share(..) => 1,
+        });
         for queue in self.backpressure.full() {
             let (backlog, limit) = self.fill(queue);
             if backlog <= limit / 2 && !matches!(queue, Queue::Vat(vat) if self.is_paused(vat)) {

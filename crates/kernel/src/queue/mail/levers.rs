@@ -6,6 +6,7 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use super::Mail;
+use crate::admission::backpressure::Queue;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
@@ -120,7 +121,7 @@ impl Mail {
     /// With this much waiting for one of this kernel's vats, it is busy. An operator's limit stands whatever its pace.
     #[inline]
     pub(super) fn backlog_limit(&self, vat: VatId) -> u64 {
-        let usual = || self.quotas.vat_backlog.min(self.credits.limit(vat));
+        let usual = || self.quotas.vat_backlog.min(self.credits.limit(Queue::Vat(vat)));
         self.levers.limits.get(&vat).map_or_else(usual, |(_, limit)| *limit)
     }
 

@@ -150,6 +150,29 @@ fn a_vat_is_busy_if_a_newcomer_would_wait_too_long_for_its_turn() {
 }
 
 #[test]
+fn a_kernel_whose_vats_wait_too_long_for_a_turn_has_its_senders_refuse_what_needs_it() {
+    for (pace, refusal) in [(300, Some("kernel")), (1_500, None)] {
+        let (slots, quotas) = (Slots { epoch: 0, kernels: 2 }, Quotas::default());
+        let mut mails = [0, 1]
+            .map(|id| Mail::restore(KernelId(id), slots, quotas, &mut Saved::default()).unwrap());
+        let [sender, receiver] = &mut mails;
+        (0..1_000 + pace).for_each(|vat| receiver.post(message(1, 2 * vat + 1, 0)));
+        for (period, deliveries) in [(0, 0), (1, pace)] {
+            (0..deliveries).for_each(|_| _ = deliver(receiver));
+            receiver.review_backlog(deliveries);
+            receiver.flush(Time(period * DRAIN_TIME_MS)).unwrap();
+        }
+        sender.post(message(0, 1, 0));
+        exchange(&mut mails);
+        assert_eq!([9, 2].map(|vat| mails[0].overload(VatId(vat))), [refusal, None]);
+
+        while deliver(&mut mails[1]).is_some() {}
+        exchange(&mut mails);
+        assert_eq!(mails[0].overload(VatId(9)), None);
+    }
+}
+
+#[test]
 fn a_flood_waits_at_its_sender_and_closes_the_door_to_its_vat_alone() {
     let mut mails = pair();
     send(&mut mails[0], 0, 1, 2000);
