@@ -4,7 +4,7 @@ import unittest
 from pathlib import Path
 
 from meter import RigError
-from small import figures
+from small import figures, lines
 from small.cgroups import own_folder
 from small.figures import Attempt, Record
 from small.machines import Layout, without_thread_flags
@@ -13,6 +13,18 @@ from small.machines import Layout, without_thread_flags
 def report(*p99s_ms: float, refused: int = 0, unknown: int = 0) -> Record:
     seconds = [{"p99_ms": p99_ms, "settled": 1} for p99_ms in p99s_ms]
     return {"ok": True, "findings": [], "refused": refused, "unknown": unknown, "seconds": seconds}
+
+
+class Lines(unittest.TestCase):
+    def test_a_line_keeps_which_seconds_were_slow_and_rounds_to_the_worse(self) -> None:
+        shared = {"workload": "small-any", "rate": 20, "usual_ms": 10}
+        run = shared | figures.against_usual(report(9, 20, 20.1, 300), 10) | {"after_s": None}
+        line = lines.write(run, ["ok", "after_s", "absent"])
+        self.assertEqual(line, "small-any ok=true after_s=null 49ap 1111")
+        back = lines.read(line, shared)
+        self.assertEqual(back["p99_ms_by_second"], [10, 20, 23.8, 320])
+        for name in ("ok", "after_s", "slow_seconds", "settled_by_second"):
+            self.assertEqual(back[name], run[name])
 
 
 class Figures(unittest.TestCase):
