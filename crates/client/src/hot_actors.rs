@@ -1,7 +1,7 @@
 //! Refuses in the client most of what one overloaded actor would refuse anyway.
 //!
 //! A refusal costs a node little, but it is the node that runs the actor, so twice as many refusals as answers slow
-//! the actor down. An actor that keeps refusing is therefore sent only three attempts for each two that it answers.
+//! the actor down. An actor that keeps refusing is therefore sent only nine attempts for each eight that it answers.
 //! That is enough to keep it busy, and no other actor is affected.
 
 use std::hash::BuildHasher;
@@ -18,8 +18,8 @@ const PLACES: usize = 256;
 const REFUSALS_MIN: u32 = 50;
 /// ...until it has given none for this long.
 const COOLING: Duration = Duration::from_millis(250);
-const ATTEMPT_COST: u32 = 2;
-const ANSWER_CREDIT: u32 = 3;
+const ATTEMPT_COST: u32 = 8;
+const ANSWER_CREDIT: u32 = 9;
 /// Answers come in batches, and what they earn is spent until the next batch.
 const CREDIT_MAX: u32 = 1_024 * ATTEMPT_COST;
 
@@ -88,7 +88,7 @@ impl Actor {
 }
 
 #[test]
-fn an_actor_that_keeps_refusing_is_sent_half_as_much_again_as_it_answers() {
+fn an_actor_that_keeps_refusing_is_sent_little_more_than_it_answers() {
     let (actors, now) = (HotActors::new(), Instant::now());
     let [hot, other] = ["hot", "other"].map(|id| Address { actor_type: "contract", id });
     let admitted = |actor, now| (0..1_000).filter(|_| actors.admit(actor, now)).count();
@@ -97,6 +97,6 @@ fn an_actor_that_keeps_refusing_is_sent_half_as_much_again_as_it_answers() {
 
     actors.note_refusal(hot, now);
     (0..100).for_each(|_| actors.note_answer(hot, now));
-    assert_eq!([admitted(hot, now), admitted(other, now)], [150, 1_000]);
+    assert_eq!([admitted(hot, now), admitted(other, now)], [112, 1_000]);
     assert_eq!(admitted(hot, now + COOLING), 1_000);
 }

@@ -18,6 +18,8 @@ use crate::Limits;
 /// How long work may wait for a majority's kernels. A settlement waits three such times. Half as long made batches so small
 /// that a tenth less was done.
 const TARGET: Duration = Duration::from_millis(40);
+/// The same while the excess is for a few actors. Their neighbours have not caused it, and should hardly notice.
+const TARGET_BESIDE_HOT_ACTORS: Duration = Duration::from_millis(10);
 /// While a kernel finishes its batches, whatever else keeps it busy, its clients get this many. With fewer, a batch is mostly overhead.
 const CREDITS_MIN: usize = 64;
 /// What a leader begins with. It gets more only while it uses half, so a surge cannot find thousands saved up.
@@ -83,22 +85,23 @@ impl Credits {
     }
 
     /// The batches up to this one are released, which waited so long for the kernels.
-    pub fn released(&mut self, through: BatchIndex, waited: Duration) {
+    pub fn released(&mut self, through: BatchIndex, waited: Duration, has_hot_actors: bool) {
+        let target = if has_hot_actors { TARGET_BESIDE_HOT_ACTORS } else { TARGET };
         let done = std::iter::from_fn(|| self.lent.pop_front_if(|(batch, _)| *batch <= through));
         if let Some(requests) = done.map(|(_, requests)| requests).reduce(|sum, more| sum + more) {
-            self.adjust(requests, waited.mul_f64(self.batches_to_wait));
+            self.adjust(requests, waited.mul_f64(self.batches_to_wait), target);
             self.used -= requests;
         }
     }
 
     /// One slow batch may have met a costly crank, so credits fall only if most were slow. They rise only if none was, and
     /// more gently, since a request's later hops are yet to be felt. Either way a whole step takes one round of all credits.
-    fn adjust(&mut self, requests: usize, waited: Duration) {
+    fn adjust(&mut self, requests: usize, waited: Duration, target: Duration) {
         self.waits.rotate_right(1);
         self.waits[0] = waited;
         let mut sorted = self.waits;
         sorted.sort_unstable();
-        let [_, median, longest] = sorted.map(|wait| TARGET.div_duration_f64(wait) - 1.0);
+        let [_, median, longest] = sorted.map(|wait| target.div_duration_f64(wait) - 1.0);
         let change = if median < 0.0 { median / 2.0 } else { (longest / 4.0).clamp(0.0, 1.0) };
         let wanted = self.total + change * (requests as f64).clamp(self.total / 16.0, self.total);
         let least = self.behind.map_or(CREDITS_MIN, |behind| behind.min(CREDITS_MIN));
@@ -120,7 +123,11 @@ mod tests {
         for _ in 0..batches {
             let requests = credits.free();
             credits.lend(BatchIndex(1), requests);
-            credits.released(BatchIndex(1), Duration::from_micros(request_us * requests as u64));
+            credits.released(
+                BatchIndex(1),
+                Duration::from_micros(request_us * requests as u64),
+                false,
+            );
         }
         credits.total()
     }

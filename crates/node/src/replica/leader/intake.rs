@@ -145,6 +145,11 @@ impl Intake {
         self.refusals.describe(&self.room, waits)
     }
 
+    /// The batches up to this one are released, which waited so long for the kernels.
+    pub fn released(&mut self, through: BatchIndex, waited: Duration) {
+        self.credits.released(through, waited, self.room.is_mostly_for_few());
+    }
+
     pub fn credits(&mut self) -> &mut Credits {
         &mut self.credits
     }

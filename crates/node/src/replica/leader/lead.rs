@@ -241,7 +241,7 @@ impl Replica {
         }
         let progress = Progress { saved: committed, ran, released };
         lead.stopwatch.note(progress, cx.now.steady, &mut cx.tally, &mut cx.beat);
-        lead.intake.credits().released(released, lead.stopwatch.last_waits().kernels);
+        lead.intake.released(released, lead.stopwatch.last_waits().kernels);
     }
 
     pub(in crate::replica) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
