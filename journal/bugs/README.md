@@ -266,6 +266,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [slow-disk-drops-a-batch](slow-disk-drops-a-batch.md): A replica gave up a confirmed batch that its own disk still had.
 - [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md): Cache misses and the optimiser made one crank's fuel last for minutes.
 - [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
+- [slow-to-recover-from-a-stall](slow-to-recover-from-a-stall.md): After a stall, calls were slow or refused for over two seconds.
 - [slow-witnesses-keep-nodes-apart](slow-witnesses-keep-nodes-apart.md): The nodes of a secure cluster never met over slow links.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
 - [split-cancel-misses-timer](split-cancel-misses-timer.md): At a split actor, `cancel` missed its timer, or stopped another's.
@@ -387,7 +388,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [full-disk-stops-an-erasure](full-disk-stops-an-erasure.md): A replica that left a node with a full disk left its history there.
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
-- [slow-to-recover-from-a-stall](slow-to-recover-from-a-stall.md): After a stall, calls can be slow or refused for over two seconds.
 - [split-firm-overloads-its-home](split-firm-overloads-its-home.md): A firm that was split by hand can still collapse at a slow home.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.

@@ -15,7 +15,7 @@ Only a request's first crank can refuse it, and that shows only the first hop, o
 ## Fix
 
 While a kernel knows of any [jam](trades-pile-up.md), the messages of its new requests carry a trail: the kernel, and short hashes of the method, principal, actor and argument
-(`kernel/src/admission/jams.rs`). When such a message joins a jam, that kernel is told, and refuses the same request until the jam ends. If ever new requests of the method arrive all the same,
+(`kernel/src/admission/backpressure.rs`). When such a message joins a jam, that kernel is told, and refuses the same request until the jam ends. If ever new requests of the method arrive all the same,
 the argument ceases to count, and then the actor. This holds for any number of hops, for forwards and one-way sends, and for a paused or parked vat as for a dead kernel.
 Nothing that was admitted fails.
 

@@ -1,18 +1,31 @@
-# After a stall, calls can be slow or refused for over two seconds
+# After a stall, calls were slow or refused for over two seconds
 
 Reproduction: `sim/stories::surges::work_is_as_usual_two_seconds_after_a_stall`
 
 Found by the simulator.
 
-## How it shows
+## How it showed
 
-Two kernels call each other at half of their capacity, and a majority of their nodes stands still for 4 s. In the third second after that, one call took 252 ms against the usual 67. In two other builds, over a quarter of the calls were refused or timed out in that second.
+Two kernels call each other at half of their capacity, and a majority of their nodes stands still for 4 s. In the third second after that, 514 of 735 calls were refused or timed out.
 
 ## Cause
 
-In the one run that was traced, all that had waited in the paused nodes came as one burst, and was taken whole. One kernel then went on admitting at full speed, while its peer took 350 ms for each batch of its packets.
-A leader's credits follow only its own batches. [admission.md](../admission.md#why-the-rest-is-missed) has a possible cure.
+The first guess was that a leader's credits ignore a swamped peer. A trace of each batch showed two other causes.
 
-## What is tested
+- **The election went to a replica with 1.5 s of batches still to run.** It had been paused before, and had saved the log long before it had run it. Its kernel answered nobody meanwhile, though both followers could have.
+- **A new leader logged messages that its kernel could only turn down.** Packets that were under way at the change were lost, so all that followed came after a gap. Each was logged whole, on every replica, and then again when it was
+  resent. One batch took 226 ms and delivered nothing. That is what swamped the peer.
 
-`work_is_as_usual_six_seconds_after_a_stall` demands the same after six seconds.
+## Fix
+
+A leader that is far behind its log hands over to a voter that has run it (`node/src/replica/leader/transfer.rs`). Of a packet that comes after a gap, a leader logs only the numbers (`node/src/replica/streams.rs`).
+
+The guess had found a real hole too. A kernel whose run queue grew refused its own clients, and never told its peers. [It now does](../admission.md#one-rule-in-the-kernel).
+
+## Test
+
+That story, unchanged. Of ten seeds (`SURGE_SEED`), six passed with the first fix alone. With both, all did, and the longest wait in the third second was 1.2 times usual.
+
+## Cost
+
+Such an election is followed by one more change of leader.

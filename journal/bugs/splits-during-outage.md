@@ -18,7 +18,7 @@ The home gave rights to every kernel without knowing whether it was up. And a ch
 - Answers that took over five seconds count for nothing, since a kernel that answered early may have gone down since. The next hot change begins another probe.
 - A probe is given up when batches are lost, since its answers may be among them.
 - An actor can still be split when a kernel goes down. The kernel now counts the changes that wait in each vat. At the vat's backlog limit it is busy on every kernel, until half of
-  them are decided (`kernel/src/queue/mail/undecided.rs`).
+  them are decided (`kernel/src/queue/mail/admission.rs`).
 
 To fail such changes instead was considered. It would have let small trades go on, but a handler that had done something else first would have stalled.
 

@@ -14,7 +14,7 @@ The buyer's kernel warned the contract's only of single vats that were over `vat
 
 ## Fix
 
-A kernel tells all others of each *jam*: a vat or a kernel for which its cranks go on sending, though the queue is over its limit (`kernel/src/admission/jams.rs`, `mail/admission.rs`).
+A kernel tells all others of each *jam*: a vat or a kernel for which its cranks go on sending, though the queue is over its limit (`kernel/src/admission/backpressure.rs`, `mail/admission.rs`).
 A request that locates an actor behind the jam, and sends to the kernel that has it, is refused. That replaces the warning about a third kernel's vat.
 [Requests that locate nothing](requests-pile-up-behind-dead-kernel.md) need more.
 

@@ -7,6 +7,7 @@
 //!
 //! A busy kernel goes on reporting a gap long after the missing messages have reached its leader. To send them again
 //! each time would make it busier still. So a leader notes what it has queued, and neither asks for that nor logs it twice.
+//! Nor does it log the messages that come after a gap, which the kernel would only turn down.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -189,17 +190,19 @@ impl Streams {
     /// Gives back a packet that is worth a batch. One that only acknowledges a trickle is kept.
     pub fn sift(&mut self, cx: &Context, mut packet: Packet) -> Option<Packet> {
         let stream = self.streams.entry(packet.from).or_default();
+        let mut shows_gap = false;
         if packet.count > 0 && packet.era == stream.era && !packet.is_tally() {
             let (through, next) =
                 (stream.queued_through(cx), packet.first + u64::from(packet.count));
-            if next <= through + 1 && packet.messages.len() >= REPEAT_BYTES_MIN {
+            shows_gap = packet.first > through + 1 && self.early.is_none();
+            if shows_gap || (next <= through + 1 && packet.messages.len() >= REPEAT_BYTES_MIN) {
                 (packet.first, packet.count, packet.messages) = (next, 0, Bytes::new());
             } else if packet.first <= through + 1 {
                 let since = if through > stream.received { stream.queued.1 } else { cx.now.steady };
                 stream.queued = (through.max(next - 1), since);
             }
         }
-        let asks = packet.probe || packet.resend || packet.is_tally();
+        let asks = packet.probe || packet.resend || packet.is_tally() || shows_gap;
         let bare = packet.count == 0 && !asks && packet.era == stream.era;
         if bare
             && packet.ack >= stream.sent.max(stream.acked)

@@ -183,7 +183,11 @@ impl goldenscript::Runner for Stage {
 
 impl Stage {
     fn found(&mut self, shape: Shape) {
-        self.world = world(&self.app, shape);
+        self.found_with_seed(shape, 0);
+    }
+
+    fn found_with_seed(&mut self, shape: Shape, seed: u64) {
+        self.world = World::new(self.app.clone(), shape, Chance::new(seed), Tracing::Off);
         self.wait(ms(3_000));
         for command in self.app.deploy() {
             for kernel in self.world.shape.placement.kernels() {

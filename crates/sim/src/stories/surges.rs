@@ -1,4 +1,6 @@
 //! Kernels that take time for their work are given too much of it, or stand still for a while.
+//!
+//! `SURGE_SEED=7` runs them with other timings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,7 +36,8 @@ impl Market {
         let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
         let world = world(&app, Shape::new(1, 1, 1));
         let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
-        stage.found(Shape::new(NODES, 2, 3));
+        let seed = std::env::var("SURGE_SEED").map_or(0, |it| it.parse().expect("it is a number"));
+        stage.found_with_seed(Shape::new(NODES, 2, 3), seed);
         (1..=NODES).for_each(|node| stage.world.machine(NodeId(node)).pace.run_estimates = 30);
         Self { stage, open: BTreeMap::new() }
     }
@@ -125,9 +128,7 @@ fn at_three_times_their_capacity_kernels_do_what_they_can_and_refuse_the_rest_at
     market.stage.world.audit();
 }
 
-/// An open bug: see journal/bugs/slow-to-recover-from-a-stall.md.
 #[test]
-#[should_panic = "after a stall"]
 fn work_is_as_usual_two_seconds_after_a_stall() {
     recover_from_stalls(2);
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | cannot lead: its node drains, or its disk is full or stuck, or it has no kernel or no quorum that works | any voter that is ready |
 //! | is being removed | the first voter that stays |
+//! | was elected with many batches still to run | the first voter that has run them |
 //! | runs on a machine that is [much slower](crate::speed) than a follower's | that follower |
 //! | is not the group's preferred leader | that one, once it is ready and no slower |
 //!
@@ -139,6 +140,7 @@ impl Replica {
         let (now, timing, me) = (cx.now.steady, cx.config.timing, cx.config.me);
         let (has_kernel, is_hemmed_in) = (self.executor.has_kernel(), self.is_hemmed_in(cx));
         let can_lead = has_kernel && self.is_fit(cx) && !is_hemmed_in;
+        let is_behind = self.is_behind();
         let (Lead { quorum, transfer, .. }, members) = (self.role.lead_mut()?, &self.members);
 
         let is_ready = |&(node, follower): &(NodeId, &Follower)| {
@@ -161,6 +163,16 @@ impl Replica {
         }
         if !members.voters.contains(&me) {
             return most_preferred(members, ready);
+        }
+        // An election compares logs, and saving one is far quicker than running it.
+        if is_behind {
+            let committed = self.consensus.committed().0;
+            let has_run = |(_, follower): &(NodeId, &Follower)| {
+                follower.said.hashes.last().0.saturating_add(NEAR_ENOUGH) >= committed
+            };
+            if let Some(successor) = most_preferred(members, ready.clone().filter(has_run)) {
+                return Some(successor);
+            }
         }
 
         // Followers whose kernels keep this leader waiting would lead no better, however soon they write.
