@@ -38,7 +38,14 @@ fn feed(records: &OldRecords) -> Result<Feed, Fault> {
         let old::Event { batch, time, actor, topic, data } = decode_own(event)?;
         let era = eras.iter().rfind(|(first, _)| *first <= number).map_or(0, |(_, era)| *era);
         feed.publish(
-            &[Event { actor: actor.into(), topic, data }],
+            &[Event {
+                actor: actor.into(),
+                topic,
+                data,
+                recipients: vec![],
+                crank: 0,
+                request: None,
+            }],
             (Era(era), BatchIndex(batch), Time(time)),
         );
     }
