@@ -7,14 +7,17 @@ import { lapses, Problem, token } from "./api/client";
 import { useGet } from "./api/query";
 import { useWatched, Watch } from "./cluster/watch";
 import { ActorPage } from "./pages/Actor";
+import { ActorsPage } from "./pages/Actors";
 import { AppsPage } from "./pages/Apps";
 import { ExportPage } from "./pages/Export";
 import { IncidentsPage } from "./pages/Incidents";
 import { KernelPage } from "./pages/Kernel";
+import { LogsPage } from "./pages/Logs";
 import { NodePage } from "./pages/Node";
 import { OverviewPage } from "./pages/Overview";
 import { RequestPage } from "./pages/Request";
 import { SignIn } from "./pages/SignIn";
+import { TasksPage } from "./pages/Tasks";
 import { Alarms } from "./parts/Alarms";
 import { applyTheme, Header } from "./parts/Header";
 import { Empty, Loaded, Trouble } from "./parts/Panel";
@@ -87,6 +90,9 @@ function Page({ place: [page = "", first, second, third] }: { place: string[] })
   if (page === "actors" && second) return <ActorPage type={first} id={second} at={third} />;
   if (page === "requests" && first) return <RequestPage subject={first} />;
   if (page === "nodes" && isNumber && isLive) return <NodePage id={+first} />;
+  if (page === "actors" && isLive) return <ActorsPage type={first} />;
+  if (page === "tasks" && isLive) return <TasksPage />;
+  if (page === "logs" && isLive) return <LogsPage of={first} />;
   if (page === "incidents" && isLive) return <IncidentsPage />;
   if (page === "apps" && isLive) return <AppsPage />;
   return (

@@ -265,3 +265,23 @@ test("320 nodes fit one screen, and one halted replica among them is an alarm", 
   const prepare = (page) => pretend(page, troubles);
   await visit(browser, cluster.url(1), steps, { viewport: { width: 1920, height: 1080 }, prepare });
 });
+
+test("actors, tasks and log lines are listed", async () => {
+  const script = JSON.stringify([{ Call: ["callee", [{ Sleep: 3_600_000 }]] }]);
+  await cluster.crank(["call", "puppet/caller", "perform", script, "--async"]);
+  await visit(browser, `${cluster.url(1)}/#/actors/firm`, async (page) => {
+    await page.getByRole("button", { name: "Next" }).click();
+    await shows(page.locator(".ids"), seller.slice(5));
+    await page.getByLabel("Id begins with").fill("harb");
+    await page.keyboard.press("Enter");
+    await shows(page.locator(".ids"), /^(harbour\d+)+$/);
+
+    await page.getByRole("link", { name: "Tasks" }).click();
+    await shows(page.locator("tr"), /puppet\/caller.*puppet\/callee perform running/);
+
+    await page.getByRole("link", { name: "Logs" }).click();
+    await panel(page, "Lines, newest first").locator(".loaded").waitFor();
+    await cluster.call("puppet/speaker", "perform", [{ Emit: "just now" }]);
+    await shows(page.locator("tr"), /puppet\/speaker.*just now/);
+  });
+});

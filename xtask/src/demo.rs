@@ -13,7 +13,9 @@ use crate::shell::root;
 
 const NODES: u32 = 3;
 const KERNELS: u32 = 6;
-const SECONDS: u32 = 12;
+const SECONDS: u32 = 16;
+/// When each day is closed.
+const CLOSES: [(u32, &str); 2] = [(1, "monday"), (11, "tuesday")];
 const KILL_AFTER_S: u32 = 4;
 const RESTART_AFTER_S: u32 = 8;
 
@@ -52,6 +54,14 @@ impl Options {
         println!("{report}");
         ensure!(report.ok, "the books do not agree");
 
+        heading(
+            "Adding up cash and every symbol at both closes, with the query in docs/closing.md",
+        );
+        let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB)?.join("duckdb");
+        let (assets, off) = cluster.compare_closes(&duckdb)?;
+        println!("{assets} assets, of whose totals {off} differ");
+        ensure!(off == 0, "the closes do not agree");
+
         heading("Exporting the history, and running it again offline from the first batch");
         let kernels = cluster.audit(&cluster.folder().join("export"))?;
         for Replayed { kernel, batch, hash, deliveries } in &kernels {
@@ -87,6 +97,10 @@ fn trade_through_a_crash(cluster: &mut Cluster, built: &Built, rate: usize) -> R
         let line = line?;
         println!("{line}");
         let second = line.split_once(" s ").and_then(|(second, _)| second.trim().parse().ok());
+        if let Some((_, day)) = CLOSES.into_iter().find(|close| Some(close.0) == second) {
+            let id = cluster.close_day(day)?["id"].to_string();
+            println!("       {day} is closed while trading goes on, as snapshot {id}");
+        }
         match (second, victim) {
             (Some(KILL_AFTER_S), _) => {
                 let leader = *victim.insert(cluster.leader(0)?);

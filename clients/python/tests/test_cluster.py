@@ -37,6 +37,21 @@ class OnACluster(unittest.TestCase):
             assert isinstance(error, Error)
             self.assertEqual((error.outcome, error.code), (outcome, code))
 
+    def test_lists_and_snapshots(self) -> None:
+        client = self.client
+        saved = client.submit(perform("listed/1", {"Add": 1}, {"Emit": "hi"}, {"Sleep": 3_600_000}))
+        snapshot = client.take_snapshot(close=True)
+        page = client.logs("puppet", "listed/1")
+        client.send(perform("listed/1", {"Add": 1}, {"Emit": "again"}))
+        self.assertEqual(list(client.actors("puppet", prefix="listed")), ["listed/1"])
+        waits = [it.waits[0]["for"] for it in client.tasks().tasks if it.request == saved.request]
+        self.assertEqual(waits, ["sleep"])
+        later = client.logs("puppet", "listed/1", after=page.next)
+        self.assertEqual((len(page.lines), len(later.lines)), (1, 1))
+        then = client.read_at(snapshot.id, "puppet", "listed/1", "peek", ["Count"])
+        self.assertEqual(then.result, ["1"])
+        self.assertIn(snapshot, client.snapshots())
+
     def test_integers_ids_and_keys_arrive_as_they_are(self) -> None:
         for id in ["..", "a/b?c#d %2F+é\u2028"]:
             script = [{"Put": [2**64 - 1, id]}, {"Add": -(2**63)}, {"Emit": id}, "Count"]

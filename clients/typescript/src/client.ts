@@ -7,8 +7,9 @@ import { type EventOptions, Events } from "./events.js";
 import { readText } from "./files.js";
 import { Gatherer } from "./gatherer.js";
 import { stringify } from "./json.js";
+import type { LogPage, Snapshot, TaskPage } from "./lists.js";
 import { CONNECTIONS_MAX, type Message, Nodes } from "./nodes.js";
-import { asLine, asMessage, type Call, keyed, path, type Read, type Sent } from "./request.js";
+import { asLine, asMessage, type Call, keyed, newKey, path, query, type Read, type Sent } from "./request.js";
 import { Throttle } from "./throttle.js";
 
 const STILL_RUNNING = {
@@ -137,6 +138,44 @@ export class Client {
     return new Events<T>(this.#nodes, kernel, options, this.#timeoutMs);
   }
 
+  /** The ids of a type's actors, in order, as far as the token's scopes take them in. */
+  async *actors(type: string, { prefix = "" } = {}): AsyncGenerator<string> {
+    let after: string | undefined;
+    do {
+      const message = ask(["actors", type], { prefix, after, limit: 10_000 });
+      const page = await this.#retry<{ ids: string[]; next: string | null }>(message, "ids");
+      yield* page.ids;
+      after = page.next ?? undefined;
+    } while (after !== undefined);
+  }
+
+  /** The handlers that wait. For more, give a page's `next` as `after`. */
+  tasks(options: { after?: string; limit?: number } = {}): Promise<TaskPage> {
+    return this.#retry<TaskPage>(ask(["tasks"], options), "tasks");
+  }
+
+  /** What actors have logged lately. To follow, give a page's `next` as `after`. */
+  logs(options: { type?: string; id?: string; after?: string } = {}): Promise<LogPage> {
+    return this.#retry<LogPage>(ask(["logs"], options), "lines");
+  }
+
+  /** A close is refused with `trades_open` unless the trades under way end within 300 ms. */
+  takeSnapshot({ close = false } = {}): Promise<Snapshot> {
+    const headers = { "idempotency-key": newKey(), "content-type": "application/json" };
+    return this.#retry<Snapshot>({ method: "POST", target: path("snapshots"), headers, body: stringify({ close }) }, "id");
+  }
+
+  /** All snapshots, oldest first. */
+  async snapshots(): Promise<Snapshot[]> {
+    return (await this.#retry<{ snapshots: Snapshot[] }>(get("snapshots"), "snapshots")).snapshots;
+  }
+
+  /** Reads a view as it was at a snapshot. */
+  readAt<T = unknown>(snapshot: string, type: string, id: string, view: string, args?: unknown): Promise<Answer<T>> {
+    const wanted = { snapshot, args: args === undefined ? undefined : stringify(args) };
+    return this.#retry<Answer<T>>(ask(["actors", type, id, view], wanted), "result");
+  }
+
   /** The kernel where an actor lives, and so where its events are. */
   async kernelOf(type: string, id: string): Promise<number> {
     return (await this.#retry<{ kernel: number }>(get("route", type, id), "kernel")).kernel;
@@ -181,4 +220,8 @@ export class Client {
 
 function get(...segments: string[]): Message {
   return { method: "GET", target: path(...segments) };
+}
+
+function ask(segments: string[], parameters: Parameters<typeof query>[0]): Message {
+  return { method: "GET", target: path(...segments) + query(parameters) };
 }

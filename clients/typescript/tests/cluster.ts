@@ -31,6 +31,22 @@ async function all(events: Events) {
   return heard;
 }
 
+test("lists and snapshots", async () => {
+  const saved = await client.submit(perform("listed/1", { Add: 1 }, { Emit: "hi" }, { Sleep: 3_600_000 }));
+  const snapshot = await client.takeSnapshot({ close: true });
+  const page = await client.logs({ type: "puppet", id: "listed/1" });
+  await client.send(perform("listed/1", { Add: 1 }, { Emit: "again" }));
+  const ids = [];
+  for await (const id of client.actors("puppet", { prefix: "listed" })) ids.push(id);
+  assert.deepEqual(ids, ["listed/1"]);
+  const task = (await client.tasks()).tasks.find((it) => it.request === saved.request);
+  assert.equal(task?.waits[0]?.for, "sleep");
+  const later = await client.logs({ type: "puppet", id: "listed/1", after: page.next });
+  assert.deepEqual([page.lines.length, later.lines.length], [1, 1]);
+  assert.deepEqual((await client.readAt(snapshot.id, "puppet", "listed/1", "peek", ["Count"])).result, ["1"]);
+  assert((await client.snapshots()).some((it) => it.id === snapshot.id && it.close));
+});
+
 test("integers, ids and keys arrive as they are", async () => {
   const largest = 2n ** 64n - 1n;
   for (const id of ["..", "a/b?c#d %2F+é\u2028"]) {

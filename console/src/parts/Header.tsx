@@ -5,7 +5,7 @@ import { token } from "../api/client";
 import { useIncidents, useWatched } from "../cluster/watch";
 import { placeOf } from "../places";
 import { Session } from "../session";
-import { clock, count, plain } from "../words";
+import { clock, count, plain, sentence } from "../words";
 
 export const Logo = () => (
   <svg class="logo" viewBox="0 0 20 20" aria-hidden="true">
@@ -34,6 +34,11 @@ export function Header({ page }: { page: string }) {
         </a>
         {!bearer.export && (
           <>
+            {["actors", "tasks", "logs"].map((name) => (
+              <a href={`#/${name}`} aria-current={here(name)}>
+                {sentence(name)}
+              </a>
+            ))}
             <a href="#/incidents" aria-current={here("incidents")}>
               Incidents{" "}
               {open > 0 && (

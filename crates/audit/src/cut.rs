@@ -15,7 +15,7 @@ use crank_storage::{Moment, Summary};
 use rayon::prelude::*;
 
 use crate::source::Source;
-use crate::{AuditError, Auditor, ExportError, Finding, History, Outline};
+use crate::{AuditError, Auditor, ExportError, Finding, History, Outline, SnapshotCut};
 
 /// How far another kernel's clock may be ahead. Each is tried in turn, until a cut goes through the wanted batch.
 const CLOCK_ERRORS_MS: [u64; 6] = [0, 10, 100, 1_000, 60_000, u64::MAX];
@@ -40,6 +40,9 @@ struct Prefix<'a> {
     outline: Outline,
     end: BatchIndex,
 }
+
+/// What one kernel's replicas have, up to a batch.
+struct Until<'a>(&'a Source<'a>, BatchIndex);
 
 /// One kernel's end, so far.
 struct Edge<'a, S> {
@@ -99,6 +102,23 @@ pub(crate) fn consistent<S: Segments>(sources: &[S]) -> Result<Vec<Summary>, S::
     }
 }
 
+/// The cut of a snapshot, once it is seen to be in the history, and consistent.
+pub(crate) fn at(
+    snapshot: &SnapshotCut,
+    sources: &[Source<'_>],
+) -> Result<Vec<Summary>, ExportError> {
+    let prefixes = sources.iter().map(|it| Until(it, snapshot.batch(it.kernel).min(it.end())));
+    let cut = consistent(&Vec::from_iter(prefixes))?;
+    (sources, &cut).into_par_iter().try_for_each(|(source, end)| {
+        let hash = source.segment(end.batch)?.hash(end.batch).ok().flatten();
+        let is_it = hash.is_some_and(|hash| snapshot.ends_with(source.kernel, end.batch, hash));
+        is_it
+            .then_some(())
+            .ok_or_else(|| ExportError::NoSnapshot(snapshot.absent_from(source.kernel)))
+    })?;
+    Ok(cut)
+}
+
 fn is_within(summary: &Summary, ends: &[Moment]) -> bool {
     let end = |kernel: &KernelId| ends.get(kernel.0 as usize);
     summary.heard.iter().all(|(kernel, heard)| end(kernel).is_none_or(|end| heard <= end))
@@ -151,6 +171,22 @@ impl Segments for Source<'_> {
 
     fn missing(&self, batch: BatchIndex) -> ExportError {
         self.missing(batch)
+    }
+}
+
+impl Segments for Until<'_> {
+    type Error = ExportError;
+
+    fn end(&self) -> BatchIndex {
+        self.1
+    }
+
+    fn segment(&self, batch: BatchIndex) -> Result<Segment, ExportError> {
+        self.0.segment(batch)
+    }
+
+    fn missing(&self, batch: BatchIndex) -> ExportError {
+        self.0.missing(batch)
     }
 }
 

@@ -15,7 +15,7 @@ use serde::Serialize;
 use crate::index::{INDEX, Index, Listing, Text};
 use crate::shortfall::shortfalls;
 use crate::source::{Source, first_copy};
-use crate::{End, IndexError, Origin, Progress, cut};
+use crate::{End, IndexError, Origin, Progress, SnapshotCut, cut};
 
 /// What an export holds.
 #[derive(Debug, Clone, Serialize)]
@@ -70,6 +70,9 @@ pub enum ExportError {
     /// The destination holds an export that this one does not continue.
     #[error("the destination holds a history that kernel {0}'s does not continue; choose another")]
     Occupied(KernelId),
+    /// The snapshot at which it was to end is not in the history.
+    #[error("{0}")]
+    NoSnapshot(String),
     /// The destination holds an index that cannot be read.
     #[error("the destination holds something else: {0}")]
     Index(IndexError),
@@ -85,6 +88,16 @@ type Entry = (String, Text<Hash>);
 
 /// Exports every kernel's history up to now. If the store holds an earlier export of it, adds to that.
 pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Result<Exported> {
+    export_until(origin, store, None, progress)
+}
+
+/// The same, but only up to a snapshot if one is given.
+pub fn export_until(
+    origin: &dyn Origin,
+    store: &dyn Store,
+    snapshot: Option<&SnapshotCut>,
+    progress: &Progress,
+) -> Result<Exported> {
     let earlier = match Index::read(store) {
         Ok(index) => index.kernels,
         Err(IndexError::Absent) => Vec::new(),
@@ -101,8 +114,11 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
     let sources =
         (0..kernels).into_par_iter().map(|id| Source::survey(origin, KernelId(id), known(id)));
     let sources = sources.collect::<Result<Vec<_>>>()?;
-    let cut = cut::consistent(&sources)?;
-    let short = shortfalls(&sources, &cut, origin.lag_max_ms())?;
+    let cut = snapshot.map_or_else(|| cut::consistent(&sources), |it| cut::at(it, &sources))?;
+    let short = match snapshot {
+        Some(_) => Vec::new(),
+        None => shortfalls(&sources, &cut, origin.lag_max_ms())?,
+    };
     // Nothing is written until every kernel is known to continue what is there.
     (&sources, &cut, &earlier).into_par_iter().try_for_each(|(source, end, earlier)| {
         let continues =

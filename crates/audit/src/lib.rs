@@ -22,6 +22,7 @@
 //! | What changed it? What ran lately? | [`changes`](Auditor::changes), [`deliveries`](Auditor::deliveries) | `listing.rs` |
 //! | What would this fix have done? | [`what_if`](Auditor::what_if) | `what_if.rs` |
 //! | Where did this replica go wrong? | [`divergence`](Auditor::divergence) | `divergence.rs` |
+//! | What was there at a snapshot? | [`tabulate_snapshot`](Auditor::tabulate_snapshot) | `snapshot/` |
 //! | Anything else, in SQL | [`tabulate`](Auditor::tabulate) | `tables/` |
 
 mod actor;
@@ -46,6 +47,7 @@ mod restore;
 mod sequel;
 mod shortfall;
 mod signatures;
+mod snapshot;
 mod source;
 mod streams;
 mod sweep;
@@ -60,7 +62,7 @@ pub use auditor::{AuditError, Auditor, Budget, Period};
 pub use crank_storage::{ObjectStore, SharedStore};
 pub use divergence::{Divergence, FirstDifference, StepView};
 pub use escrow::{ESCROW_STATUS, count_branches};
-pub use export::{ExportError, Exported, export};
+pub use export::{ExportError, Exported, export, export_until};
 pub use history::Export;
 pub use index::{Endorsement, IndexError};
 pub use keyring::{Holders, Keyring, NodeKey};
@@ -74,6 +76,7 @@ pub use replay::Options;
 pub use restore::{RestoreError, Restored};
 pub use sequel::Sequel;
 pub use signatures::Signed;
+pub use snapshot::{SnapshotCut, SnapshotReader, SnapshotRows};
 pub use source::Origin;
 pub use tables::Tabulated;
 pub use trace::{Branch, Pending, Subject, Trace};

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use crank_client::api::Outcome;
-use crank_client::{Error, Request};
+use crank_client::{Answer, Error, Request};
 use crank_kernel::ActorId;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -46,6 +46,9 @@ pub struct Read {
     /// Let any replica answer that has reached this batch [default: a linearizable read]
     #[arg(long, value_name = "BATCH")]
     min_batch: Option<u64>,
+    /// Read it as it was at this snapshot
+    #[arg(long, value_name = "ID", value_parser = crate::snapshot::id, conflicts_with = "min_batch")]
+    snapshot: Option<String>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -65,6 +68,14 @@ impl Call {
 
 impl Read {
     pub async fn run(self, report: Report) -> Result<()> {
+        if let Some(snapshot) = &self.snapshot {
+            let (client, actor) = (self.remote.client().await?, self.actor.address());
+            print(
+                &client.read_at(snapshot, actor, &self.view, self.argument.as_deref()).await?,
+                report,
+            );
+            return Ok(());
+        }
         let mut request = Request::view(&self.actor.actor_type, self.actor.id, &self.view);
         if let Some(batch) = self.min_batch {
             request = request.min_batch(batch);
@@ -75,12 +86,15 @@ impl Read {
 
 async fn send(remote: &Remote, request: Request, report: Report) -> Result<()> {
     let sent = async { anyhow::Ok(remote.client().await?.send(&request).await?) };
-    let answer = sent.await.map_err(|error| advise(error, &request))?;
+    print(&sent.await.map_err(|error| advise(error, &request))?, report);
+    Ok(())
+}
+
+fn print(answer: &Answer, report: Report) {
     let cbor = answer.result_cbor.as_ref().map(|hex| format!("cbor {hex}"));
     let result = cbor.as_deref().or(answer.result.as_deref().map(RawValue::get));
     let words = result.or(answer.request.as_deref());
-    report.result(&answer, words.unwrap_or_default());
-    Ok(())
+    report.result(answer, words.unwrap_or_default());
 }
 
 /// Says what to do about a call that may have been saved. Under `--key`, that is so even if no node was reached.

@@ -35,6 +35,9 @@ pub struct Options {
     /// Ask no node: take the history from the store that they archive to. It will do when they are gone
     #[arg(long, value_name = "URL", value_parser = location)]
     from: Option<String>,
+    /// End at this snapshot, so that a cluster can be restored to it
+    #[arg(long, value_name = "ID", value_parser = crate::snapshot::id, conflicts_with = "from")]
+    snapshot: Option<String>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -53,6 +56,8 @@ impl Options {
             Some(from) => Box::new(SharedStore::open(Arc::new(ObjectStore::open(from)?))?),
             None => Box::new(Nodes::of(&self.remote, &runtime)?),
         };
+        let find = |id: &String| runtime.block_on(crate::snapshot::find(&self.remote, id));
+        let snapshot = self.snapshot.as_ref().map(find).transpose()?;
         let folder = Path::new(&self.destination);
         let is_new = folder.is_absolute() && !folder.exists();
         let store = ObjectStore::create(&self.destination)?;
@@ -61,7 +66,7 @@ impl Options {
             fs::set_permissions(folder, Permissions::from_mode(0o700))?;
         }
         let exported = showing_progress("exporting", |progress| {
-            crank_audit::export(&*origin, &store, progress)
+            crank_audit::export_until(&*origin, &store, snapshot.as_ref(), progress)
         })?;
         let batches: u64 = exported.kernels.iter().map(|end| end.batch.0).sum();
         let mut words = format!(

@@ -11,6 +11,7 @@ mod events;
 mod export;
 mod init;
 mod intervene;
+mod lists;
 mod logging;
 mod node;
 mod operate;
@@ -20,6 +21,7 @@ mod project;
 mod remote;
 mod report;
 mod security;
+mod snapshot;
 mod status;
 mod test;
 mod token;
@@ -82,6 +84,16 @@ enum Command {
     Read(actors::Read),
     /// Show the events that actors have emitted
     Events(events::Options),
+    /// List the actors of a type
+    Actors(lists::Actors),
+    /// List the handlers that wait, with what for and since when
+    Tasks(lists::Tasks),
+    /// Show what actors have logged lately
+    Logs(lists::Logs),
+    /// Take a signed snapshot across all kernels or close the day, and write it as Parquet
+    Snapshot(snapshot::Options),
+    /// List the snapshots
+    Snapshots(remote::Remote),
     /// Show the nodes, kernels and replicas
     Status(status::Options),
     #[command(flatten)]
@@ -103,6 +115,9 @@ enum Command {
     /// What an app's test runs for its simulator
     #[command(hide = true)]
     Simulate,
+    /// What a node runs to read a snapshot
+    #[command(name = crank_server::PAST_READS_SUBCOMMAND, hide = true)]
+    ReadPast(audit::Machine),
     /// What a node runs to try a module before it is deployed
     #[command(name = Trial::SUBCOMMAND, hide = true)]
     Trial { memory_bytes: u64, cpu_seconds: u64 },
@@ -158,6 +173,16 @@ impl Command {
             Self::Call(call) => block_on(call.run(report)),
             Self::Read(read) => block_on(read.run(report)),
             Self::Events(options) => block_on(options.run(report)),
+            Self::Actors(options) => block_on(options.run(report)),
+            Self::Tasks(options) => block_on(options.run(report)),
+            Self::Logs(options) => block_on(options.run(report)),
+            Self::Snapshot(options) => options.run(report),
+            Self::Snapshots(remote) => block_on(snapshot::list(remote, report)),
+            Self::ReadPast(machine) => {
+                machine.yield_if_asked()?;
+                let sandbox = crank_code_cache::sandbox(crank_kernel::Optimize::Speed)?;
+                Ok(crank_server::serve_past_reads(sandbox, machine.budget().memory_bytes)?)
+            }
             Self::Status(options) => block_on(options.run(report)),
             Self::Operate(command) => block_on(command.run(report)),
             Self::History(History::Export(options)) => options.run(report),

@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::report::Usage;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-const TIMEOUT_MS: u64 = 15_000;
+const TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -23,16 +23,16 @@ pub struct Remote {
     url: Config,
     #[command(flatten)]
     credentials: CredentialFlags,
-    /// How long to keep trying
-    #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS", default_value_t = TIMEOUT_MS)]
-    timeout_ms: u64,
+    /// How long to keep trying [default: 15000, or 120000 for a deploy]
+    #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS")]
+    timeout_ms: Option<u64>,
     #[arg(skip)]
     gateway: OnceLock<Box<Gateway>>,
 }
 
 impl Remote {
     pub fn at(url: Config, credentials: CredentialFlags) -> Self {
-        Self { url, credentials, timeout_ms: TIMEOUT_MS, gateway: OnceLock::new() }
+        Self { url, credentials, timeout_ms: None, gateway: OnceLock::new() }
     }
 
     /// A client that finds leaders and retries.
@@ -100,10 +100,15 @@ impl Remote {
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }
-        anyhow::bail!("waited {} ms; the nodes' logs say why", self.timeout_ms)
+        anyhow::bail!("waited {} ms; the nodes' logs say why", self.timeout().as_millis())
     }
 
     pub fn timeout(&self) -> Duration {
-        Duration::from_millis(self.timeout_ms)
+        self.timeout_or(TIMEOUT)
+    }
+
+    /// For a command that takes longer than most.
+    pub fn timeout_or(&self, usual: Duration) -> Duration {
+        self.timeout_ms.map_or(usual, Duration::from_millis)
     }
 }

@@ -225,7 +225,11 @@ impl Client {
         Ok(self.routes.any().endpoint().clone())
     }
 
-    async fn json<T: DeserializeOwned>(
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub(crate) async fn json<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,

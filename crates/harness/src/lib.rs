@@ -19,6 +19,7 @@
 //! any way at all. Set `CRANK_KEEP=1` to keep the folder.
 
 mod bucket;
+mod closes;
 mod cluster;
 mod network;
 mod pen;

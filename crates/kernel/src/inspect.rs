@@ -4,6 +4,7 @@ pub mod actor_list;
 pub mod candidate;
 pub mod cut;
 pub mod heat;
+pub mod holdings;
 pub mod in_flight;
 pub mod observer;
 pub mod portrait;
@@ -20,7 +21,7 @@ use crank_abi::{Manifest, VatId};
 use crate::actors::{ActorName, Place};
 use crate::api::id::InVat;
 use crate::apps::shape::bare;
-use crate::parts::rows::{shown_name, shown_value};
+use crate::parts::rows::{is_escrows, shown_name, shown_value};
 use crate::{
     ActorId, Alarm, Fault, Finished, Hash, InFlight, Kernel, KernelId, NAME_BYTES_MAX, RequestId,
     StreamPosition, Version,
@@ -45,11 +46,26 @@ impl Kernel {
 
     /// What one of this kernel's actors has stored, with no more than so many of its rows.
     pub fn actor_state(&self, actor: &ActorId, rows_max: usize) -> Result<ActorState, Fault> {
+        self.state_of(actor, rows_max, |_| true)
+    }
+
+    /// All that its own code has stored, without the rows of its escrow.
+    pub fn app_state(&self, actor: &ActorId) -> Result<ActorState, Fault> {
+        self.state_of(actor, usize::MAX, |map| !is_escrows(map))
+    }
+
+    fn state_of(
+        &self,
+        actor: &ActorId,
+        rows_max: usize,
+        is_wanted: fn(&str) -> bool,
+    ) -> Result<ActorState, Fault> {
         let Some((vat, _)) = self.locate(actor) else { return Ok(ActorState::default()) };
         let (actors, name) = (&self.state.actors, ActorName::new(vat, actor.address()));
         let mut rows = Vec::new();
         for place in actors.places(&name).take(rows_max) {
             if let Place::Row(row) = &place
+                && is_wanted(row.map())
                 && let Some(value) = actors.get(&name, &place)?
             {
                 let (map, key) = (row.map(), Bytes::copy_from_slice(row.map_and_key().1));

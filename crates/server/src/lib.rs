@@ -32,6 +32,7 @@ mod listen;
 mod memory;
 mod metrics;
 mod outbound;
+mod past_reads;
 mod peer;
 mod porch;
 mod privacy;
@@ -49,6 +50,7 @@ pub use cluster::trust::Security;
 pub use custody::Archiving;
 pub use http::Offline;
 pub use outbound::Allowed;
+pub use past_reads::{PAST_READS_SUBCOMMAND, serve_past_reads};
 #[doc(hidden)]
 pub use peer::reframe;
 pub use server::{StartError, serve};

@@ -294,6 +294,7 @@ fn start(
         catalog: Catalog::new(&settings, me, &placement, inbox.clone()),
         phase: watch::Sender::new(Phase::Open),
         tails: http::Tails::default(),
+        past_reads: Default::default(),
         deploying: tokio::sync::Mutex::default(),
         settings,
         me,

@@ -170,6 +170,16 @@ pub mod compiler {
     pub const HANDOVER: Duration = Duration::from_secs(1);
 }
 
+/// For `past_reads/`.
+pub mod past_reads {
+    use super::Duration;
+
+    /// The child that reads snapshots gives its memory back after this long without a read. Reads come in a wave after a close.
+    pub const IDLE_LIMIT: Duration = Duration::from_secs(600);
+    /// A child that neither asks for a file nor answers for this long is taken to hang. One segment replays in seconds.
+    pub const STEP_LIMIT: Duration = Duration::from_secs(600);
+}
+
 /// For `custody.rs`.
 pub mod custody {
     use super::Duration;

@@ -37,6 +37,11 @@ impl Scope {
         self.actor_type.matches(actor_type) && self.id.matches(id) && self.name.matches(name)
     }
 
+    /// The pattern of the ids that it takes in among the actors of a type, if it takes in any.
+    pub fn ids_of(&self, actor_type: &str) -> Option<&str> {
+        self.actor_type.matches(actor_type).then_some(&self.id.0)
+    }
+
     /// Whether it takes in an actor's events on a topic.
     pub fn covers_topic(&self, actor_type: &str, id: &str, topic: &str) -> bool {
         let heard = match self.name.0.strip_prefix('@') {

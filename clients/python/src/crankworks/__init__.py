@@ -3,6 +3,7 @@
 from ._answer import Answer, Error, KernelBatch, Outcome, Problem, Receipt
 from ._client import Client
 from ._events import Event, Events
+from ._lists import LogLine, LogPage, Snapshot, Task, TaskPage
 from ._request import Call, Read, new_key
 
 __all__ = [
@@ -13,9 +14,14 @@ __all__ = [
     "Event",
     "Events",
     "KernelBatch",
+    "LogLine",
+    "LogPage",
     "Outcome",
     "Problem",
     "Read",
     "Receipt",
+    "Snapshot",
+    "Task",
+    "TaskPage",
     "new_key",
 ]

@@ -1,8 +1,9 @@
 """Sends a request until it has an answer that is final, or time is up."""
 
+import json
 import os
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 from ._answer import Answer, Error, Problem, Receipt, Setback, build, parse
@@ -10,8 +11,9 @@ from ._batch import send_all
 from ._connections import Message
 from ._effort import Effort
 from ._events import Events
+from ._lists import LogLine, LogPage, Snapshot, Task, TaskPage
 from ._nodes import Nodes
-from ._request import Call, Read, as_message, key_of, path, query
+from ._request import Call, Read, as_message, key_of, new_key, path, query
 
 T = TypeVar("T")
 STILL_RUNNING = Problem(status=202, code="running", outcome="unknown", detail="it has not ended")
@@ -113,6 +115,44 @@ class Client:
         wanted = query(kernel=kernel, type=type, id=id, topic=topic, follow=str(follow).lower())
         return Events(self._nodes, path("events") + wanted, after, self._timeout_s)
 
+    def actors(self, type: str, *, prefix: str = "") -> Iterator[str]:
+        """The ids of a type's actors, in order, as far as the token's scopes take them in."""
+        after = None
+        while True:
+            page = self._get("actors", type, prefix=prefix, after=after, limit=10_000)
+            yield from page["ids"]
+            if (after := page["next"]) is None:
+                return
+
+    def tasks(self, *, after: str | None = None, limit: int = 100) -> TaskPage:
+        """The handlers that wait. For more, give a page's `next` as `after`."""
+        page = self._get("tasks", after=after, limit=limit)
+        return build(TaskPage, page | {"tasks": [build(Task, it) for it in page["tasks"]]})
+
+    def logs(
+        self, type: str | None = None, id: str | None = None, *, after: str | None = None
+    ) -> LogPage:
+        """What actors have logged lately. To follow, give a page's `next` as `after`."""
+        page = self._get("logs", type=type, id=id, after=after)
+        return build(LogPage, page | {"lines": [build(LogLine, it) for it in page["lines"]]})
+
+    def take_snapshot(self, *, close: bool = False) -> Snapshot:
+        """A close is refused with `trades_open` unless the trades under way end within 300 ms."""
+        key = new_key()
+        headers = {b"idempotency-key": key.encode(), b"content-type": b"application/json"}
+        message = Message("POST", path("snapshots"), headers, json.dumps({"close": close}).encode())
+        effort = Effort(self._timeout_s)
+        return self._retry(message, effort, lambda members: build(Snapshot, members))
+
+    def snapshots(self) -> list[Snapshot]:
+        """All snapshots, oldest first."""
+        return [build(Snapshot, it) for it in self._get("snapshots")["snapshots"]]
+
+    def read_at(self, snapshot: str, type: str, id: str, view: str, args: Any = None) -> Answer:
+        """Reads a view as it was at a snapshot."""
+        text = None if args is None else json.dumps(args, allow_nan=False)
+        return build(Answer, self._get("actors", type, id, view, snapshot=snapshot, args=text))
+
     def kernel_of(self, type: str, id: str) -> int:
         """The kernel where an actor lives, and so where its events are."""
         return int(self._get("route", type, id)["kernel"])
@@ -121,8 +161,9 @@ class Client:
         """Every kernel."""
         return range(self._get("apps")["kernels"])
 
-    def _get(self, *segments: str) -> dict[str, Any]:
-        return self._retry(Message("GET", path(*segments)), Effort(self._timeout_s), dict)
+    def _get(self, *segments: str, **parameters: str | int | None) -> dict[str, Any]:
+        message = Message("GET", path(*segments) + query(**parameters))
+        return self._retry(message, Effort(self._timeout_s), dict)
 
     def _retry(self, message: Message, effort: Effort, take: Callable[[dict[str, Any]], T]) -> T:
         while True:

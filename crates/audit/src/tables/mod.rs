@@ -3,7 +3,7 @@
 //! Each leg becomes one file of each table, so they are written side by side, and DuckDB reads a table
 //! as `'DEST/deliveries/*.parquet'`. Values are JSON. `docs/auditing.md` describes the columns.
 
-mod file;
+pub(crate) mod file;
 
 use std::path::Path;
 
@@ -167,10 +167,10 @@ impl Files {
     }
 }
 
-fn json(value: Option<&Json>) -> Cell<'_> {
+pub(crate) fn json(value: Option<&Json>) -> Cell<'_> {
     value.map(Json::text).into()
 }
 
-fn unwritable(path: &Path, error: impl ToString) -> AuditError {
+pub(crate) fn unwritable(path: &Path, error: impl ToString) -> AuditError {
     AuditError::Unwritable(path.display().to_string(), error.to_string())
 }

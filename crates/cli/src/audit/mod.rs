@@ -16,7 +16,8 @@ use anyhow::Result;
 
 pub use self::tables::Parquet;
 use crate::report::Report;
-pub use proof::{Keys, Verify};
+pub use proof::{Against, Keys, Verify};
+pub use source::Machine;
 
 #[derive(clap::Subcommand)]
 pub enum Audit {

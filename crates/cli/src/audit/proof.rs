@@ -122,6 +122,10 @@ impl Verify {
 }
 
 impl Against {
+    pub fn has_keys(&self) -> bool {
+        self.keys.is_some()
+    }
+
     pub fn check_keys(&self, export: &Export) -> Result<Proof> {
         let mut proof = Proof::default();
         if let Some(file) = &self.keys {

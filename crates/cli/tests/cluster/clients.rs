@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use crate::stage::{crank, setup};
 
 fn start() -> Cluster {
-    let cluster = setup(3, 2).flags(["--secure"]).start().unwrap();
+    let cluster = setup(3, 2).flags(["--secure", "--explain-niceness", "0"]).start().unwrap();
     crank(&cluster, &["deploy", crank_forge::app_path("probe").to_str().unwrap()]);
     cluster
 }

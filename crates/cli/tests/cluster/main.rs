@@ -14,6 +14,7 @@ mod builds;
 mod chaos;
 mod clients;
 mod clocks;
+mod closes;
 mod code_cache;
 mod combined_reads;
 mod compile_bombs;

@@ -35,12 +35,8 @@ impl CutEnd {
     /// Some of the trades that are open at a cut, and none only if none is. It takes every kernel's end, in order.
     pub fn open_trades(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
         (0..).map(KernelId).zip(ends).flat_map(move |(from, end)| {
-            // The receiver accounts for what it has taken in.
-            let has_arrived = move |(to, number): (KernelId, u64)| {
-                let mut streams = ends.get(to.0 as usize).into_iter().flat_map(|it| &it.streams);
-                streams.any(|stream| stream.peer == from && stream.received >= number)
-            };
-            end.open_trades.iter().filter(move |work| !work.sent.is_some_and(has_arrived))
+            let streams_of = move |to: KernelId| &ends[to.0 as usize].streams[..];
+            end.open_trades.iter().filter(move |work| !work.has_arrived(from, streams_of))
         })
     }
 }

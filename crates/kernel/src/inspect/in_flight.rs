@@ -13,7 +13,7 @@ use crate::crank::task::{Task, open_start};
 use crate::parts::holds::abandoned_task;
 use crate::queue::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
 use crate::state::State;
-use crate::{Fault, Invocation, KernelId, RequestId, Source, Time};
+use crate::{Fault, Invocation, KernelId, RequestId, Source, StreamPosition, Time};
 
 /// One piece of unfinished work.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +36,6 @@ pub struct InFlight {
 
 /// The kinds of unfinished work.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
 pub enum InFlightKind {
     /// A handler that waits.
     Task,
@@ -52,6 +51,34 @@ pub enum InFlightKind {
     Timer,
     /// A task that failed midway, and waits for an operator.
     Stalled,
+}
+
+impl InFlight {
+    /// Whether it was sent from that kernel, and another has taken it in by the same cut. That one then accounts for it.
+    pub fn has_arrived<'a>(
+        &self,
+        from: KernelId,
+        streams_of: impl Fn(KernelId) -> &'a [StreamPosition],
+    ) -> bool {
+        self.sent.is_some_and(|(to, number)| {
+            streams_of(to).iter().any(|stream| stream.peer == from && stream.received >= number)
+        })
+    }
+}
+
+impl InFlightKind {
+    /// What people call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Task => "task",
+            Self::Request => "request",
+            Self::Call => "call",
+            Self::Message => "message",
+            Self::Reply => "reply",
+            Self::Timer => "timer",
+            Self::Stalled => "stalled",
+        }
+    }
 }
 
 /// Which work to list.

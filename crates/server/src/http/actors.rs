@@ -22,8 +22,9 @@ use super::guard::{Places, SMALL_ANSWER_BYTES, Visit};
 use super::key::{KEY_BYTES_MAX, key_in};
 use super::route::{Route, number, shared, text};
 use super::trace_context::TRACEPARENT;
-use super::{ApiState, Pass, Shared};
+use super::{ApiState, Pass, Shared, snapshots};
 use crate::absence::Arrival;
+use crate::past_reads::PastReads;
 use crank_json::Argument;
 
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
@@ -54,6 +55,7 @@ pub enum Action {
 pub struct ReadParameters {
     args: Option<String>,
     min_batch: Option<u64>,
+    snapshot: Option<String>,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -69,7 +71,7 @@ Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method").fails_wi
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
 Route::get(ANY_ACTOR, Need::Read, read).named("read", "Read a view").fails_with(&FAILURES)
  .parameter(json!({"name": "args", "in": "query", "content": {"application/json": {"schema": {}}}}))
- .query("min_batch", number()).answers("The view's result.", shared("Answer")),
+ .query("min_batch", number()).query("snapshot", text()).answers("The view's result.", shared("Answer")),
 Route::get("/v1/requests/{request}", Need::Call, request).named("request", "Ask what became of a request of one's own").fails_with(&FAILURES)
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
 ]
@@ -112,11 +114,17 @@ async fn read(
     parameters: Result<extract::Query<ReadParameters>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let Path((actor_type, id, view)) = target?;
-    let extract::Query(ReadParameters { args, min_batch }) = parameters?;
+    let extract::Query(ReadParameters { args, min_batch, snapshot }) = parameters?;
+    if min_batch.is_some() && snapshot.is_some() {
+        return Err(ApiError::bad_request("give `min_batch` or `snapshot`, not both"));
+    }
     let argument = argument(args.as_deref().unwrap_or_default().as_bytes())?;
     let action = Action::Read { view, min_batch };
     let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
-    let answer = perform(&api, &pass, request, (Instant::now(), Arrival::now())).await;
+    let answer = match snapshot {
+        Some(id) => Box::pin(read_at(&api, &pass, request, &id)).await,
+        None => perform(&api, &pass, request, (Instant::now(), Arrival::now())).await,
+    };
     let answer = answer.map_err(|error| match args {
         None => error.advising("bad_argument", "a view's argument goes in `?args=`, as JSON"),
         Some(_) => error,
@@ -188,6 +196,23 @@ async fn perform(
     interpret(kernel, reply).map_err(|error| {
         error.advising("unknown_method", "/openapi.json lists the methods (POST) and views (GET)")
     })
+}
+
+async fn read_at(
+    api: &Arc<ApiState>,
+    pass: &Pass,
+    request: ActorRequest,
+    snapshot: &str,
+) -> Result<Success, ApiError> {
+    request.check(pass)?;
+    let vats = api.catalog.vats(&request.actor.actor_type, Instant::now()).await?;
+    let (kernel, snapshot) =
+        (api.kernel_of(&request.actor, vats), snapshots::find(api, snapshot).await?);
+    let Operation::Read(query, _) = request.into_operation(pass) else {
+        unreachable!("it is a read")
+    };
+    let reply = PastReads::read(api, snapshot, kernel, query).await;
+    pass.check().and_then(|()| interpret(kernel, reply))
 }
 
 fn prefers_async(headers: &HeaderMap) -> bool {

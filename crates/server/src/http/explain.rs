@@ -159,7 +159,7 @@ async fn ask(
 ) -> Answered {
     let elsewhere = format!("run `crank {question}` with this node's URL, on another machine");
     let cannot = |why: &dyn std::fmt::Display| ApiError::unavailable(format!("{why}; {elsewhere}"));
-    let (map, Explaining { memory_mib, niceness }) = (api.control.map(), api.settings.explaining);
+    let (map, Explaining { memory_mib, .. }) = (api.control.map(), api.settings.explaining);
     if memory_mib == 0 {
         return Err(ApiError::not_found(format!("this node has --explain-mib 0; {elsewhere}")));
     }
@@ -176,12 +176,8 @@ async fn ask(
     let is_usable = api.trust.is_none() && !listens.ends_with(":0");
     let url = if is_usable { format!("http://{listens}") } else { me.profile.url.clone() };
 
-    let mut command = Command::new(own_program().map_err(|error| cannot(&error))?);
-    command.args([question, "--json", &format!("--gently={niceness}"), "--jobs=1"]).args(flags);
-    command.arg(format!("--memory-mib={memory_mib}")).args(["--", &url]).args(subject);
-    // The environment may hold more rights than the asker has. Unbidden, the allocator reserves a lot.
-    command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RAYON_NUM_THREADS", "4");
-    command.envs(crank_code_cache::child_environment(&api.settings.data_dir));
+    let mut command = gentle_child(api, question).map_err(|error| cannot(&error))?;
+    command.args(["--json", "--jobs=1"]).args(flags).args(["--", &url]).args(subject);
     if let Some(trust) = &api.trust {
         let path = api.settings.data_dir.join(CA_FILE);
         let (trust, file) = (trust.clone(), path.clone());
@@ -204,6 +200,21 @@ async fn ask(
             })
         }
     }
+}
+
+/// This program with a subcommand, to be run so that it yields to the node.
+pub fn gentle_child(api: &ApiState, subcommand: &str) -> std::io::Result<Command> {
+    let Explaining { memory_mib, niceness } = api.settings.explaining;
+    let mut command = Command::new(own_program()?);
+    command.args([
+        subcommand,
+        &format!("--gently={niceness}"),
+        &format!("--memory-mib={memory_mib}"),
+    ]);
+    // The environment may hold more rights than the asker has. Unbidden, the allocator reserves a lot.
+    command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RAYON_NUM_THREADS", "4");
+    command.envs(crank_code_cache::child_environment(&api.settings.data_dir));
+    Ok(command)
 }
 
 /// Whether the child succeeded, and what it printed. It is killed if this future is dropped.

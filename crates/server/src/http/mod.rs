@@ -19,6 +19,7 @@ mod incidents;
 mod key;
 mod levers;
 mod lines;
+mod lists;
 mod meter;
 mod nodes;
 mod offline;
@@ -32,6 +33,7 @@ mod probes;
 mod receipt;
 mod relay;
 mod route;
+mod snapshots;
 mod stream;
 mod tokens;
 mod trace_context;
@@ -53,10 +55,12 @@ pub use self::author::Author;
 pub use self::connections::serve;
 use self::error::ApiError;
 pub use self::events::Tails;
+pub(crate) use self::explain::gentle_child;
 pub use self::guard::Guard;
 use self::guard::Pass;
 use self::identity::ClusterId;
 pub use self::offline::Offline;
+pub(crate) use self::relay::get_from_node;
 use self::route::Route;
 pub use self::waiting::Waiting;
 use crate::Settings;
@@ -83,6 +87,7 @@ pub struct ApiState {
     pub peers: Arc<Peers>,
     pub histories: Histories,
     pub tails: Tails,
+    pub(crate) past_reads: crate::past_reads::PastReads,
     pub custody: crate::custody::Custody,
     pub metrics: Arc<Metrics>,
     /// Held through a deploy.
@@ -114,11 +119,13 @@ fn routes() -> impl Iterator<Item = Route> {
         history::routes,
         incidents::routes,
         levers::routes,
+        lists::routes,
         nodes::routes,
         openapi::routes,
         overview::routes,
         portraits::routes,
         probes::routes,
+        snapshots::routes,
         stream::routes,
         tokens::routes,
         traffic::routes,

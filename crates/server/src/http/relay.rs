@@ -51,6 +51,16 @@ pub async fn get(api: &ApiState, node: NodeId, path: String) -> Result<Response,
     }
 }
 
+/// The same for this node's own use, from any node or itself.
+pub async fn get_from_node(api: &Arc<ApiState>, node: NodeId, path: String) -> Relayed {
+    match node == api.me {
+        true => Arc::clone(api).get(path).await,
+        false => {
+            pack(get(api, node, path).await.into_response()).await.expect("it came in a frame")
+        }
+    }
+}
+
 impl NodeRoutes for ApiState {
     fn get(self: Arc<Self>, path: String) -> BoxFuture<'static, Relayed> {
         Box::pin(async move {

@@ -7,6 +7,7 @@ mod clocks;
 mod events;
 mod folders;
 mod limits;
+mod lists;
 mod peers;
 mod restores;
 mod routes;

@@ -1,0 +1,95 @@
+//! Runs views on the state of a snapshot.
+
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+
+use crank_kernel::{Answer, BranchRead, BranchResults, Kernel, KernelId, Query, Sandbox};
+use crank_node::{Combined, Reply};
+
+use super::SnapshotCut;
+use crate::{AuditError, Auditor, Budget, Finding, History, Live, Origin, Progress};
+
+/// A view asks for its branches once for one asset, and once more for all.
+const PASSES_MAX: usize = 3;
+
+/// It keeps the kernels that it has replayed, as far as they fit, since everybody reads the same snapshot after a close.
+pub struct SnapshotReader {
+    sandbox: Sandbox,
+    memory_bytes: u64,
+    /// By snapshot and kernel. The one that was used last comes last.
+    kernels: VecDeque<((String, KernelId), Kernel)>,
+}
+
+impl SnapshotReader {
+    /// One that keeps kernels in about this much memory.
+    pub fn new(sandbox: Sandbox, memory_bytes: u64) -> Self {
+        Self { sandbox, memory_bytes, kernels: VecDeque::new() }
+    }
+
+    /// Answers a [`Query::View`] of an actor of this kernel, as a node would have then.
+    pub fn read(
+        &mut self,
+        origin: &dyn Origin,
+        snapshot: &SnapshotCut,
+        home: KernelId,
+        query: &Query,
+    ) -> Result<Reply, AuditError> {
+        let mut ask = |kernel, query: &Query| self.ask(origin, snapshot, kernel, query);
+        let (mut answer, batch) = (ask(home, query)?, snapshot.batch(home));
+        for _ in 0..PASSES_MAX {
+            let (Answer::NeedsBranches(read), Query::View { principal, actor, view, argument }) =
+                (answer.clone(), query.clone())
+            else {
+                return Ok(Reply::Read(answer, batch));
+            };
+            let (kernels, mut results) = ((0..read.branches).map(KernelId), Vec::new());
+            for kernel in kernels.clone() {
+                let BranchRead { view, argument, .. } = read.clone();
+                match ask(kernel, &Query::Branch { actor: actor.clone(), view, argument })? {
+                    Answer::Branch(result) => results.push(result),
+                    failure => return Ok(Reply::Read(failure, batch)),
+                }
+            }
+            let branches = Box::new(BranchResults { read, results });
+            answer = ask(home, &Query::Combine { principal, actor, view, argument, branches })?;
+            if let Answer::View(result) = answer {
+                let branches = kernels.map(|kernel| snapshot.batch(kernel)).collect();
+                return Ok(Reply::Combined(Combined { result, batch, branches }));
+            }
+        }
+        Err(AuditError::Absent("the actor's parts cannot be added up at this snapshot".into()))
+    }
+
+    fn ask(
+        &mut self,
+        origin: &dyn Origin,
+        snapshot: &SnapshotCut,
+        id: KernelId,
+        query: &Query,
+    ) -> Result<Answer, AuditError> {
+        let name = (snapshot.id.clone(), id);
+        let kept = self.kernels.iter().position(|(other, _)| *other == name);
+        let kernel = match kept.and_then(|place| self.kernels.remove(place)) {
+            Some((_, kernel)) => kernel,
+            None => self.replay(origin, snapshot, id)?,
+        };
+        let answer =
+            kernel.query(query).map_err(|it| Finding::in_file(id, kernel.batch(), "", it))?;
+        self.kernels.push_back((name, kernel));
+        Ok(answer)
+    }
+
+    fn replay(
+        &mut self,
+        origin: &dyn Origin,
+        snapshot: &SnapshotCut,
+        id: KernelId,
+    ) -> Result<Kernel, AuditError> {
+        let (history, progress) = (&Live::open(origin)?, &Progress::default());
+        let budget = Budget { jobs: NonZeroUsize::MAX, memory_bytes: self.memory_bytes };
+        let auditor = Auditor { history, sandbox: &self.sandbox, progress, budget };
+        let seats = auditor.seats(id, history.outline(id)?.checkpoint_by(snapshot.batch(id)));
+        self.kernels.drain(..(self.kernels.len() + 1).saturating_sub(seats));
+        auditor.kernel_at(snapshot, id)
+    }
+}

@@ -1,0 +1,265 @@
+//! The state at a snapshot, as Parquet. `docs/closing.md` describes the columns.
+//!
+//! Each kernel becomes one file of each table. What takes several kernels to know goes into one more: the balances of
+//! split actors, and the messages that were between two kernels.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use crank_abi::{home_id, parse_branch_id};
+use crank_kernel::{ActorId, Holdings, InFlight, Kernel, KernelId, Source, StreamPosition};
+use parquet::file::serialized_reader::SerializedFileReader;
+use serde::Serialize;
+
+use super::SnapshotCut;
+use crate::legend::Legend;
+use crate::sweep::in_turns;
+use crate::tables::file::{Cell, Table};
+use crate::tables::{json, unwritable};
+use crate::{AuditError, Auditor, Finding, Json};
+
+const ACTOR: &str = "optional binary actor_type (STRING); optional binary actor_id (STRING);";
+const TABLES: [(&str, &str); 4] = [
+    ("balances", "required binary asset (STRING); required int64 amount;"),
+    ("actors", "required int64 kernel; optional binary state (JSON);"),
+    (
+        "rows",
+        "required binary map (STRING); required binary key (JSON); required binary value (JSON);",
+    ),
+    (
+        "in_flight",
+        "required int64 kernel; required binary kind (STRING); optional binary method (STRING);
+         optional binary argument (JSON); optional binary request (STRING);
+         optional binary cause (STRING); optional int64 time (TIMESTAMP(MILLIS, true));
+         required int64 open_trade;",
+    ),
+];
+const ACROSS_KERNELS: &str = "across";
+
+/// How many rows each table has.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+#[allow(missing_docs, reason = "the tables' names")]
+pub struct SnapshotRows {
+    pub balances: u64,
+    pub actors: u64,
+    pub rows: u64,
+    pub in_flight: u64,
+    /// Those of `in_flight` that belong to open trades.
+    pub open_trades: u64,
+}
+
+/// What one kernel leaves for the last files.
+#[derive(Default)]
+struct Remainder {
+    /// Split actors and branches.
+    parts: Vec<(ActorId, Holdings)>,
+    sent: Vec<InFlight>,
+    streams: Vec<StreamPosition>,
+}
+
+/// One file of each table.
+struct Files {
+    tables: [Table; 4],
+    folder: PathBuf,
+    open_trades: u64,
+}
+
+impl Auditor<'_> {
+    /// Writes a snapshot's tables into a folder, over any that an earlier try has left.
+    pub fn tabulate_snapshot(
+        &self,
+        snapshot: &SnapshotCut,
+        folder: &Path,
+    ) -> Result<SnapshotRows, AuditError> {
+        let (kernels, first) = (self.kernels(None), KernelId(0));
+        let checkpoint = self.history.outline(first)?.checkpoint_by(snapshot.batch(first));
+        let written = in_turns(&kernels, self.seats(first, checkpoint), |&id| {
+            let mut files = Files::create(folder, &format!("{:04}", id.0))?;
+            let remainder = files.add_kernel(id, &self.kernel_at(snapshot, id)?)?;
+            Ok::<_, AuditError>((files.close()?, remainder))
+        });
+        let (counts, remainders): (Vec<_>, Vec<_>) =
+            written.into_iter().collect::<Result<_, _>>()?;
+        let mut files = Files::create(folder, ACROSS_KERNELS)?;
+        files.add_remainders(remainders)?;
+        let rows = counts.into_iter().fold(files.close()?, SnapshotRows::plus);
+        if snapshot.close && rows.open_trades > 0 {
+            let words = format!("snapshot {} is called a close, but trades were open", snapshot.id);
+            return Err(AuditError::Absent(words));
+        }
+        Ok(rows)
+    }
+
+    /// Works a snapshot's tables out again in `scratch`, and returns the files in `folder` that do not have the same rows.
+    pub fn check_snapshot(
+        &self,
+        snapshot: &SnapshotCut,
+        folder: &Path,
+        scratch: &Path,
+    ) -> Result<Vec<PathBuf>, AuditError> {
+        self.tabulate_snapshot(snapshot, scratch)?;
+        let mut differing = Vec::new();
+        for (table, _) in TABLES {
+            let entries = [folder, scratch].map(|it| fs::read_dir(it.join(table)));
+            let entries = entries.into_iter().flatten().flatten().flatten();
+            let mut names = Vec::from_iter(entries.map(|it| Path::new(table).join(it.file_name())));
+            names.sort();
+            names.dedup();
+            names.retain(|name| have_same_rows(&folder.join(name), &scratch.join(name)).is_none());
+            differing
+                .extend(names.into_iter().filter(|it| it.extension() == Some("parquet".as_ref())));
+        }
+        Ok(differing)
+    }
+}
+
+/// Their bytes may differ, if another release has written one of them.
+fn have_same_rows(one: &Path, other: &Path) -> Option<()> {
+    let rows = |path| Some(SerializedFileReader::new(File::open(path).ok()?).ok()?.into_iter());
+    rows(one)?.map(Result::ok).eq(rows(other)?.map(Result::ok)).then_some(())
+}
+
+impl SnapshotRows {
+    fn plus(self, other: Self) -> Self {
+        Self {
+            balances: self.balances + other.balances,
+            actors: self.actors + other.actors,
+            rows: self.rows + other.rows,
+            in_flight: self.in_flight + other.in_flight,
+            open_trades: self.open_trades + other.open_trades,
+        }
+    }
+}
+
+impl Files {
+    const BALANCES: usize = 0;
+    const ACTORS: usize = 1;
+    const ROWS: usize = 2;
+    const IN_FLIGHT: usize = 3;
+
+    fn create(folder: &Path, name: &str) -> Result<Self, AuditError> {
+        let [balances, actors, rows, in_flight] = TABLES.map(|(table, columns)| {
+            let (folder, schema) =
+                (folder.join(table), format!("message {table} {{ {ACTOR} {columns} }}"));
+            fs::create_dir_all(&folder).map_err(|error| unwritable(&folder, error))?;
+            let path = folder.join(format!("{name}.parquet"));
+            Table::create(&path, &schema).map_err(|error| unwritable(&path, error))
+        });
+        Ok(Self {
+            tables: [balances?, actors?, rows?, in_flight?],
+            folder: folder.into(),
+            open_trades: 0,
+        })
+    }
+
+    fn add_kernel(&mut self, id: KernelId, kernel: &Kernel) -> Result<Remainder, AuditError> {
+        let fault = |fault| Finding::in_file(id, kernel.batch(), "", fault);
+        let legend = Legend::of(kernel);
+        let mut remainder = Remainder { streams: kernel.streams(), ..Remainder::default() };
+        for actor in kernel.actor_ids() {
+            let is_branch = home_id(&actor.id) != actor.id;
+            if !is_branch {
+                let state = kernel.app_state(&actor).map_err(fault)?;
+                let root = state.root.as_deref().map(Json::of);
+                self.add(
+                    Self::ACTORS,
+                    Some(&actor),
+                    &[u64::from(id.0).into(), json(root.as_ref())],
+                )?;
+                for (map, key, value) in &state.rows {
+                    let (key, value) = (legend.key(&actor.actor_type, map, key), Json::of(value));
+                    let cells = [map.as_str().into(), json(Some(&key)), json(Some(&value))];
+                    self.add(Self::ROWS, Some(&actor), &cells)?;
+                }
+            }
+            match kernel.holdings(&actor).map_err(fault)? {
+                Some(part) if is_branch || part.branches() > 0 => {
+                    remainder.parts.push((actor, part))
+                }
+                Some(whole) => self.add_balances(&actor, &whole, &BTreeMap::new())?,
+                None => {}
+            }
+        }
+        let mut added = Ok(());
+        let add = |work: InFlight| match work.sent {
+            Some(_) => remainder.sent.push(work),
+            None if added.is_ok() => added = self.add_in_flight(id, &work),
+            None => {}
+        };
+        kernel.visit_in_flight(add).map_err(fault)?;
+        added.map(|()| remainder)
+    }
+
+    fn add_remainders(&mut self, remainders: Vec<Remainder>) -> Result<(), AuditError> {
+        for (from, remainder) in (0..).map(KernelId).zip(&remainders) {
+            let streams_of = |to: KernelId| &remainders[to.0 as usize].streams[..];
+            let mut between = remainder.sent.iter().filter(|it| !it.has_arrived(from, streams_of));
+            between.try_for_each(|work| self.add_in_flight(from, work))?;
+        }
+        let (mut homes, mut branches) = (Vec::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        for (actor, part) in remainders.into_iter().flat_map(|remainder| remainder.parts) {
+            match parse_branch_id(&actor.id) {
+                Some((home, number)) => {
+                    let home = ActorId::new(&actor.actor_type, home);
+                    branches.entry(home).or_default().insert(number, part);
+                }
+                None => homes.push((actor, part)),
+            }
+        }
+        homes.into_iter().try_for_each(|(actor, home)| {
+            self.add_balances(&actor, &home, &branches.remove(&actor).unwrap_or_default())
+        })
+    }
+
+    fn add_balances(
+        &mut self,
+        actor: &ActorId,
+        home: &Holdings,
+        branches: &BTreeMap<u32, Holdings>,
+    ) -> Result<(), AuditError> {
+        let words = || format!("{actor} was recovering from lost batches; take another snapshot");
+        let amounts = home.total(branches).ok_or_else(|| AuditError::Absent(words()))?;
+        amounts.into_iter().try_for_each(|(asset, amount)| {
+            self.add(Self::BALANCES, Some(actor), &[asset.as_str().into(), amount.into()])
+        })
+    }
+
+    fn add_in_flight(&mut self, kernel: KernelId, work: &InFlight) -> Result<(), AuditError> {
+        let call = work.invocation.as_ref();
+        let argument = call.map(|call| Json::of(&call.argument));
+        let request = work.request.map(|request| request.to_string());
+        let cause =
+            if let Source::Delivery(id) = work.source { Some(id.to_string()) } else { None };
+        let cells = [
+            u64::from(kernel.0).into(),
+            work.kind.name().into(),
+            call.map(|call| &*call.method).into(),
+            json(argument.as_ref()),
+            request.as_deref().into(),
+            cause.as_deref().into(),
+            Cell::OptionalNumber(work.time.map(|time| time.0)),
+            u64::from(work.is_open_trade).into(),
+        ];
+        self.open_trades += u64::from(work.is_open_trade);
+        self.add(Self::IN_FLIGHT, call.map(|call| &call.actor), &cells)
+    }
+
+    fn add(
+        &mut self,
+        table: usize,
+        actor: Option<&ActorId>,
+        own: &[Cell<'_>],
+    ) -> Result<(), AuditError> {
+        let actor =
+            [actor.map(|it| &*it.actor_type).into(), actor.map(|it| home_id(&it.id)).into()];
+        self.tables[table].add(actor.iter().chain(own)).map_err(|it| unwritable(&self.folder, it))
+    }
+
+    fn close(self) -> Result<SnapshotRows, AuditError> {
+        let [balances, actors, rows, in_flight] =
+            self.tables.map(|table| table.close().map_err(|it| unwritable(&self.folder, it)));
+        let (balances, actors, rows, in_flight) = (balances?, actors?, rows?, in_flight?);
+        Ok(SnapshotRows { balances, actors, rows, in_flight, open_trades: self.open_trades })
+    }
+}

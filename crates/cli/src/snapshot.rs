@@ -1,0 +1,204 @@
+//! `crank snapshot` and `crank snapshots`.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use crank_audit::{Export, History, ObjectStore, SnapshotCut, SnapshotRows};
+use crank_client::{Method, Snapshot};
+use crank_kernel::KernelId;
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use crate::audit::{Against, Machine};
+use crate::export::{Nodes, location};
+use crate::lists::date;
+use crate::progress::showing_progress;
+use crate::remote::Remote;
+use crate::report::{CheckFailed, Report, Usage};
+
+/// Written last, so a folder that has it is whole.
+const DESCRIPTION: &str = "snapshot.json";
+/// The same, until then.
+const UNFINISHED: &str = "snapshot.unfinished";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A new or empty folder, for the tables and the signed history that leads to them
+    #[arg(value_name = "DEST")]
+    destination: PathBuf,
+    /// Keep new requests waiting until no trade is open, for 300 ms at most, so that the books balance
+    #[arg(long, conflicts_with_all = ["id", "check"])]
+    close: bool,
+    /// Take none, but write out one that was taken earlier
+    #[arg(long, value_parser = id, conflicts_with = "check")]
+    id: Option<String>,
+    /// Take none, but check offline that the tables in DEST follow from the history
+    #[arg(long)]
+    check: bool,
+    /// Add to the export in this folder or at this s3:// URL, instead of copying all history into DEST
+    #[arg(long, value_name = "PLACE", value_parser = location)]
+    history: Option<String>,
+    #[command(flatten)]
+    against: Against,
+    #[command(flatten)]
+    machine: Machine,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Options {
+    pub fn run(self, report: Report) -> Result<()> {
+        let folder = self.destination.display().to_string();
+        if folder.contains("://") {
+            bail!(Usage("DEST must be a folder; --history may be an s3:// URL".into()));
+        }
+        let place = self.history.clone().map_or_else(|| location(&folder), Ok)?;
+        self.machine.yield_if_asked()?;
+        if self.check {
+            return self.check(&place, report);
+        }
+        let runtime = Runtime::new()?;
+        self.prepare().with_context(|| format!("cannot write to {folder}"))?;
+        let order = json!({"close": self.close}).to_string();
+        let snapshot = runtime.block_on(async {
+            match &self.id {
+                Some(id) => find(&self.remote, id).await,
+                None => self.remote.insist(Method::POST, "/v1/snapshots", &order).await,
+            }
+        })?;
+        let SnapshotCut { id, time_ms, close, .. } = &snapshot;
+        let unwritten =
+            || format!("snapshot {id} is taken, but not written; run this again with --id {id}");
+        let rows = self.write(&snapshot, &place, &runtime).with_context(unwritten)?;
+        let SnapshotRows { balances, actors, rows: map_rows, in_flight, open_trades } = rows;
+        let verdict = match open_trades {
+            0 => "No trade was open.",
+            _ => "Trades were open, so the balances need not add up. --close waits for them.",
+        };
+        let words = format!(
+            "{} {id}: wrote {balances} balances, {actors} actors, {map_rows} rows and {in_flight} \
+             in flight to {folder}\n{verdict}",
+            if *close { "close" } else { "snapshot" }
+        );
+        report.result(
+            &json!({"ok": true, "id": id, "time_ms": time_ms, "close": close, "tables": rows}),
+            words,
+        );
+        Ok(())
+    }
+
+    /// Finds out that the folder will not do before any trader is kept waiting.
+    fn prepare(&self) -> Result<()> {
+        // It holds all that an auditor's token guards.
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.destination)?;
+        match read(&self.destination.join(UNFINISHED)) {
+            Ok(begun) if self.id.as_ref() == Some(&begun.id) => {}
+            Ok(SnapshotCut { id, .. }) => {
+                bail!("it holds a part of snapshot {id}; finish that with --id {id}")
+            }
+            Err(_) if fs::read_dir(&self.destination)?.next().is_some() => {
+                bail!("it is not empty; name a new folder")
+            }
+            Err(_) => {}
+        }
+        Ok(tempfile::tempfile_in(&self.destination).map(drop)?)
+    }
+
+    fn write(
+        &self,
+        snapshot: &SnapshotCut,
+        place: &str,
+        runtime: &Runtime,
+    ) -> Result<SnapshotRows> {
+        let folder = &self.destination;
+        fs::write(folder.join(UNFINISHED), serde_json::to_string_pretty(snapshot)? + "\n")?;
+        let reaches_it = |export: Export| {
+            let reaches =
+                |kernel| export.outline(kernel).is_ok_and(|it| it.end() >= snapshot.batch(kernel));
+            (0..export.settings().kernels).map(KernelId).all(reaches)
+        };
+        if self.history.is_none() || !Export::at(place).is_ok_and(reaches_it) {
+            let (nodes, store) = (Nodes::of(&self.remote, runtime)?, ObjectStore::create(place)?);
+            let export =
+                |progress: &_| crank_audit::export_until(&nodes, &store, Some(snapshot), progress);
+            if let Some(kernel) = showing_progress("exporting", export)?.unsigned.first() {
+                bail!("no majority of kernel {kernel} has signed it");
+            }
+        }
+        let export = self.proven_export(place)?;
+        let rows = self
+            .machine
+            .ask(&export, "tabulating", |it| it.tabulate_snapshot(snapshot, folder))??;
+        rustix::fs::syncfs(fs::File::open(folder)?)?;
+        fs::rename(folder.join(UNFINISHED), folder.join(DESCRIPTION))?;
+        fs::File::open(folder)?.sync_all()?;
+        Ok(rows)
+    }
+
+    fn check(&self, place: &str, report: Report) -> Result<()> {
+        let (folder, scratch) = (&self.destination, tempfile::tempdir()?);
+        let snapshot = read(&folder.join(DESCRIPTION))?;
+        let check =
+            |it: crank_audit::Auditor<'_>| it.check_snapshot(&snapshot, folder, scratch.path());
+        let differing = self.machine.ask(&self.proven_export(place)?, "checking", check)??;
+        let json = json!({"ok": differing.is_empty(), "id": snapshot.id, "differing": differing});
+        let signed = if self.against.has_keys() {
+            "a majority has signed"
+        } else {
+            "was not checked: give --keys"
+        };
+        match differing.first() {
+            None => {
+                report.result(&json, format!("the tables follow from the history, which {signed}"))
+            }
+            Some(file) => {
+                report.result(&json, "");
+                bail!(CheckFailed(format!("{} does not follow from the history", file.display())));
+            }
+        }
+        Ok(())
+    }
+
+    /// The history, once it has been held to any keys and receipts that were given.
+    fn proven_export(&self, place: &str) -> Result<Export> {
+        let export = Export::at(place).with_context(|| format!("cannot read {place}"))?;
+        let (mut proof, receipts) = (self.against.check_keys(&export)?, self.against.receipts()?);
+        let checked = self
+            .machine
+            .ask(&export, "checking receipts", |it| it.check_receipts(receipts.as_slice()))?;
+        proof.add(&receipts, checked);
+        match proof.errors.first() {
+            Some(finding) => bail!("the history cannot be trusted: {finding}"),
+            None => Ok(export),
+        }
+    }
+}
+
+pub async fn list(remote: Remote, report: Report) -> Result<()> {
+    let snapshots = remote.client().await?.snapshots().await?;
+    let line = |Snapshot { id, time_ms, close }: &Snapshot| {
+        format!("{id}  {}{}\n", date(*time_ms), if *close { "  close" } else { "" })
+    };
+    let words: String = snapshots.iter().map(line).collect();
+    report.result(
+        &json!({"snapshots": snapshots}),
+        if words.is_empty() { "no snapshots" } else { &words },
+    );
+    Ok(())
+}
+
+pub async fn find(remote: &Remote, id: &str) -> Result<SnapshotCut> {
+    remote.insist(Method::GET, &format!("/v1/snapshots/{id}"), "").await
+}
+
+pub fn id(text: &str) -> Result<String, &'static str> {
+    let is_id = !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || it == '-');
+    is_id.then(|| text.into()).ok_or("that is no snapshot's id; `crank snapshots` lists them")
+}
+
+fn read(file: &Path) -> Result<SnapshotCut> {
+    let read = || anyhow::Ok(serde_json::from_str(&crank_files::read_text(file)?)?);
+    read().with_context(|| format!("cannot read {}", file.display()))
+}

@@ -1,0 +1,160 @@
+//! Closing the day while trading goes on, and what a snapshot is good for afterwards.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crank_client::Method;
+use crank_client::api::Outcome::Refused;
+use crank_harness::Cluster;
+use serde_json::json;
+
+use crate::archive::{offline, passes, path};
+use crate::stage::{CALM, Trading, body, crank, problem, setup};
+
+fn duckdb() -> PathBuf {
+    crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb")
+}
+
+fn ask(cluster: &Cluster, query: &str) -> String {
+    let mut command = Command::new(duckdb());
+    let output =
+        command.args(["-noheader", "-list", "-c", query]).current_dir(cluster.folder()).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+#[test]
+fn closes_under_load_balance_and_can_be_checked_read_and_restored() {
+    let flags = ["--checkpoint-bytes", "200000", "--explain-niceness", "0"];
+    let mut cluster = setup(3, 4).flags(flags).start().unwrap();
+    let keys = path(&cluster, "keys.json");
+    crank(&cluster, &["history", "keys", &keys]);
+    let trading = Trading::begin(&mut cluster);
+    let listed = crank(&cluster, &["actors", "firm", "--limit", "3"]);
+    let firms = [0, 1, 2].map(|nth| listed["ids"][nth].as_str().unwrap().to_owned());
+    // It may have split by itself already.
+    offline(&cluster, &["call", &format!("firm/{}", firms[0]), "split"]);
+    let monday = cluster.close_day("monday").unwrap();
+    let leader = cluster.leader(0).unwrap();
+    cluster.kill(&[leader]).unwrap();
+    trading.goes_on(&mut cluster);
+    let tuesday = cluster.close_day("tuesday").unwrap();
+    trading.goes_on(&mut cluster);
+    trading.finish();
+
+    let (assets, off) = cluster.compare_closes(&duckdb()).unwrap();
+    assert!(assets > 1 && off == 0, "{off} of {assets} totals differ");
+    let cash = |day: &str, firm: &str| {
+        let query = format!(
+            "select amount from '{day}/balances/*.parquet' where actor_id = '{firm}' and asset = 'cash'"
+        );
+        ask(&cluster, &query).parse::<u64>().unwrap()
+    };
+    assert_ne!(cash("monday", &firms[0]), cash("tuesday", &firms[0]));
+    for (day, report) in [("monday", &monday), ("tuesday", &tuesday)] {
+        for firm in &firms {
+            let words = [
+                "read",
+                &format!("firm/{firm}"),
+                "balance",
+                "--snapshot",
+                report["id"].as_str().unwrap(),
+            ];
+            let read = crank(&cluster, &words);
+            assert_eq!(
+                (&read["result"]["cash"], &read["result"]["open_holds"]),
+                (&json!(cash(day, firm)), &json!(0))
+            );
+        }
+    }
+
+    let folder = path(&cluster, "monday");
+    let restored = setup(3, 4).without_app().flags(["--restore", &folder]).start().unwrap();
+    for firm in &firms {
+        assert_eq!(
+            crank(&restored, &["read", &format!("firm/{firm}"), "cash"])["result"],
+            cash("monday", firm)
+        );
+    }
+
+    let check = ["snapshot", &folder, "--check", "--keys", &keys];
+    passes(&cluster, &check);
+    let file = "balances/across.parquet";
+    fs::copy(cluster.folder().join("tuesday").join(file), format!("{folder}/{file}")).unwrap();
+    let (status, report) = offline(&cluster, &check);
+    assert_eq!((status, &report["differing"]), (1, &json!([file])));
+}
+
+#[test]
+fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
+    let mut cluster = setup(1, 2).shape(1, 2, 1).flags(CALM).start().unwrap();
+    for firm in ["firm/a", "firm/b"] {
+        crank(&cluster, &["call", firm, "open", r#"{"cash": 100, "holdings": {"ACME": 9}}"#]);
+    }
+    let contract = format!("contract/{}", cluster.id_on(0, "contract", "c").unwrap());
+    crank(
+        &cluster,
+        &["call", &contract, "open", r#"{"buyer": "a", "seller": "b", "symbol": "ACME"}"#],
+    );
+    // All of the seller's shares take a recall from its paused branch.
+    crank(&cluster, &["call", "firm/b", "split"]);
+    crank(&cluster, &["vat", "pause", "firm/b@branch-1"]);
+    let trade = ["call", &contract, "settle", r#"{"qty": 9, "price": 1}"#, "--key", "t"];
+    let saved = crank(&cluster, &[&trade[..], &["--async"]].concat());
+    let all_wait = |cluster: &Cluster| {
+        let tasks = crank(cluster, &["tasks"])["tasks"].take().as_array()?.clone();
+        tasks.iter().any(|task| task["waits"][0]["for"] == "escrow").then_some(tasks)
+    };
+    let tasks = cluster.wait_for("the seller to wait for its branch", all_wait).unwrap();
+    let settle = tasks.iter().find(|task| task["request"] == saved["request"]).unwrap();
+    let wait = &settle["waits"][0];
+    assert_eq!((&wait["actor"], &wait["stage"]), (&json!("firm/a"), &json!("running")));
+    let first = crank(&cluster, &["tasks", "--limit", "1"]);
+    let second =
+        crank(&cluster, &["tasks", "--limit", "1", "--after", first["next"].as_str().unwrap()]);
+    assert_eq!(
+        [&first, &second].map(|it| &it["tasks"][0]["actor"]),
+        [0, 1].map(|it| &tasks[it]["actor"])
+    );
+
+    let (folder, history) = (path(&cluster, "open"), path(&cluster, "history"));
+    let (status, failure) = offline(&cluster, &["snapshot", &folder, "--close"]);
+    assert_eq!((status, &failure["code"]), (1, &json!("trades_open")));
+    assert!(failure["error"].as_str().unwrap().contains("task firm/a exchange"), "{failure}");
+    assert_eq!(crank(&cluster, &["snapshots"])["snapshots"], json!([]));
+
+    let open = crank(&cluster, &["snapshot", &folder, "--history", &history]);
+    let holder =
+        "select method from 'open/in_flight/*.parquet' where open_trade and actor_id = 'a'";
+    assert_eq!(ask(&cluster, holder), "exchange");
+    assert_eq!(offline(&cluster, &["snapshot", &folder]).0, 1, "the folder is taken");
+
+    crank(&cluster, &["vat", "resume", "firm/b@branch-1"]);
+    assert_eq!(crank(&cluster, &trade)["result"]["status"], "settled");
+    assert_eq!(cluster.close_day("closed").unwrap()["tables"]["open_trades"], 0);
+    let again = ["snapshot", &path(&cluster, "again"), "--id", open["id"].as_str().unwrap()];
+    assert_eq!(crank(&cluster, &again), open);
+
+    let take = || {
+        cluster.http(1, (Method::POST, "/v1/snapshots"), &[("idempotency-key", "k")], "").unwrap()
+    };
+    let taken = body(&take(), 200);
+    assert_eq!(body(&take(), 200), taken);
+    let id = taken["id"].as_str().unwrap();
+    body(&cluster.http(1, (Method::DELETE, &format!("/v1/snapshots/{id}")), &[], "").unwrap(), 200);
+    problem(
+        &cluster.get(1, &format!("/v1/actors/firm/a/cash?snapshot={id}")).unwrap(),
+        404,
+        Refused,
+    );
+    for (bad, status) in [
+        ("actors/frim", 404),
+        ("actors/firm?limit=0", 400),
+        ("tasks?after=x", 400),
+        ("logs?after=1", 400),
+    ] {
+        problem(&cluster.get(1, &format!("/v1/{bad}")).unwrap(), status, Refused);
+    }
+}

@@ -1,0 +1,122 @@
+//! Taking and listing snapshots. Each is a note in the cluster map, which says where every kernel stood.
+
+mod cutting;
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::Method;
+use crank_audit::SnapshotCut;
+use crank_control::{Fact, Map};
+use crank_kernel::{Code, Hash, Problem};
+use crank_trust::Need;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::directives::Answered;
+use super::error::ApiError;
+use super::route::{Route, list_of, number, object, text};
+use super::{ApiState, Author, Shared};
+
+const NOTES: &str = "snapshot/";
+/// Every node keeps the map in memory and writes it whole. This is some 3,000 snapshots of 64 kernels.
+const NOTES_BYTES_MAX: usize = 4 << 20;
+
+type Named = Result<Path<String>, PathRejection>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Order {
+    #[serde(default)]
+    close: bool,
+}
+
+pub fn routes() -> Vec<Route> {
+    let mut members = json!({"id": text(), "time_ms": number(), "close": {"type": "boolean"}});
+    let all = object(json!({"snapshots": list_of(object(members.clone()))}));
+    members["kernels"] = list_of(object(json!({"batch": number(), "hash_start": text()})));
+    let order = json!({
+        "type": "object", "properties": {"close": members["close"]}, "additionalProperties": false,
+    });
+    vec![
+        Route::post("/v1/snapshots", Need::Operate, take)
+            .named("takeSnapshot", "Take a snapshot across all kernels, or close the day")
+            .takes_as("application/json", order)
+            .answers("Where each kernel stood.", object(members.clone())),
+        Route::get("/v1/snapshots", Need::Token, list)
+            .named("snapshots", "List the snapshots, as far as this node has heard")
+            .answers("Oldest first.", all),
+        Route::get("/v1/snapshots/{snapshot}", Need::Watch, describe)
+            .named("snapshot", "One snapshot")
+            .answers("Where each kernel stood.", object(members)),
+        Route::new(Method::DELETE, "/v1/snapshots/{snapshot}", Need::Administer, forget)
+            .named("forgetSnapshot", "Drop a snapshot from the list")
+            .answers("It can no longer be read.", object(json!({"id": text()}))),
+    ]
+}
+
+async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
+    let Order { close } = api.read_json(body).await?;
+    // An id ends in this, so that a repeat finds the snapshot that the first try has taken.
+    let order = postcard::to_allocvec(&(by.pass.principal(), &by.key, close)).expect("it encodes");
+    let tag = format!("-{:.12}", Hash::of(&order).to_string());
+    let first = |map: &Map| map.notes(NOTES).find(|it| it.0.ends_with(&tag)).and_then(decode);
+    let map = api.control.amend(|_| Ok(Vec::new())).await?;
+    if let Some(snapshot) = first(&map) {
+        return Ok(Json(json!(snapshot)));
+    }
+    if map.notes(NOTES).map(|(_, note)| note.len()).sum::<usize>() >= NOTES_BYTES_MAX {
+        let detail = "the list of snapshots is full; drop some with DELETE /v1/snapshots/ID";
+        return Err(Problem::new(Code::Conflict, detail).into());
+    }
+
+    let ends = cutting::cut(&api, close).await?;
+    let mut snapshot = SnapshotCut::new(String::new(), close, &ends);
+    let time =
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(snapshot.time_ms.0));
+    snapshot.id = time.to_string().replace(['-', ':'], "") + &tag;
+    let note = postcard::to_allocvec(&snapshot).expect("it encodes");
+    let fact = Fact::Note(format!("{NOTES}{}", snapshot.id), Some(note.into()));
+    let unless_there = |map: &Map| Ok(Vec::from_iter(first(map).is_none().then(|| fact.clone())));
+    let map = api.control.amend(unless_there).await?;
+    tracing::info!(close, "{} took snapshot {}", by.pass.principal(), snapshot.id);
+    Ok(Json(json!(first(&map).unwrap_or(snapshot))))
+}
+
+async fn list(State(api): Shared) -> Json<Value> {
+    let mut all = Vec::from_iter(api.control.map().notes(NOTES).filter_map(decode));
+    all.sort_by_key(|snapshot| snapshot.time_ms);
+    let brief = |it: &SnapshotCut| json!({"id": it.id, "time_ms": it.time_ms, "close": it.close});
+    Json(json!({"snapshots": all.iter().map(brief).collect::<Value>()}))
+}
+
+async fn describe(State(api): Shared, id: Named) -> Answered {
+    Ok(Json(json!(find(&api, &id?).await?)))
+}
+
+async fn forget(State(api): Shared, by: Author, id: Named) -> Answered {
+    let id = find(&api, &id?).await?.id;
+    let name = format!("{NOTES}{id}");
+    let removal = |map: &Map| map.note(&name).map(|_| Fact::Note(name.clone(), None));
+    let decide = |map: &Map| by.check().map(|()| Vec::from_iter(removal(map)));
+    api.control.amend_for(Some((&by, &format!("ForgetSnapshot({id})"))), decide).await?;
+    Ok(Json(json!({"id": id})))
+}
+
+/// Asks the control plane before it says that there is no such snapshot.
+pub async fn find(api: &ApiState, id: &str) -> Result<SnapshotCut, ApiError> {
+    let name = format!("{NOTES}{id}");
+    let mut map = api.control.map();
+    if map.note(&name).is_none() {
+        map = api.control.amend(|_| Ok(Vec::new())).await?;
+    }
+    let absent = || ApiError::not_found("there is no such snapshot; /v1/snapshots lists them");
+    map.note(&name).and_then(|note| decode((id, note))).ok_or_else(absent)
+}
+
+fn decode((_, note): (&str, &bytes::Bytes)) -> Option<SnapshotCut> {
+    postcard::from_bytes(note).ok()
+}
