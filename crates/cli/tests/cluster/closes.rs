@@ -32,8 +32,11 @@ fn closes_under_load_balance_and_can_be_checked_read_and_restored() {
     let keys = path(&cluster, "keys.json");
     crank(&cluster, &["history", "keys", &keys]);
     let trading = Trading::begin(&mut cluster);
-    let listed = crank(&cluster, &["actors", "firm", "--limit", "3"]);
-    let firms = [0, 1, 2].map(|nth| listed["ids"][nth].as_str().unwrap().to_owned());
+    let listed = crank(&cluster, &["actors", "firm"]);
+    let firms = ["-f0", "-f1", "-f50"].map(|end| {
+        let mut ids = listed["ids"].as_array().unwrap().iter().flat_map(|id| id.as_str());
+        ids.find(|id| id.ends_with(end)).unwrap().to_owned()
+    });
     // It may have split by itself already.
     offline(&cluster, &["call", &format!("firm/{}", firms[0]), "split"]);
     let monday = cluster.close_day("monday").unwrap();
@@ -90,27 +93,25 @@ fn closes_under_load_balance_and_can_be_checked_read_and_restored() {
 #[test]
 fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
     let mut cluster = setup(1, 2).shape(1, 2, 1).flags(CALM).start().unwrap();
-    for firm in ["firm/a", "firm/b"] {
+    let [a, b] = [0, 1].map(|kernel| cluster.id_on(kernel, "firm", "f").unwrap());
+    let [buyer, seller, contract] =
+        [format!("firm/{a}"), format!("firm/{b}"), format!("contract/{a}:c")];
+    for firm in [&buyer, &seller] {
         crank(&cluster, &["call", firm, "open", r#"{"cash": 100, "holdings": {"ACME": 9}}"#]);
     }
-    let contract = format!("contract/{}", cluster.id_on(0, "contract", "c").unwrap());
-    crank(
-        &cluster,
-        &["call", &contract, "open", r#"{"buyer": "a", "seller": "b", "symbol": "ACME"}"#],
-    );
-    // All of the seller's shares take a recall from its paused branch.
-    crank(&cluster, &["call", "firm/b", "split"]);
-    crank(&cluster, &["vat", "pause", "firm/b@branch-1"]);
+    let terms = json!({"buyer": a, "seller": b, "symbol": "ACME"}).to_string();
+    crank(&cluster, &["call", &contract, "open", &terms]);
+    crank(&cluster, &["vat", "pause", &seller]);
     let trade = ["call", &contract, "settle", r#"{"qty": 9, "price": 1}"#, "--key", "t"];
     let saved = crank(&cluster, &[&trade[..], &["--async"]].concat());
     let all_wait = |cluster: &Cluster| {
         let tasks = crank(cluster, &["tasks"])["tasks"].take().as_array()?.clone();
-        tasks.iter().any(|task| task["waits"][0]["for"] == "escrow").then_some(tasks)
+        tasks.iter().any(|task| task["waits"][0]["stage"] == "paused").then_some(tasks)
     };
-    let tasks = cluster.wait_for("the seller to wait for its branch", all_wait).unwrap();
+    let tasks = cluster.wait_for("the buyer to wait for the seller", all_wait).unwrap();
     let settle = tasks.iter().find(|task| task["request"] == saved["request"]).unwrap();
     let wait = &settle["waits"][0];
-    assert_eq!((&wait["actor"], &wait["stage"]), (&json!("firm/a"), &json!("running")));
+    assert_eq!((&wait["actor"], &wait["stage"]), (&json!(buyer), &json!("running")));
     let first = crank(&cluster, &["tasks", "--limit", "1"]);
     let second =
         crank(&cluster, &["tasks", "--limit", "1", "--after", first["next"].as_str().unwrap()]);
@@ -122,12 +123,14 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
     let (folder, history) = (path(&cluster, "open"), path(&cluster, "history"));
     let (status, failure) = offline(&cluster, &["snapshot", &folder, "--close"]);
     assert_eq!((status, &failure["code"]), (1, &json!("trades_open")));
-    assert!(failure["error"].as_str().unwrap().contains("task firm/a exchange"), "{failure}");
+    assert!(
+        failure["error"].as_str().unwrap().contains(&format!("task {buyer} exchange")),
+        "{failure}"
+    );
     assert_eq!(crank(&cluster, &["snapshots"])["snapshots"], json!([]));
 
     let open = crank(&cluster, &["snapshot", &folder, "--history", &history]);
-    let holder =
-        "select method from 'open/in_flight/*.parquet' where open_trade and actor_id = 'a'";
+    let holder = "select method from 'open/in_flight/*.parquet' where open_trade";
     assert_eq!(ask(&cluster, holder), "exchange");
     assert_eq!(offline(&cluster, &["snapshot", &folder]).0, 1, "the folder is taken");
 

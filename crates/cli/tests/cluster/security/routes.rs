@@ -10,7 +10,7 @@ use crate::stage::crank;
 const PUBLIC: [&str; 6] =
     ["/", "/console.css", "/console.js", "/healthz", "/readyz", "/readyz/traffic"];
 /// All that a client may use, besides actors.
-const FOR_CLIENTS: [&str; 8] = [
+const FOR_CLIENTS: [&str; 10] = [
     "/openapi.json",
     "/v1/apps",
     "/v1/batch",
@@ -18,6 +18,8 @@ const FOR_CLIENTS: [&str; 8] = [
     "/v1/events",
     "/v1/requests/{request}",
     "/v1/route/{type}/{id}",
+    "/v1/snapshots",
+    "/v1/tasks",
     "/v1/token",
 ];
 
@@ -28,11 +30,12 @@ fn check_policy(method: &Method, path: &str, operation: &Value) {
     let is_public = operation["security"] == json!([]);
     assert_eq!(is_public, PUBLIC.contains(&path), "{method} {path}");
     let is_deploy = !is_read && path == "/v1/apps";
-    let for_clients = is_public || is_actor || (FOR_CLIENTS.contains(&path) && !is_deploy);
+    let for_clients =
+        is_public || is_actor || (FOR_CLIENTS.contains(&path) && (is_read || path == "/v1/batch"));
     assert_eq!(has("client"), for_clients, "{method} {path}");
     assert!(!has("auditor") || is_read || path == "/v1/batch", "an auditor may {method} {path}");
     let is_business = is_actor || is_deploy || path.contains("/history") || path == "/v1/tokens";
-    let is_business = is_business || path.starts_with("/v1/state/");
+    let is_business = is_business || path.starts_with("/v1/state/") || path == "/v1/logs";
     assert!(!has("operator") || !is_business, "an operator may {method} {path}");
 }
 
@@ -114,7 +117,9 @@ fn every_route_refuses_all_but_those_it_is_for() {
                     assert_eq!(refusal(&response, 403), "forbidden", "{role}");
                 }
             }
-            if path.starts_with("/v1/actors/") {
+            if path == "/v1/actors/firm" {
+                assert_eq!(crate::stage::body(&send(&other_firm, ""), 200)["ids"], json!(["c"]));
+            } else if path.starts_with("/v1/actors/") {
                 for token in [&other_firm, &wide_firm] {
                     assert_eq!(refusal(&send(token, argument_of(&path)), 403), "forbidden");
                 }
