@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A large cluster as processes on one machine: how long it takes to form and to heal, and what it costs idle.
+"""A large cluster as processes on one machine: how long it takes to form and to heal, what it costs idle,
+and whether it settles trades before and after.
 
     bench/crowd.py --nodes 1000 --kernels 1024 --replicas 3 --lose 50 --dir /dev/shm/fleet
 
@@ -71,18 +72,25 @@ def idle(nodes, seconds=10):
     return {"percent_of_a_core": spread(shares), "sockets": spread(sockets)}
 
 
+def trade(options):
+    """Ten seconds of checked trades."""
+    load = f"load --json --firms 3000 --contracts 20000 --skew clearing --seconds 10 --rate {options.rate} --url {URL}"
+    report = json.loads(subprocess.run([options.tidewater, *load.split()], stdout=subprocess.PIPE).stdout)
+    return {name: report[name] for name in "ok settled_per_s p50_ms p99_ms refused unknown".split()}
+
+
 def measure(options, nodes, say):
     crank = lambda *words: subprocess.run([options.crank, *words, "--url", URL, "--timeout-ms", "600000"], check=True, capture_output=True)
     began = time.monotonic()
     nodes += [start(options, number) for number in range(1, options.nodes + 1)]
     wait_for("the cluster to form", is_whole)
     say("form_s", round(time.monotonic() - began, 1))
-    if options.app:
-        began = time.monotonic()
-        crank("deploy", options.app)
-        say("deploy_s", round(time.monotonic() - began, 1))
+    began = time.monotonic()
+    crank("deploy", options.app)
+    say("deploy_s", round(time.monotonic() - began, 1))
     time.sleep(options.rest_s)
     say("idle", idle(nodes))
+    say("trades", trade(options))
 
     if not options.lose:
         return
@@ -91,14 +99,16 @@ def measure(options, nodes, say):
         node.kill()
     wait_for("the loss to show", lambda cluster: not is_whole(cluster))
     say("heal_s_with_grace", wait_for("the cluster to heal", is_whole))
+    say("trades_after_healing", trade(options))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    for name, default in dict(nodes=320, kernels=64, replicas=5, lose=16, grace_s=5, rest_s=5).items():
+    for name, default in dict(nodes=320, kernels=64, replicas=5, lose=16, grace_s=5, rest_s=5, rate=1000).items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
     parser.add_argument("--crank", default=ROOT / "target/release/crank")
-    parser.add_argument("--app", help="deploy this too, which has every node compile it")
+    parser.add_argument("--tidewater", default=ROOT / "target/release/tidewater")
+    parser.add_argument("--app", default=ROOT / "target/apps/tidewater.wasm")
     parser.add_argument("--dir", type=Path, required=True, help="made, and removed at the end; about 20 MB a node")
     options, nodes = parser.parse_args(), []
     enter_own_network()

@@ -134,7 +134,7 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
     assert_eq!(ask(&cluster, holder), "exchange");
     assert_eq!(offline(&cluster, &["snapshot", &folder]).0, 1, "the folder is taken");
 
-    crank(&cluster, &["vat", "resume", "firm/b@branch-1"]);
+    crank(&cluster, &["vat", "resume", &seller]);
     assert_eq!(crank(&cluster, &trade)["result"]["status"], "settled");
     assert_eq!(cluster.close_day("closed").unwrap()["tables"]["open_trades"], 0);
     let again = ["snapshot", &path(&cluster, "again"), "--id", open["id"].as_str().unwrap()];
