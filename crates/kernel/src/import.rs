@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use self::obstacle::Obstacle;
 use self::records::OldRecords;
 use crate::checkpoint::Listing;
+use crate::parts::branch_timers::BranchTimers;
 use crate::state::State;
 use crate::{BatchIndex, Fault, Hash, Kernel, KernelId, RootSum, Sandbox, Settings, Time};
 
@@ -149,6 +150,7 @@ fn import_head(state: &mut State, records: &OldRecords) -> Result<(), Fault> {
     let head = &mut *state.head;
     (head.batch, head.hash, head.time) = (BatchIndex(batch), Hash(hash), Time(time));
     (head.adopted, head.deliveries, head.number) = (adopted, deliveries, number);
+    head.branch_timers = BranchTimers::converted(number, state.mail.slots.kernels);
     Ok(())
 }
 

@@ -34,7 +34,6 @@ pub(crate) struct BranchTimers {
 }
 
 impl BranchTimers {
-    #[allow(dead_code, reason = "for the conversion of format 5")]
     pub fn converted(last: u64, kernels: u32) -> Self {
         Self { count: last >> BRANCH_BITS, converted: Some((last, kernels)) }
     }
