@@ -65,10 +65,15 @@ class OnACluster(unittest.TestCase):
             events = self.client.events(answer.kernel, id=id, follow=False)
             self.assertEqual([event.topic for event in events], [id])
             self.assertEqual(list(events), [])
+            feed = self.client.feed("puppet", id, follow=False)
+            self.assertEqual([(it.topic, it.request) for it in feed], [(id, answer.request)])
+            self.assertEqual(list(feed), [])
 
     def test_a_key_with_quotes_is_the_same_alone_and_in_a_batch(self) -> None:
         call = Call("puppet", "q", "perform", [{"Add": 1}, "Count"], key='"é\\\\"')
         self.assertEqual([self.client.send(call)], self.client.batch([call]))
+        self.assertEqual(self.client.look_up("puppet", "q", call.key), self.client.send(call))
+        self.assertIsNone(self.client.look_up("puppet", "q", call.key, principal="another"))
 
     def test_a_certificate_is_read_however_it_was_saved(self) -> None:
         pem = Path(os.environ["CRANK_CA_CERT"]).read_text() + "Zürich\n"

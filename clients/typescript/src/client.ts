@@ -1,9 +1,9 @@
 // Sends a request until it has an answer that is final, or time is up.
 
-import { type Answer, type CrankError, isOverload, objectIn, problemOf, type Receipt } from "./answer.js";
+import { type Answer, CrankError, isOverload, objectIn, problemOf, type Receipt } from "./answer.js";
 import { sendAll } from "./batch.js";
 import { Effort } from "./effort.js";
-import { type EventOptions, Events } from "./events.js";
+import { type EventOptions, Events, type FeedOptions } from "./events.js";
 import { readText } from "./files.js";
 import { Gatherer } from "./gatherer.js";
 import { stringify } from "./json.js";
@@ -120,11 +120,26 @@ export class Client {
   ): Promise<Answer<T>> {
     const name = typeof request === "string" ? request : request.request;
     if (name === undefined) throw new TypeError("only a call can be waited for");
-    const effort = new Effort(timeoutMs, undefined, true);
-    for (;;) {
-      const state = await this.#retry<Receipt | Answer<T>>(get("requests", name), "request", effort);
-      if ("result" in state) return state;
-      await effort.pause(STILL_RUNNING);
+    return this.#poll<T>(get("requests", name), timeoutMs);
+  }
+
+  /**
+   * The answer to the call that had a key, however long ago, or `undefined` if there was none. It runs nothing, and
+   * otherwise ends as {@link wait} does. An error that is neither `failed` nor `stalled` says nothing of the call.
+   * Only auditors and admins may name another `principal`.
+   */
+  async lookUp<T = unknown>(
+    type: string,
+    id: string,
+    key: string,
+    { principal }: { principal?: string } = {},
+  ): Promise<Answer<T> | undefined> {
+    const target = path("keys", type, id, key) + query({ principal });
+    try {
+      return await this.#poll<T>({ method: "GET", target }, this.#timeoutMs);
+    } catch (error) {
+      if (error instanceof CrankError && error.code === "unknown_request") return undefined;
+      throw error;
     }
   }
 
@@ -135,7 +150,12 @@ export class Client {
 
   /** What a kernel's actors emit, each once and in order. */
   events<T = unknown>(kernel: number, options: EventOptions = {}): Events<T> {
-    return new Events<T>(this.#nodes, kernel, options, this.#timeoutMs);
+    return new Events<T>(this.#nodes, path("events"), { ...options, kernel }, this.#timeoutMs);
+  }
+
+  /** The events for one actor, from all kernels, each once and in order. */
+  feed<T = unknown>(type: string, id: string, options: FeedOptions = {}): Events<T> {
+    return new Events<T>(this.#nodes, path("feeds", type, id), options, this.#timeoutMs);
   }
 
   /** The ids of a type's actors, in order, as far as the token's scopes take them in. */
@@ -185,6 +205,15 @@ export class Client {
   async kernels(): Promise<number[]> {
     const { kernels } = await this.#retry<{ kernels: number }>(get("apps"), "kernels");
     return [...Array(kernels).keys()];
+  }
+
+  async #poll<T>(message: Message, timeoutMs: number): Promise<Answer<T>> {
+    const effort = new Effort(timeoutMs, undefined, true);
+    for (;;) {
+      const state = await this.#retry<Receipt | Answer<T>>(message, "request", effort);
+      if ("result" in state) return state;
+      await effort.pause(STILL_RUNNING);
+    }
   }
 
   #effort(sent?: Sent): Effort {

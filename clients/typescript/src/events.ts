@@ -1,9 +1,9 @@
-// One kernel's events, in order, through any number of broken connections.
+// A kernel's events or an actor's feed, in order, through any number of broken connections.
 
 import { objectIn, problemIn, problemOf, Setback, unanswered } from "./answer.js";
 import { Effort } from "./effort.js";
 import type { Message, Nodes } from "./nodes.js";
-import { path, query } from "./request.js";
+import { query } from "./request.js";
 
 /** A node says something every ten seconds. */
 const SILENCE_LIMIT_MS = 25_000;
@@ -23,14 +23,16 @@ export interface Event<T = unknown> {
   data: T;
   /** The data's bytes, if JSON cannot hold it. */
   cbor_hex?: string;
+  /** In a feed: the delivery that emitted it, for a trace. */
+  delivery?: string;
+  /** In a feed: the request that this delivery answered, if any. */
+  request?: string;
 }
 
 /** Which events, and for how long. */
-export interface EventOptions {
-  /** A cursor, "0" for the kernel's very first, or "now". By default, the oldest that is kept. */
+export interface FeedOptions {
+  /** A cursor, "0" for the very first, "now", or for a feed a time in ISO form. By default, the oldest that is kept. */
   after?: string;
-  type?: string;
-  id?: string;
   topic?: string;
   /** If false, they end with the last that has been emitted. */
   follow?: boolean;
@@ -38,8 +40,14 @@ export interface EventOptions {
   signal?: AbortSignal;
 }
 
+/** Of a kernel's events, those of some actors may be picked too. */
+export interface EventOptions extends FeedOptions {
+  type?: string;
+  id?: string;
+}
+
 /**
- * From `Client.events`. Each loop over it goes on from where the last one stopped.
+ * From `Client.events` or `Client.feed`. Each loop over it goes on from where the last one stopped.
  *
  * A loop throws a `CrankError` if no node has served it for the client's timeout. The code
  * `cursor_expired` is final: the next event is no longer kept.
@@ -50,19 +58,19 @@ export class Events<T = unknown> implements AsyncIterable<Event<T>> {
 
   constructor(
     private readonly nodes: Nodes,
-    private readonly kernel: number,
-    private readonly options: EventOptions,
+    private readonly path: string,
+    private readonly options: EventOptions & { kernel?: number },
     private readonly timeoutMs: number,
   ) {
     this.cursor = options.after;
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Event<T>> {
-    const { type, id, topic, follow = true, signal } = this.options;
+    const { kernel, type, id, topic, follow = true, signal } = this.options;
     for (let effort: Effort | undefined; ;) {
       const url = this.nodes.current;
-      const wanted = query({ kernel: this.kernel, after: this.cursor, type, id, topic, follow });
-      const target = path("events") + wanted;
+      const wanted = query({ kernel, after: this.cursor, type, id, topic, follow });
+      const target = this.path + wanted;
       const message: Message = { method: "GET", target, signal, isEndless: true };
       try {
         for await (const frame of this.nodes.attempt(message, SILENCE_LIMIT_MS, "\n\n")) {

@@ -54,6 +54,11 @@ test("integers, ids and keys arrive as they are", async () => {
     const call = { ...perform(id, ...script), key: `clé ${id.length}` };
     const answer = await client.send(call);
     assert.deepEqual(answer.result, ["-9223372036854775808"]);
+    assert.deepEqual(await client.lookUp("puppet", id, call.key), answer);
+    assert.equal(await client.lookUp("puppet", id, call.key, { principal: "another" }), undefined);
+    const feed = client.feed("puppet", id, { follow: false });
+    assert.deepEqual((await all(feed)).map((it) => [it.topic, it.request]), [[id, answer.request]]);
+    assert.deepEqual(await all(feed), []);
     assert.deepEqual(await client.batch([call]), [answer]);
     const read = await client.send({ ...peek(id, { Get: largest }), minBatch: answer.batch });
     assert.deepEqual(read.result, [id]);

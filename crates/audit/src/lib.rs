@@ -18,6 +18,7 @@
 //! |---|---|---|
 //! | Is it all true? | [`replay`](Auditor::replay) | `replay.rs`, `streams.rs` |
 //! | What did this request cause? | [`trace`](Auditor::trace) | `trace/` |
+//! | Which request had this key? | [`request_with_key`](Auditor::request_with_key) | `trace/key.rs` |
 //! | What did this actor hold then? | [`state`](Auditor::state) | `actor.rs` |
 //! | What changed it? What ran lately? | [`changes`](Auditor::changes), [`deliveries`](Auditor::deliveries) | `listing.rs` |
 //! | What would this fix have done? | [`what_if`](Auditor::what_if) | `what_if.rs` |
@@ -31,6 +32,7 @@ mod cursor;
 mod cut;
 mod divergence;
 mod escrow;
+mod excerpts;
 mod export;
 mod history;
 mod index;

@@ -203,6 +203,13 @@ impl Round {
         summary
     }
 
+    /// What both firms are told of a contract's nth trade.
+    pub fn settlement(self, contract: usize, trade: u32) -> Value {
+        let mut told = self.terms(contract);
+        (told["qty"], told["price"]) = ((1_u64 << trade).into(), self.price(trade).into());
+        told
+    }
+
     /// What a view says, unless no set of whole trades would give it.
     pub fn sight(self, actor: Actor, view: &Value) -> Option<Sight> {
         let mut sight = Sight::default();

@@ -29,6 +29,10 @@ pub enum Entry {
     Regrouped { at: Moment, kernel: u32, groups: Vec<Vec<u64>> },
     /// A request that was sent once, and what came back.
     Attempt(Attempt),
+    /// A look-up of a request's key, and what came back.
+    LookUp(Attempt),
+    /// A firm's events, as one who followed them and later resumed got them, and as they were read anew at the close.
+    Feed { round: Round, firm: usize, followed: Vec<Heard>, reread: Vec<Heard> },
     /// One node's own hash for a batch.
     Hash { node: u64, kernel: u32, batch: u64, hash: String },
     /// Where an offline replay ended.
@@ -131,6 +135,18 @@ pub struct Receipt {
     pub hash: String,
 }
 
+/// An event of a feed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are the members of an event")]
+pub struct Heard {
+    pub cursor: String,
+    pub request: Option<String>,
+    pub kernel: u32,
+    pub batch: u64,
+    pub id: String,
+    pub data: Value,
+}
+
 /// How one replica was reported.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "these are the members of `/v1/cluster`")]
@@ -179,6 +195,11 @@ impl Request {
     /// A read of a firm or a contract.
     pub fn read(round: Round, actor: Actor, min_batch: Option<u64>) -> Self {
         Self { round, actor, action: Action::Read { min_batch }, key: None, until_saved: false }
+    }
+
+    /// Its idempotency key, or nothing for a read.
+    pub fn key_text(&self) -> String {
+        self.key.map(|key| format!("key-{key}")).unwrap_or_default()
     }
 
     /// Whether it is a read that must reflect all that ended before it began.

@@ -1,6 +1,6 @@
-//! `crank call` and `crank read`.
+//! `crank call`, `crank read` and `crank lookup`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use crank_client::api::Outcome;
 use crank_client::{Answer, Error, Request};
 use crank_kernel::ActorId;
@@ -51,6 +51,31 @@ pub struct Read {
     snapshot: Option<String>,
     #[command(flatten)]
     remote: Remote,
+}
+
+#[derive(clap::Args)]
+pub struct Lookup {
+    /// The actor that was called
+    #[arg(value_name = "TYPE/ID", value_parser = actor)]
+    actor: ActorId,
+    /// The call's idempotency key
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    key: String,
+    /// Who made the call. Only auditors and admins may name another [default: the token's principal]
+    #[arg(long, value_name = "NAME")]
+    principal: Option<String>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Lookup {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let (Self { actor, key, principal, .. }, client) = (&self, self.remote.client().await?);
+        let found =
+            client.look_up_for(principal.as_deref(), &actor.actor_type, &actor.id, key).await?;
+        print(&found.with_context(|| unused(actor, key))?, report);
+        Ok(())
+    }
 }
 
 impl Call {
@@ -106,6 +131,10 @@ fn advise(mut error: anyhow::Error, request: &Request) -> anyhow::Error {
         return error;
     }
     error.context(format!("call again with --key {key}"))
+}
+
+pub fn unused(actor: &ActorId, key: &str) -> String {
+    format!("{actor} has never admitted a call with the key `{key}` from this principal")
 }
 
 pub fn actor(text: &str) -> Result<ActorId, &'static str> {

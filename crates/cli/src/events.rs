@@ -1,10 +1,11 @@
-//! `crank events`.
+//! `crank events` and `crank feed`.
 
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
 use crank_client::api::Apps;
 use crank_client::{Client, Event, Events};
+use crank_kernel::ActorId;
 use futures_util::future::try_join_all;
 
 use crate::remote::Remote;
@@ -31,6 +32,30 @@ pub struct Options {
     remote: Remote,
 }
 
+#[derive(clap::Args)]
+pub struct Feed {
+    #[arg(value_name = "TYPE/ID", value_parser = crate::actors::actor)]
+    actor: ActorId,
+    /// Only those on one topic
+    #[arg(long)]
+    topic: Option<String>,
+    /// Begin after a cursor, at a time such as 2027-01-08T00:00:00Z, or `now` [default: with the oldest that is kept]
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+    /// Wait for more, until interrupted
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Feed {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let feed = self.remote.client().await?.feed(&self.actor.actor_type, &self.actor.id);
+        print_all([select(feed, &self.topic, &self.after, self.follow)], report).await
+    }
+}
+
 impl Options {
     pub async fn run(self, report: Report) -> Result<()> {
         let client = self.remote.client().await?;
@@ -47,15 +72,7 @@ impl Options {
             );
         }
         let streams = kernels.into_iter().map(|kernel| self.narrow(client.events(kernel)));
-        match try_join_all(streams.map(|events| print(events, report))).await {
-            // Whoever read our output has gone, as `head` does.
-            Err(error)
-                if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) =>
-            {
-                Ok(())
-            }
-            ended => ended.map(drop),
-        }
+        print_all(streams, report).await
     }
 
     fn narrow(&self, mut events: Events) -> Events {
@@ -65,13 +82,32 @@ impl Options {
                 None => events.of_type(of),
             };
         }
-        if let Some(topic) = &self.topic {
-            events = events.on_topic(topic);
+        select(events, &self.topic, &self.after, self.follow)
+    }
+}
+
+fn select(
+    mut events: Events,
+    topic: &Option<String>,
+    after: &Option<String>,
+    follow: bool,
+) -> Events {
+    if let Some(topic) = topic {
+        events = events.on_topic(topic);
+    }
+    if let Some(cursor) = after {
+        events = events.after(cursor);
+    }
+    if follow { events } else { events.so_far() }
+}
+
+async fn print_all(streams: impl IntoIterator<Item = Events>, report: Report) -> Result<()> {
+    match try_join_all(streams.into_iter().map(|events| print(events, report))).await {
+        // Whoever read our output has gone, as `head` does.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+            Ok(())
         }
-        if let Some(cursor) = &self.after {
-            events = events.after(cursor);
-        }
-        if self.follow { events } else { events.so_far() }
+        ended => ended.map(drop),
     }
 }
 

@@ -94,6 +94,10 @@ enum Command {
     Snapshot(snapshot::Options),
     /// List the snapshots
     Snapshots(remote::Remote),
+    /// Show the events for one actor, from all kernels and with one cursor
+    Feed(events::Feed),
+    /// Show what became of the call that had a key, however long ago
+    Lookup(actors::Lookup),
     /// Show the nodes, kernels and replicas
     Status(status::Options),
     #[command(flatten)]
@@ -183,6 +187,8 @@ impl Command {
                 let sandbox = crank_code_cache::sandbox(crank_kernel::Optimize::Speed)?;
                 Ok(crank_server::serve_past_reads(sandbox, machine.budget().memory_bytes)?)
             }
+            Self::Feed(feed) => block_on(feed.run(report)),
+            Self::Lookup(lookup) => block_on(lookup.run(report)),
             Self::Status(options) => block_on(options.run(report)),
             Self::Operate(command) => block_on(command.run(report)),
             Self::History(History::Export(options)) => options.run(report),

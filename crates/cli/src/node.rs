@@ -144,6 +144,7 @@ impl Options {
             limits: self.tuning.limits()?,
             request_timeout: self.tuning.request_timeout(),
             trial: self.tuning.trial(),
+            feed_retention: self.tuning.feed_retention(),
             explaining: self.tuning.explaining(),
             threads: self.tuning.threads(),
             archiving: self.tuning.archiving(self.signing_key),

@@ -103,6 +103,10 @@ impl Remote {
         anyhow::bail!("waited {} ms; the nodes' logs say why", self.timeout().as_millis())
     }
 
+    pub fn has_token(&self) -> bool {
+        self.credentials.token.is_some()
+    }
+
     pub fn timeout(&self) -> Duration {
         self.timeout_or(TIMEOUT)
     }

@@ -1,6 +1,6 @@
 //! The flags that `crank node` and `crank dev` share. None is needed for a right answer.
 
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::{NonZeroU16, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -60,6 +60,9 @@ pub struct Tuning {
     /// Keep one checkpoint in so many for good, for replays to begin at; 0 for none
     #[arg(long, env = "CRANK_LANDMARK_EVERY", value_name = "N")]
     landmark_every: Option<u64>,
+    /// For how many days feeds keep their events
+    #[arg(long, env = "CRANK_FEED_DAYS", value_name = "DAYS")]
+    feed_days: Option<NonZeroU16>,
     /// A module that takes more memory than this to compile is refused
     #[arg(long, env = "CRANK_COMPILE_BYTES", value_name = "BYTES")]
     compile_bytes: Option<NonZeroU64>,
@@ -109,6 +112,10 @@ impl Tuning {
         set(&mut explaining.memory_mib, self.explain_mib);
         set(&mut explaining.niceness, self.explain_niceness);
         explaining
+    }
+
+    pub fn feed_retention(&self) -> Duration {
+        Duration::from_hours(24 * u64::from(self.feed_days.map_or(30, NonZeroU16::get)))
     }
 
     pub fn request_timeout(&self) -> Duration {

@@ -21,7 +21,7 @@ use crate::throttle::Throttle;
 use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, TransportError};
 
 /// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
+pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 /// Describing the cluster takes a node no durable step, so it is soon worth asking another.
 const GET_LIMIT: Duration = Duration::from_secs(3);
 

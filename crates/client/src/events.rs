@@ -1,4 +1,4 @@
-//! One kernel's events, in order, through any number of broken connections.
+//! A kernel's events or an actor's feed, in order, through any number of broken connections.
 
 use std::time::Duration;
 
@@ -34,6 +34,12 @@ pub struct Event {
     pub batch: u64,
     /// That batch's time.
     pub time_ms: u64,
+    /// In a feed: the delivery that emitted it, for a trace.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub delivery: Option<String>,
+    /// In a feed: the request that this delivery answered, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request: Option<String>,
     /// The actor's type.
     #[serde(rename = "type")]
     pub actor_type: String,
@@ -48,7 +54,7 @@ pub struct Event {
     pub cbor_hex: Option<String>,
 }
 
-/// A kernel's events, from [`Client::events`]. It begins with the oldest that is kept, and never ends.
+/// From [`Client::events`] or [`Client::feed`]. It begins with the oldest that is kept, and never ends.
 ///
 /// ```no_run
 /// # async fn example(client: crank_client::Client) -> Result<(), crank_client::Error> {
@@ -82,20 +88,26 @@ impl Client {
         let path = format!("/v1/events?kernel={kernel}");
         Events { client: self.clone(), path, cursor: None, stream: None }
     }
+
+    /// The events for one actor, from all kernels: those addressed to it, and those that it emits itself.
+    pub fn feed(&self, actor_type: &str, id: &str) -> Events {
+        let path = format!("/v1/feeds/{}/{}?", escape(actor_type), escape(id));
+        Events { client: self.clone(), path, cursor: None, stream: None }
+    }
 }
 
 impl Events {
-    /// Begins after an event's cursor; or at `0`, the kernel's very first; or `now`.
+    /// Begins after an event's cursor; or at `0`, the very first; or `now`. A feed also takes a time, as in `2027-01-08T00:00:00Z`.
     pub fn after(self, cursor: impl Into<String>) -> Self {
         Self { cursor: Some(cursor.into()), stream: None, ..self }
     }
 
-    /// Only those of one type of actor.
+    /// Only those of one type of actor. Not for a feed.
     pub fn of_type(self, actor_type: &str) -> Self {
         self.with("type", actor_type)
     }
 
-    /// Only those of actors with this id.
+    /// Only those of actors with this id. Not for a feed.
     pub fn of_id(self, id: &str) -> Self {
         self.with("id", id)
     }
@@ -208,7 +220,7 @@ impl Stream {
     }
 }
 
-fn escape(text: &str) -> impl std::fmt::Display {
+pub(crate) fn escape(text: &str) -> impl std::fmt::Display {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
 

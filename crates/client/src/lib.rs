@@ -37,6 +37,7 @@ mod gateway;
 mod hot_actors;
 mod link;
 mod lists;
+mod lookup;
 mod metronome;
 mod paths;
 mod pipeline;

@@ -191,7 +191,10 @@ impl World {
                         events.extend(handled.reports.into_iter().map(event));
                     }
                     Effect::Reply(..) | Effect::Remark(..) => {}
-                    Effect::CallOut(_) | Effect::HangUp(_) | Effect::Read(..) => {}
+                    Effect::CallOut(_)
+                    | Effect::HangUp(_)
+                    | Effect::Index(..)
+                    | Effect::Read(..) => {}
                 }
             }
             if events.is_empty() {

@@ -1,7 +1,10 @@
 //! What a node wants done.
 
+use std::sync::Arc;
+
 use crank_kernel::{BatchIndex, KernelId};
 
+use crate::excerpt::Excerpt;
 use crate::{Message, NodeId, Outbound, Remark, Reply, Run, Ticket, Write, archive};
 
 /// One thing from [`Node::poll`](crate::Node::poll).
@@ -27,6 +30,8 @@ pub enum Effect {
     Run(Run),
     /// Pass this to the kernel's archive, in order.
     Archive(KernelId, archive::Order),
+    /// Add this to the kernel's index, in order. Its batch has been released.
+    Index(KernelId, Arc<Excerpt>),
     /// Call a server outside until there is an answer, then report [`Event::Fetched`](crate::Event::Fetched).
     CallOut(Box<Outbound>),
     /// Give up the calls that this kernel has asked for so far. They are the next leader's now.

@@ -33,6 +33,11 @@ impl Wanted {
     }
 }
 
+/// Those of a kernel's wanted members that keep its index. The preferred leader is spared, if every majority has another.
+pub fn indexers(members: &[NodeId]) -> &[NodeId] {
+    if members.len() >= 3 { &members[1..] } else { members }
+}
+
 /// What is wanted for every kernel.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -55,6 +60,13 @@ impl Placement {
 
     pub(crate) fn is_control(&self, kernel: KernelId) -> bool {
         self.control == Some(kernel)
+    }
+
+    /// One that is leaving goes on, since its successor's index may take long to build.
+    pub(crate) fn is_indexed_by(&self, kernel: KernelId, node: NodeId) -> bool {
+        let names =
+            |it: &Wanted| indexers(&it.members).contains(&node) || it.leaving.contains(&node);
+        !self.is_control(kernel) && self.wanted(kernel).is_some_and(names)
     }
 
     /// A new cluster's: deals out `replicas` replicas of each kernel, so that both replicas and leaders

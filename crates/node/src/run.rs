@@ -1,11 +1,13 @@
 //! Work for a kernel, done away from the node's own thread.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{Batch, Delta, Fault, Kernel, KernelId, Outputs, Query};
 
+use crate::excerpt::Excerpt;
 use crate::views::{self, Answers};
 
 /// For [`Run::estimate`]: what ordinary actors take for a batch or a query, for its inputs, and for a batch's budget.
@@ -23,6 +25,8 @@ pub struct Run {
     pub(crate) queries: Vec<Query>,
     /// Whether the last batch left work over.
     pub(crate) has_leftover: bool,
+    /// Whether to make an excerpt of each batch.
+    pub(crate) is_indexed: bool,
     /// How many stored values to check while we are at it.
     pub(crate) scrub: usize,
     /// The salt of a divergence drill.
@@ -46,6 +50,7 @@ pub(crate) struct Produce {
 
 pub(crate) struct RanBatch {
     pub outputs: Outputs,
+    pub excerpt: Option<Arc<Excerpt>>,
     pub bytes: u64,
     /// What the next checkpoint would have to copy.
     pub changed_bytes: u64,
@@ -93,10 +98,13 @@ impl Run {
         let mut batches = Vec::with_capacity(self.batches.len());
         for bytes in &self.batches {
             let batch = Batch::decode(bytes)?;
-            let outputs = kernel.run(&batch)?;
+            let before = kernel.mark();
+            let mut outputs = kernel.run(&batch)?;
+            let take = || Excerpt::take(&mut outputs, [before, kernel.mark()], batch.checkpoint);
+            let excerpt = self.is_indexed.then(take).map(Arc::new);
             let delta = batch.checkpoint.then(|| kernel.checkpoint());
             let (bytes, changed_bytes) = (bytes.len() as u64, kernel.changed_bytes());
-            batches.push(RanBatch { outputs, bytes, changed_bytes, delta });
+            batches.push(RanBatch { outputs, excerpt, bytes, changed_bytes, delta });
         }
         let answers = views::answer(&kernel, self.queries)?;
         kernel.scrub(self.scrub)?;

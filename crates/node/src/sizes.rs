@@ -55,6 +55,9 @@ pub const BRANCH_RESULTS_BYTES_MAX: usize = 14 << 20;
 /// A driver takes no further [`Write`](crate::Write) into one sync once it has this much.
 pub const LOG_WRITE_BYTES_MAX: usize = 256 << 20;
 
+/// An index writes a kernel's [excerpts](crate::excerpt) to its disk once they take this much memory.
+pub const INDEX_RUN_BYTES: usize = 2 << 20;
+
 /// Far more than all that is wrapped around a payload: numbers, hashes, names and a list of members.
 const HEADROOM_BYTES: usize = 64 << 10;
 

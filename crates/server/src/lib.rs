@@ -28,6 +28,7 @@ mod compiler;
 mod crash;
 mod custody;
 mod http;
+mod indexer;
 mod listen;
 mod memory;
 mod metrics;

@@ -23,6 +23,7 @@ use crate::compiler::Compiler;
 use crate::crash::{abort_on_panic, stand_still_on_panic};
 use crate::custody::{Custody, carry_history};
 use crate::http::{self, ApiState, Guard, Phase};
+use crate::indexer::{Indexer, Replicas};
 use crate::listen::Backlog;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
@@ -237,7 +238,14 @@ fn start(
     tokio::spawn(Arc::clone(&control).keep(memo, saved_version));
     tokio::spawn(Arc::clone(&control).announce_revocations());
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
+    let (indexer, writer) = Indexer::new(&settings, me, inbox.clone());
+    writer.start(
+        Arc::clone(&control),
+        Arc::clone(&metrics),
+        (histories.clone(), sandbox.clone()),
+    )?;
     let desk = Desk {
+        indexer: Arc::clone(&indexer),
         me,
         allow_faults: settings.allow_faults,
         inbox: inbox.clone(),
@@ -258,6 +266,7 @@ fn start(
         log: log.clone(),
         runs,
         archives,
+        indexer,
         calls: Calls::new(settings.outbound.clone(), inbox.clone()),
         peers: Arc::clone(&peers),
         inbox: inbox.clone(),
@@ -295,6 +304,8 @@ fn start(
         phase: watch::Sender::new(Phase::Open),
         tails: http::Tails::default(),
         past_reads: Default::default(),
+        feeds: http::Hub::default(),
+        indexes: Replicas::new(me, Arc::clone(&control), Arc::clone(&peers)),
         deploying: tokio::sync::Mutex::default(),
         settings,
         me,

@@ -47,6 +47,8 @@ pub struct Settings {
     pub trial: crate::Trial,
     /// What answering a question about the past may take.
     pub explaining: Explaining,
+    /// For how long feeds keep their events.
+    pub feed_retention: Duration,
     /// How many threads to start.
     pub threads: Threads,
     /// What becomes of the history.

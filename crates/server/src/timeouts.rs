@@ -280,6 +280,46 @@ pub mod http_history {
     pub const CATCH_UP_PAUSE: Duration = Duration::from_millis(5);
 }
 
+/// For `indexer/`, `http/lookup.rs` and `http/feeds/`.
+pub mod indexer {
+    use super::Duration;
+
+    /// Between the looks of the index's threads, when nothing wakes them.
+    pub const IDLE_PAUSE: Duration = Duration::from_secs(1);
+    /// Between removals of old events.
+    pub const EXPIRY_PAUSE: Duration = Duration::from_secs(5);
+    /// After the index's disk has failed.
+    pub const FAILURE_PAUSE: Duration = Duration::from_secs(2);
+    /// The longest between two tries at a gap whose history cannot be had.
+    pub const BACKFILL_PAUSE_MAX: Duration = Duration::from_secs(30);
+
+    /// A kernel that has released nothing for so long gets a tick, if a feed waits for it. A busy follower on standby is never silent as long.
+    pub const QUIET_AFTER: Duration = Duration::from_millis(80);
+    /// How long a tick may take.
+    pub const HURRY_LIMIT: Duration = Duration::from_secs(2);
+    /// How long an index that is asked waits for its replica, and between its looks meanwhile.
+    pub const CATCH_UP_LIMIT: Duration = Duration::from_millis(50);
+    pub const CATCH_UP_PAUSE: Duration = Duration::from_millis(2);
+
+    /// How long a node waits for another's index, at each attempt in a row.
+    pub const ANSWER_LIMITS: [Duration; 3] =
+        [Duration::from_millis(200), Duration::from_secs(1), Duration::from_secs(4)];
+    /// For how long one that did not answer is passed over.
+    pub const SHUNNED_FOR: Duration = Duration::from_secs(3);
+    /// Before a kernel's indexes are asked again.
+    pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
+    /// A replica whose kernel is so far behind the furthest is not asked again at once.
+    pub const LAG_MAX_MS: u64 = 100;
+
+    /// From one round of a reader that is level to the next. It grows with the nodes asked, to keep them under a thousand a second.
+    pub const ROUND_PAUSE: Duration = Duration::from_millis(20);
+    pub const ROUND_PAUSE_A_NODE: Duration = Duration::from_millis(1);
+    /// Between the moves of a quiet feed's cursor.
+    pub const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+    /// How far ahead of this node's clock a reader may begin, without a look at the kernels' clocks.
+    pub const CLOCK_SLACK: Duration = Duration::from_secs(2);
+}
+
 /// For `http/nodes.rs`.
 pub mod http_nodes {
     use super::Duration;

@@ -32,9 +32,19 @@ impl Scope {
         Self { actor_type: any(), id: any(), name: any() }
     }
 
+    /// Whether it takes in anything of an actor.
+    pub fn covers_actor(&self, actor_type: &str, id: &str) -> bool {
+        self.actor_type.matches(actor_type) && self.id.matches(id)
+    }
+
+    /// Whether it takes in an actor's events on any topic.
+    pub fn covers_feed(&self, actor_type: &str, id: &str) -> bool {
+        self.covers_actor(actor_type, id) && (self.name.0 == "*" || self.name.0.starts_with('@'))
+    }
+
     /// Whether it takes in a method or view of an actor.
     pub fn covers(&self, actor_type: &str, id: &str, name: &str) -> bool {
-        self.actor_type.matches(actor_type) && self.id.matches(id) && self.name.matches(name)
+        self.covers_actor(actor_type, id) && self.name.matches(name)
     }
 
     /// The pattern of the ids that it takes in among the actors of a type, if it takes in any.
@@ -48,7 +58,7 @@ impl Scope {
             Some(topics) => matches(topics, topic),
             None => self.name.0 == "*",
         };
-        heard && self.actor_type.matches(actor_type) && self.id.matches(id)
+        heard && self.covers_actor(actor_type, id)
     }
 }
 

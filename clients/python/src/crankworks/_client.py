@@ -88,10 +88,23 @@ class Client:
         if name is None:
             raise ValueError("only a call can be waited for")
         message = Message("GET", path("requests", name))
-        effort = Effort(self._timeout_s if timeout_s is None else timeout_s, is_saved=True)
-        while "result" not in (members := self._retry(message, effort, dict)):
-            time.sleep(effort.pause_s(STILL_RUNNING))
-        return build(Answer, members)
+        return self._poll(message, self._timeout_s if timeout_s is None else timeout_s)
+
+    def look_up(
+        self, type: str, id: str, key: str, *, principal: str | None = None
+    ) -> Answer | None:
+        """The answer to the call that had a key, however long ago, or None if there was none.
+
+        It runs nothing, and otherwise ends as `wait` does. An error that is neither `failed` nor
+        `stalled` says nothing of the call. Only auditors and admins may name another `principal`.
+        """
+        message = Message("GET", path("keys", type, id, key) + query(principal=principal))
+        try:
+            return self._poll(message, self._timeout_s)
+        except Error as error:
+            if error.code == "unknown_request":
+                return None
+            raise
 
     def batch(self, requests: Iterable[Call | Read]) -> list[Answer | Error]:
         """Sends many, which run in no set order. Lists how each ended, in the order given."""
@@ -152,6 +165,21 @@ class Client:
         """Reads a view as it was at a snapshot."""
         text = None if args is None else json.dumps(args, allow_nan=False)
         return build(Answer, self._get("actors", type, id, view, snapshot=snapshot, args=text))
+    def feed(
+        self,
+        type: str,
+        id: str,
+        *,
+        after: str | None = None,
+        topic: str | None = None,
+        follow: bool = True,
+    ) -> Events:
+        """The events for one actor, from all kernels, each once and in order.
+
+        The options are those of `events`. `after` may also be a time, as in "2027-01-08T00:00:00Z".
+        """
+        wanted = query(topic=topic, follow=str(follow).lower())
+        return Events(self._nodes, path("feeds", type, id) + wanted, after, self._timeout_s)
 
     def kernel_of(self, type: str, id: str) -> int:
         """The kernel where an actor lives, and so where its events are."""
@@ -164,6 +192,12 @@ class Client:
     def _get(self, *segments: str, **parameters: str | int | None) -> dict[str, Any]:
         message = Message("GET", path(*segments) + query(**parameters))
         return self._retry(message, Effort(self._timeout_s), dict)
+
+    def _poll(self, message: Message, timeout_s: float) -> Answer:
+        effort = Effort(timeout_s, is_saved=True)
+        while "result" not in (members := self._retry(message, effort, dict)):
+            time.sleep(effort.pause_s(STILL_RUNNING))
+        return build(Answer, members)
 
     def _retry(self, message: Message, effort: Effort, take: Callable[[dict[str, Any]], T]) -> T:
         while True:

@@ -1,4 +1,4 @@
-"""One kernel's events, in order, through any number of broken connections."""
+"""A kernel's events or an actor's feed, in order, through any number of broken connections."""
 
 import time
 from collections.abc import Iterator
@@ -30,10 +30,14 @@ class Event:
     data: Any
     cbor_hex: str | None = None
     """The data's bytes, if JSON cannot hold it."""
+    delivery: str | None = None
+    """In a feed: the delivery that emitted it, for a trace."""
+    request: str | None = None
+    """In a feed: the request that this delivery answered, if any."""
 
 
 class Events:
-    """From `Client.events`. Each loop over it goes on from where the last one stopped.
+    """From `Client.events` or `Client.feed`. Each loop goes on from where the last one stopped.
 
     A loop raises `Error` if no node has served it for the client's timeout. The code
     `cursor_expired` is final: the next event is no longer kept.

@@ -4,6 +4,8 @@
 //! as `'DEST/deliveries/*.parquet'`. Values are JSON. `docs/auditing.md` describes the columns.
 
 pub(crate) mod file;
+mod file;
+mod keys;
 
 use std::path::Path;
 
@@ -12,6 +14,7 @@ use crank_kernel::{BatchIndex, Delivery, KernelId};
 use serde::Serialize;
 
 use self::file::{Cell, Table};
+use self::keys::WaitingKeys;
 use crate::legend::Legend;
 use crate::sweep::{Leg, Stint};
 use crate::{AuditError, Auditor, DeliveryView, Json, MessageView, OutcomeView, Period};
@@ -30,7 +33,8 @@ const TABLES: [(&str, &str); 3] = [
          required binary kind (STRING); optional binary caller (STRING);
          optional binary method (STRING); optional binary argument (JSON);
          optional binary reply (JSON); optional binary status (STRING);
-         optional binary result (JSON); optional binary failure (STRING); required int64 fuel;",
+         optional binary result (JSON); optional binary failure (STRING); required int64 fuel;
+         optional binary key (STRING); optional binary answered (STRING);",
     ),
     (
         "writes",
@@ -39,7 +43,8 @@ const TABLES: [(&str, &str); 3] = [
     ),
     (
         "events",
-        "required int64 number; required binary topic (STRING); required binary data (JSON);",
+        "required int64 number; required binary topic (STRING); required binary data (JSON);
+         optional binary recipients (JSON);",
     ),
 ];
 
@@ -82,14 +87,20 @@ impl Auditor<'_> {
     fn tabulate_legs(&self, stint: &mut Stint<'_>, folder: &Path) -> Result<[u64; 3], AuditError> {
         let mut cursor = self.cursor(stint.start.kernel, stint.start.from)?;
         let (mut legend, mut rows, mut seen) = (Legend::of(&cursor.kernel), [0; 3], Vec::new());
+        let mut keys = WaitingKeys::new(self.history, cursor.id);
         for leg in stint {
             let mut files = Files::create(folder, leg)?;
             while cursor.batch() < leg.until {
-                cursor.step(Some(&mut |delivery| seen.push(delivery)))?;
+                let index = cursor.batch().next();
+                cursor.peek()?.into_iter().for_each(|batch| keys.add(index, batch));
+                let outputs = cursor.step(Some(&mut |delivery| seen.push(delivery)))?;
                 for delivery in seen.drain(..) {
                     legend.learn(&delivery, &cursor.kernel);
-                    files.add(delivery, &legend).map_err(|error| unwritable(folder, error))?;
+                    let key = keys.of(&delivery)?;
+                    let added = files.add(delivery, key.as_deref(), &legend);
+                    added.map_err(|error| unwritable(folder, error))?;
                 }
+                outputs.iter().for_each(|outputs| keys.forget_answered(&outputs.notices));
             }
             for (table, rows) in files.0.into_iter().zip(&mut rows) {
                 *rows += table.close().map_err(|error| unwritable(folder, error))?;
@@ -110,9 +121,15 @@ impl Files {
         Ok(Self([deliveries?, writes?, events?]))
     }
 
-    fn add(&mut self, delivery: Delivery, legend: &Legend) -> parquet::errors::Result<()> {
+    fn add(
+        &mut self,
+        delivery: Delivery,
+        key: Option<&str>,
+        legend: &Legend,
+    ) -> parquet::errors::Result<()> {
         let [deliveries, writes, events] = &mut self.0;
         let actor = delivery.handler.as_ref().map(|handler| handler.actor.clone());
+        let answered = delivery.finished.map(|request| request.to_string());
         let it = DeliveryView::of(delivery, legend);
         let id = it.id.to_string();
         let branch = actor.as_ref().and_then(|actor| parse_branch_id(&actor.id));
@@ -150,6 +167,8 @@ impl Files {
             json(result),
             failure.map(|failure| &*failure.message).into(),
             it.fuel.into(),
+            key.into(),
+            answered.as_deref().into(),
         ];
         deliveries.add(common.iter().chain(&own))?;
 
@@ -160,7 +179,9 @@ impl Files {
             writes.add(common.iter().chain(&[map.into(), json(key), before, after]))?;
         }
         for (number, event) in (0_u64..).zip(&it.events) {
-            let own = [number.into(), event.topic.as_str().into(), json(Some(&event.data))];
+            let recipients = (!event.recipients.is_empty()).then(|| Json::plain(&event.recipients));
+            let (topic, data) = (event.topic.as_str().into(), json(Some(&event.data)));
+            let own = [number.into(), topic, data, json(recipients.as_ref())];
             events.add(common.iter().chain(&own))?;
         }
         Ok(())

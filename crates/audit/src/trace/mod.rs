@@ -5,6 +5,7 @@
 //! and a [`Scout`] on the receiving kernel follows each to its delivery, replaying from the last
 //! checkpoint that can come before it.
 
+mod key;
 mod lead;
 mod lineage;
 mod scout;

@@ -84,7 +84,8 @@ impl Desk {
                 // So that the last trades may be small ones, which need what is left at the branches.
                 table.unsent.iter_mut().for_each(|trades| self.dice.shuffle(trades));
             }
-            rounds.push(self.play(table).await);
+            let (wire, round) = (self.wire.clone(), table.owed.round);
+            rounds.push(wire.readers.following(&wire, round, self.play(table)).await);
         }
         rounds
     }

@@ -4,6 +4,7 @@ mod audit;
 mod bystanders;
 mod closing;
 mod desk;
+mod readers;
 mod survey;
 mod upgrades;
 mod waiting;
@@ -110,6 +111,7 @@ impl Session {
             anyhow::Ok(std::mem::take(&mut self.desks).join_all().await.concat())
         })?;
         self.runtime.block_on(closing::read_books(&self.wire, owed));
+        self.runtime.block_on(self.wire.readers.close(&self.wire))?;
         // An export is of a moment, and is compared with the replicas' last batches.
         while !self.crowd.1.is_finished() {
             thread::sleep(Duration::from_millis(20));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crank_client::api::{BatchHash, Outcome, Problem};
-use crank_client::{CredentialFlags, Endpoint, Method, TransportError};
+use crank_client::{CredentialFlags, Endpoint, Method, Response, TransportError};
 use crank_harness::PATIENCE;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -15,12 +15,13 @@ use serde_json::{Value, json};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::readers::Readers;
 use super::waiting::{all_serve, until};
 use crate::market::Action;
 use crate::record::{Attempt, Entry, Receipt, Recorder, Reply, Request};
 
 /// Longer than a node lets a request wait, so that its own last word is heard.
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
+pub const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 /// For questions that any other node could answer as well.
 const QUESTION_LIMIT: Duration = Duration::from_secs(2);
 const ATTEMPTS_IN_FLIGHT: u32 = 4_096;
@@ -34,6 +35,7 @@ pub struct Wire {
     pub groups: Mutex<Vec<Vec<u64>>>,
     /// Each kernel and batch that a receipt has named, and whether a replica has given its own hash.
     pub receipts: Mutex<BTreeMap<(u32, u64), bool>>,
+    pub readers: Readers,
     in_flight: Arc<Semaphore>,
 }
 
@@ -61,7 +63,16 @@ impl Wire {
         record.write(&Entry::Groups(groups.clone()));
         let in_flight = Arc::new(Semaphore::new(ATTEMPTS_IN_FLIGHT as usize));
         let groups = Mutex::new(groups);
-        Ok(Self { record, credentials, nodes, groups, receipts: Mutex::default(), in_flight })
+        let readers = Readers::connect(credentials.config(urls)?).await?;
+        Ok(Self {
+            record,
+            readers,
+            credentials,
+            nodes,
+            groups,
+            receipts: Mutex::default(),
+            in_flight,
+        })
     }
 
     /// The nodes that hold a kernel, as of its last finished move.
@@ -129,9 +140,12 @@ impl Wire {
             wire.record.write(&Entry::Attempt(attempt));
             let receipt = reply.receipt().map(|receipt| (receipt.kernel, receipt.batch));
             let _ = replies.send(reply).await;
-            if let Some((kernel, batch)) = receipt {
-                wire.corroborate(kernel, batch).await;
-            }
+            let corroborate = async {
+                if let Some((kernel, batch)) = receipt {
+                    wire.corroborate(kernel, batch).await;
+                }
+            };
+            futures_util::future::join(corroborate, wire.readers.sample(&wire, request)).await;
             drop(permit);
         });
     }
@@ -158,9 +172,9 @@ pub async fn ask<T: DeserializeOwned>(endpoint: &Endpoint, path: &str) -> Option
 
 /// Takes either way into a node: the actor's own route, or a line of `/v1/batch`.
 async fn send(endpoint: &Endpoint, request: Request) -> Reply {
-    let Request { round, actor, action, key, until_saved } = request;
+    let Request { round, actor, action, until_saved, .. } = request;
     let ((actor_type, id), (name, args)) = (round.address(actor), round.spell(actor, action));
-    let key = key.map(|key| format!("key-{key}")).unwrap_or_default();
+    let key = request.key_text();
     let route = format!("/v1/actors/{actor_type}/{id}/{name}");
     let as_line = fastrand::bool();
     let response = match action {
@@ -183,6 +197,15 @@ async fn send(endpoint: &Endpoint, request: Request) -> Reply {
             endpoint.exchange(Method::POST, &route, headers, args.to_string()).await
         }
     };
+    reply_in(request, response, as_line)
+}
+
+/// What a node's response says of a request.
+pub fn reply_in(
+    request: Request,
+    response: Result<Response, TransportError>,
+    as_line: bool,
+) -> Reply {
     match response {
         Err(TransportError::Malformed(_) | TransportError::Connect(..)) => Reply::Unsent,
         Err(TransportError::Broken(_)) => Reply::Unanswered,

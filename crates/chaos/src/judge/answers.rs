@@ -61,7 +61,7 @@ fn check_key(call: &Call, verdict: &mut Verdict) {
 }
 
 /// A 202 names a batch by which the call was saved, and that need not be the batch of its end.
-fn agree(one: &Reply, other: &Reply) -> bool {
+pub fn agree(one: &Reply, other: &Reply) -> bool {
     match (one, other) {
         (Reply::Ended(..), Reply::Ended(..)) => one == other,
         _ => one.receipt().map(|it| &it.request) == other.receipt().map(|it| &it.request),

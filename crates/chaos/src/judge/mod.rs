@@ -9,6 +9,7 @@ mod books;
 mod groups;
 mod halts;
 mod hashes;
+mod index;
 mod linearizability;
 mod majority;
 mod rejections;
@@ -66,6 +67,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
     splits::check_delays(record, &stories, &mut verdict);
     majority::check(record, &stories, &groups, &mut verdict);
     hashes::check(record, &groups.last(), is_closed, &mut verdict);
+    index::check(record, &stories, &mut verdict);
     halts::check(record, &mut verdict);
     verdict
 }

@@ -3,6 +3,7 @@
 //! One kernel lives on nodes 1 to 3. Times are in milliseconds, and each attempt is found again by
 //! the time at which it was sent.
 
+mod index;
 mod splits;
 
 use crank_client::api::ReplicaState::{self, Halted, Serving};
@@ -155,6 +156,7 @@ fn breaks(checks: &[Check], doctor: impl FnOnce(&mut Record)) {
 fn the_good_record_passes_and_gives_every_check_something_to_judge() {
     let mut record = Record::good();
     record.add_split_round();
+    record.add_index();
     let verdict = judge(&record.0);
     assert!(verdict.is_ok() && verdict.idle().is_empty(), "{verdict}");
 }

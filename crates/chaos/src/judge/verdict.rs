@@ -47,6 +47,12 @@ pub enum Check {
     /// A kernel that is down delays only the trades that need it.
     #[strum(to_string = "the rest go on")]
     Delays,
+    /// A look-up gives what the call's client was told, and denies no call that was confirmed.
+    #[strum(to_string = "look-ups by key")]
+    LookUps,
+    /// A firm's feed has each trade of its final books once, and is the same however it is read.
+    #[strum(to_string = "feeds")]
+    Feeds,
     /// A batch has one hash, in receipts and on replicas.
     #[strum(to_string = "one hash a batch")]
     Hashes,

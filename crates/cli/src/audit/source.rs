@@ -70,6 +70,12 @@ impl Source {
         self.machine.ask(&Live::open(&Nodes::reachable(&remote, &runtime)?)?, doing, question)
     }
 
+    /// The cluster, if the history is a live one's.
+    pub fn remote(&self) -> Option<Remote> {
+        let Place::Cluster(url) = &self.source else { return None };
+        Some(Remote::at(url.clone(), self.credentials.clone()))
+    }
+
     /// For what needs every kernel cut at one instant.
     pub fn open(&self) -> Result<Export> {
         let Place::Export(location) = &self.source else {

@@ -1,10 +1,12 @@
 //! `crank trace`: a request's causal tree.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use crank_audit::{Branch, Pending, Subject, Trace};
+use crank_kernel::ActorId;
 
-use super::source::Source;
+use super::source::{Source, runtime};
 use super::words;
+use crate::remote::Remote;
 use crate::report::Report;
 
 #[derive(clap::Args)]
@@ -13,8 +15,18 @@ pub struct Options {
     #[command(flatten)]
     source: Source,
     /// The `request` of an answer; or any delivery that it caused, as KERNEL.BATCH.POSITION
-    #[arg(value_name = "REQUEST")]
-    subject: Subject,
+    #[arg(value_name = "REQUEST", required_unless_present = "key")]
+    #[arg(conflicts_with_all = ["actor", "key", "principal"])]
+    subject: Option<Subject>,
+    /// With --key, in place of REQUEST: the actor that was called
+    #[arg(long, value_name = "TYPE/ID", value_parser = crate::actors::actor, requires = "key")]
+    actor: Option<ActorId>,
+    /// The call's idempotency key
+    #[arg(long, requires = "actor", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    key: Option<String>,
+    /// Who made the call, if several have used that key
+    #[arg(long, value_name = "NAME", requires = "key")]
+    principal: Option<String>,
     /// Show no more deliveries than this
     #[arg(long, value_name = "N", default_value_t = 1000)]
     limit: usize,
@@ -22,10 +34,41 @@ pub struct Options {
 
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
-        let trace = self.source.ask("tracing", |it| it.trace(self.subject, self.limit))??;
+        let (call, principal) =
+            (self.actor.as_ref().zip(self.key.as_deref()), self.principal.as_deref());
+        let subject = match call.zip(self.source.remote()) {
+            Some((call, remote)) => runtime()?.block_on(in_index(&remote, call, principal))?,
+            None => self.subject,
+        };
+        let trace = self.source.ask("tracing", |auditor| {
+            let subject = match (subject, call) {
+                (None, Some((actor, key))) => {
+                    Subject::Request(auditor.request_with_key(actor, &key.into(), principal)?)
+                }
+                _ => subject.expect("the parser requires a request or a key"),
+            };
+            auditor.trace(subject, self.limit)
+        })??;
         report.result(&trace, tree(&trace));
         Ok(())
     }
+}
+
+/// The quick way to a request. The history itself also has other principals' keys, and what is not indexed.
+async fn in_index(
+    remote: &Remote,
+    (actor, key): (&ActorId, &str),
+    principal: Option<&str>,
+) -> Result<Option<Subject>> {
+    let client = remote.client().await?;
+    let request = match client.look_up_for(principal, &actor.actor_type, &actor.id, key).await {
+        Ok(None) if principal.is_some() || !remote.has_token() => {
+            bail!(crate::actors::unused(actor, key))
+        }
+        Ok(answer) => answer.and_then(|answer| answer.request),
+        Err(failed) => failed.problem.request,
+    };
+    Ok(request.and_then(|request| request.parse().ok()))
 }
 
 fn tree(trace: &Trace) -> String {

@@ -25,6 +25,7 @@ mod divergence;
 mod events;
 mod examples;
 mod failing_disks;
+mod feeds;
 mod formats;
 mod founding;
 mod full_size;

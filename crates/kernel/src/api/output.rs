@@ -13,7 +13,7 @@ use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::{ActorId, Attempt, BatchIndex, Era, Fetch, Hash, Packet, Problem, RequestId, Time};
 
 /// Everything that one batch produced.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Outputs {
     /// The batch.
     pub batch: BatchIndex,

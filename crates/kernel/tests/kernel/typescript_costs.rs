@@ -27,6 +27,11 @@ fn tidewater_settles_and_rejects_the_same_in_both_languages() {
             }
             seen.push(cluster.view(contract, "summary", &()));
         }
+        assert_eq!(cluster.events().count(), 2);
+        seen.extend(cluster.events().map(|event| {
+            let data: Value = serde_cbor_2::from_slice(&event.data).unwrap();
+            json!([event.recipients, event.topic, data])
+        }));
         seen.extend(["firm/a", "firm/b"].map(|firm| cluster.view(firm, "balance", &())));
         seen
     });

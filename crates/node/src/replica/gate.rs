@@ -5,17 +5,22 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use crank_kernel::{Answer, BatchIndex, Delta, Hash, Outputs, Transcript};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::executor::Asker;
+use crate::excerpt::Excerpt;
 use crate::message::Hashes;
+use crate::sizes::INDEX_RUN_BYTES;
 
 /// How many released batches' hashes stay in memory, beyond those that are still in the log.
 const HASHES_KEPT: u64 = 10_000;
 
 const OLD_OUTPUTS_KEPT: usize = 128;
+/// More than an index can have had only in memory when its node stopped.
+const OLD_EXCERPT_BYTES_KEPT: usize = INDEX_RUN_BYTES * 3 / 2;
 
 /// Something that waits at the gate.
 pub enum Held {
@@ -46,6 +51,8 @@ pub struct Gate {
     released: BatchIndex,
     held: VecDeque<(BatchIndex, Held)>,
     answers_held: usize,
+    excerpts: VecDeque<Arc<Excerpt>>,
+    excerpt_bytes: usize,
 }
 
 /// How another replica's hashes compare with ours, where both have one.
@@ -68,6 +75,8 @@ impl Gate {
             released: batch,
             held,
             answers_held: 0,
+            excerpts: VecDeque::new(),
+            excerpt_bytes: 0,
         }
     }
 
@@ -132,6 +141,19 @@ impl Gate {
         self.held.extend(checkpoint.map(|delta| (batch, Held::Checkpoint(delta))));
     }
 
+    /// Holds the next batch's excerpt.
+    pub fn hold_excerpt(&mut self, excerpt: Arc<Excerpt>) {
+        self.excerpt_bytes += excerpt.weight();
+        self.excerpts.push_back(excerpt);
+    }
+
+    /// The oldest excerpt, if it is of a batch up to one whose outputs have passed.
+    pub fn pass_excerpt(&mut self, passed: BatchIndex) -> Option<Arc<Excerpt>> {
+        let excerpt = self.excerpts.pop_front_if(|it| it.until().batch <= passed)?;
+        self.excerpt_bytes -= excerpt.weight();
+        Some(excerpt)
+    }
+
     /// Holds an answer that reflects the last batch.
     pub fn hold_answer(&mut self, asker: Asker, answer: Answer) {
         self.answers_held += 1;
@@ -154,6 +176,9 @@ impl Gate {
     /// Drops all but the latest outputs. It is for batches that were released before a restart, whose outputs
     /// nobody waits for. The latest stay as evidence.
     pub fn drop_old_outputs(&mut self) {
+        while self.excerpt_bytes > OLD_EXCERPT_BYTES_KEPT && self.pass_excerpt(self.ran()).is_some()
+        {
+        }
         while self.held.len() > OLD_OUTPUTS_KEPT
             && self.held.pop_front_if(|(_, held)| matches!(held, Held::Outputs(_))).is_some()
         {

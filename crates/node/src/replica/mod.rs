@@ -323,6 +323,7 @@ impl Replica {
                     if let Some(lead) = self.role.lead_mut() {
                         lead.backlog.ran(&batch.outputs, cx.now.steady);
                     }
+                    batch.excerpt.into_iter().for_each(|it| self.gate.hold_excerpt(it));
                     self.gate.hold_batch(batch.outputs, batch.delta);
                 }
                 for (asker, answer) in results.answers {
@@ -497,7 +498,8 @@ impl Replica {
         let entries = self.consensus.entries(self.gate.ran(), through).take(most);
         let batches =
             entries.inspect(|entry| self.started = entry.position).map(|entry| entry.batch.clone());
-        let run = self.executor.lend(self.id, batches.collect());
+        let is_indexed = cx.config.placement.is_indexed_by(self.id, cx.config.me);
+        let run = self.executor.lend(self.id, batches.collect(), is_indexed);
         cx.effects.extend(run.map(Effect::Run));
     }
 }

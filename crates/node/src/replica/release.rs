@@ -5,9 +5,9 @@ use crank_kernel::{Answer, BatchIndex, Code, Problem};
 use super::Replica;
 use super::executor::Asker;
 use super::gate::Held;
-use crate::Reply;
 use crate::context::Context;
 use crate::message::Response;
+use crate::{Effect, Reply};
 
 impl Replica {
     /// Sends everything that the gate has released on its way. This is the only place where anything
@@ -31,7 +31,12 @@ impl Replica {
 
     fn let_go(&mut self, cx: &mut Context, batch: BatchIndex, held: Held) {
         match held {
-            Held::Outputs(outputs) => self.publish(cx, outputs),
+            Held::Outputs(outputs) => {
+                while let Some(excerpt) = self.gate.pass_excerpt(batch) {
+                    cx.effects.push(Effect::Index(self.id, excerpt));
+                }
+                self.publish(cx, outputs);
+            }
             Held::Checkpoint(delta) => self.seal(cx, delta),
             Held::Answer(Asker::Fence(origin, wish), answer @ Answer::Branch(_)) => {
                 // After a batch of an earlier term, another leader may have let later ones go.

@@ -15,6 +15,7 @@ use crate::absence::Deadline;
 use crate::cluster::control::Control;
 use crate::cluster::survey::{NodeStatus, Survey, Surveyor};
 use crate::compiler::Compiler;
+use crate::indexer::{self, Indexer};
 use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::runtime::inbox::Inbox;
@@ -38,6 +39,8 @@ pub enum Question {
     Intervene(KernelId, Intervention, Option<Permit>),
     /// Answer this path below `/v1/node/`, for a client whose token I have checked.
     Get(String),
+    /// What does your index say?
+    Index(indexer::Question),
 }
 
 /// What a door knew when it let an operator's order pass.
@@ -68,6 +71,7 @@ pub enum Response {
     Relayed(Relayed),
     /// The node does not serve HTTP yet.
     Starting,
+    Index(indexer::Answer),
 }
 
 /// An HTTP response, on its way to the node that the client asked.
@@ -91,6 +95,7 @@ pub struct Desk {
     pub compiler: Compiler,
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
+    pub indexer: Arc<Indexer>,
     pub metrics: Arc<Metrics>,
     /// Set once the node serves HTTP.
     pub routes: Arc<OnceLock<Weak<dyn NodeRoutes>>>,
@@ -127,6 +132,7 @@ impl Desk {
                     Some(routes) => Response::Relayed(routes.get(path).await),
                     None => Response::Starting,
                 },
+                Question::Index(question) => Response::Index(self.indexer.answer(question).await),
                 Question::Deadline(span) => Response::Deadline(Deadline::after(span)),
                 Question::Intervene(kernel, intervention, permit) => {
                     self.intervene(kernel, intervention, permit).await

@@ -29,7 +29,7 @@ use crank_json::Argument;
 
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 /// The statuses of `failed` and `stalled`.
-const FAILURES: [u16; 2] = [422, 500];
+pub const FAILURES: [u16; 2] = [422, 500];
 
 /// `{type}/{id}/{method or view}`.
 type Target = Result<Path<(String, String, String)>, PathRejection>;
@@ -133,7 +133,7 @@ async fn read(
 }
 
 /// The response with an answer, unless that is large and too many such are unread. `call` is the request, if it answers one.
-fn respond(
+pub fn respond(
     (visit, pass): (&Visit, &Pass),
     answer: Result<Success, ApiError>,
     call: Option<RequestId>,

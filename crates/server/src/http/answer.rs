@@ -79,7 +79,7 @@ pub fn turned_away(reply: Reply) -> ApiError {
 }
 
 pub fn unknown_request() -> ApiError {
-    let detail = "there is no such request, or it ended so long ago that its key was forgotten";
+    let detail = "there is no such request, or it ended so long ago that only /v1/keys can find it";
     ApiError::refused(StatusCode::NOT_FOUND, "unknown_request", detail)
 }
 
@@ -128,7 +128,7 @@ pub fn write_line(out: &mut Vec<u8>, index: u64, answer: &Result<Success, ApiErr
     status
 }
 
-fn ended(finished: Finished) -> Result<Success, ApiError> {
+pub fn ended(finished: Finished) -> Result<Success, ApiError> {
     let Finished { request, batch, hash, outcome } = finished;
     let receipt = Receipt {
         request: Some(request),
@@ -145,7 +145,7 @@ fn ended(finished: Finished) -> Result<Success, ApiError> {
 }
 
 impl Success {
-    fn running(request: RequestId, batch: BatchIndex, hash: Option<Hash>) -> Self {
+    pub fn running(request: RequestId, batch: BatchIndex, hash: Option<Hash>) -> Self {
         let receipt = Receipt {
             request: Some(request),
             kernel: request.kernel,

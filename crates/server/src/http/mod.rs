@@ -12,6 +12,7 @@ mod directives;
 mod error;
 mod events;
 mod explain;
+mod feeds;
 mod guard;
 mod history;
 mod identity;
@@ -20,6 +21,7 @@ mod key;
 mod levers;
 mod lines;
 mod lists;
+mod lookup;
 mod meter;
 mod nodes;
 mod offline;
@@ -56,6 +58,7 @@ pub use self::connections::serve;
 use self::error::ApiError;
 pub use self::events::Tails;
 pub(crate) use self::explain::gentle_child;
+pub use self::feeds::Hub;
 pub use self::guard::Guard;
 use self::guard::Pass;
 use self::identity::ClusterId;
@@ -88,6 +91,8 @@ pub struct ApiState {
     pub histories: Histories,
     pub tails: Tails,
     pub(crate) past_reads: crate::past_reads::PastReads,
+    pub feeds: Hub,
+    pub indexes: crate::indexer::Replicas,
     pub custody: crate::custody::Custody,
     pub metrics: Arc<Metrics>,
     /// Held through a deploy.
@@ -116,10 +121,12 @@ fn routes() -> impl Iterator<Item = Route> {
         console::routes,
         events::routes,
         explain::routes,
+        feeds::routes,
         history::routes,
         incidents::routes,
         levers::routes,
         lists::routes,
+        lookup::routes,
         nodes::routes,
         openapi::routes,
         overview::routes,

@@ -36,6 +36,8 @@ pub struct Timer {
 /// Counts since the process started.
 #[derive(Default)]
 pub struct Metrics {
+    /// The batches that the index lacks, of all the kernels that this node is to index.
+    pub unindexed_batches: AtomicU64,
     pub pulse: Pulse,
     pub rounds: Counter,
     pub runs: Counter,

@@ -105,6 +105,11 @@ impl Scrape<'_> {
         let (memory, usage) = *metrics.memory.lock();
         for (name, help, sample) in [
             ("crank_node_replicas", "Replicas that it holds.", self.replicas.len() as u64),
+            (
+                "crank_index_missing_batches",
+                "Batches that its index has yet to compute again.",
+                metrics.unindexed_batches.load(Relaxed),
+            ),
             ("crank_node_draining", "1 if it is to be emptied.", is_draining.into()),
             ("crank_node_disk_short", "1 if its disk is short of room.", is_short.into()),
             (

@@ -423,8 +423,11 @@ impl Peers {
         let peers = Arc::clone(self);
         tokio::spawn(async move {
             let response = peers.desk.respond(&peers, to, question).await;
-            let channel =
-                if let Response::Relayed(_) = response { Channel::Bulk } else { Channel::Urgent };
+            let channel = if let Response::Relayed(_) | Response::Index(_) = response {
+                Channel::Bulk
+            } else {
+                Channel::Urgent
+            };
             peers.push(to, channel, &Frame::Response(id, response));
             peers.flush(to, channel);
             drop(answering);

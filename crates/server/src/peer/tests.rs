@@ -64,6 +64,7 @@ pub fn settings() -> Settings {
         threads: Threads::for_cores(2),
         trial: Default::default(),
         archiving: Default::default(),
+        feed_retention: Duration::ZERO,
         explaining: Default::default(),
         outbound: crate::Allowed::default(),
         allow_faults: false,
@@ -151,8 +152,18 @@ impl Member {
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
             let routes = Arc::default();
-            let desk =
-                Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics, routes };
+            let (indexer, _) = crate::indexer::Indexer::new(&settings, me, inbox.clone());
+            let desk = Desk {
+                me,
+                indexer,
+                allow_faults,
+                inbox,
+                compiler,
+                control,
+                surveyor,
+                metrics,
+                routes,
+            };
             Peers::start(&settings, (listener, Handle::current(), trust), desk, Arc::default())
         });
         Self { control: Arc::clone(&peers.desk.control), peers, lost, heard, saving, runtime }

@@ -15,6 +15,7 @@ use crank_node::{
 };
 use rustc_hash::FxHashMap;
 
+use crate::indexer::Indexer;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::{Channel, Peers};
@@ -40,6 +41,7 @@ pub struct Hands {
     pub log: LogWriter,
     pub runs: Runs,
     pub archives: Archives,
+    pub indexer: Arc<Indexer>,
     pub calls: Calls,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
@@ -201,6 +203,7 @@ impl Driver {
                 }
                 Effect::Reply(ticket, reply) => self.replies.push((ticket, reply)),
                 Effect::Archive(kernel, order) => self.hands.archives.order(kernel, order),
+                Effect::Index(kernel, excerpt) => self.hands.indexer.add(kernel, excerpt),
                 Effect::CallOut(call) => self.hands.calls.begin(*call),
                 Effect::HangUp(kernel) => self.hands.calls.hang_up(kernel),
                 Effect::Remark(kernel, remark) => {

@@ -351,7 +351,7 @@ impl World {
             }
             Effect::CallOut(call) => self.call_out(node, *call),
             // An answer may always be on its way already, so the node must bear getting them all.
-            Effect::HangUp(_) => {}
+            Effect::HangUp(_) | Effect::Index(..) => {}
             Effect::Remark(kernel, remark) => {
                 self.tell(format_args!("n{node} k{kernel} {remark}"));
                 assert_ne!(remark.name(), NEVER, "n{node} {remark}, but all its peers are correct");

@@ -5,6 +5,7 @@ mod break_in;
 mod browsers;
 mod clocks;
 mod events;
+mod feeds;
 mod folders;
 mod limits;
 mod lists;

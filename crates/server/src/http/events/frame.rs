@@ -1,12 +1,15 @@
 //! What an event stream says, in the format of server-sent events.
 
+use std::fmt::Display;
 use std::io::Write;
 
 use bytes::Bytes;
 use crank_json::{write_json, write_string};
-use crank_kernel::{ActorId, Cursor, Event, KernelId, Published};
+use crank_kernel::{ActorId, BatchIndex, Cursor, Event, KernelId, Published, Time};
 
 use crate::http::error::ApiError;
+
+const FRAME_BYTES_USUAL: usize = 384;
 
 /// A comment, which clients skip.
 pub const STILL_HERE: Bytes = Bytes::from_static(b":\n\n");
@@ -22,34 +25,46 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// JSON escapes line breaks, so nothing that an actor says can end the frame or forge another.
     pub fn new(kernel: KernelId, Published { cursor, batch, time, event }: Published) -> Self {
-        let Event { actor, topic, data, .. } = event;
-        let time_ms = time.0;
-        let mut text = format!(
-            "id: {cursor}\ndata: {{\"cursor\":\"{cursor}\",\"kernel\":{kernel},\"batch\":{batch},\
-             \"time_ms\":{time_ms}"
-        )
-        .into_bytes();
-        for (name, value) in [("type", &*actor.actor_type), ("id", &*actor.id), ("topic", &topic)] {
-            let _ = write!(text, ",\"{name}\":");
-            write_string(&mut text, value);
-        }
-        text.extend_from_slice(b",\"data\":");
-        let start = text.len();
-        if write_json(&mut text, &data).is_err() {
-            text.truncate(start);
-            text.extend_from_slice(b"null,\"cbor_hex\":\"");
-            data.iter().for_each(|byte| _ = write!(text, "{byte:02x}"));
-            text.push(b'"');
-        }
-        text.extend_from_slice(b"}\n\n");
-        Self { cursor, actor, topic, text }
+        let mut text = begin(cursor, (kernel, batch, time));
+        finish(&mut text, &event);
+        Self { cursor, actor: event.actor, topic: event.topic, text }
     }
 }
 
+/// An event's frame, as far as it says where the event stands.
+pub fn begin(
+    cursor: impl Display,
+    (kernel, batch, Time(time_ms)): (KernelId, BatchIndex, Time),
+) -> Vec<u8> {
+    let mut text = Vec::with_capacity(FRAME_BYTES_USUAL);
+    let _ = write!(
+        text,
+        "id: {cursor}\ndata: {{\"cursor\":\"{cursor}\",\"kernel\":{kernel},\"batch\":{batch},\
+         \"time_ms\":{time_ms}"
+    );
+    text
+}
+
+/// Adds the rest. JSON escapes line breaks, so nothing that an actor says can end the frame or forge another.
+pub fn finish(text: &mut Vec<u8>, Event { actor, topic, data, .. }: &Event) {
+    for (name, value) in [("type", &actor.actor_type), ("id", &actor.id), ("topic", topic)] {
+        let _ = write!(text, ",\"{name}\":");
+        write_string(text, value);
+    }
+    text.extend_from_slice(b",\"data\":");
+    let start = text.len();
+    if write_json(text, data).is_err() {
+        text.truncate(start);
+        text.extend_from_slice(b"null,\"cbor_hex\":\"");
+        data.iter().for_each(|byte| _ = write!(text, "{byte:02x}"));
+        text.push(b'"');
+    }
+    text.extend_from_slice(b"}\n\n");
+}
+
 /// Moves the client's cursor, with no event.
-pub fn progress(cursor: Cursor) -> Bytes {
+pub fn progress(cursor: impl Display) -> Bytes {
     format!("id: {cursor}\n\n").into()
 }
 

@@ -4,27 +4,27 @@
 //! reader falls behind in the kernel's feed instead of filling this node. One that is level with the feed shares
 //! the node's [`tail`], so a kernel has one reader for each node, however many clients there are.
 
-mod frame;
+pub mod frame;
+pub mod stream;
 mod tail;
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::HeaderMap;
+use axum::response::Response;
 use bytes::Bytes;
 use crank_kernel::{Code, Cursor, KernelId, Problem, Since};
 use crank_node::Freshness;
 use crank_trust::Need;
-use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use self::frame::Frame;
+use self::stream::EVENT_STREAM;
 pub use self::tail::Tails;
 use self::tail::{Page, Tail};
 use super::body::JSON_BYTES_MAX;
@@ -34,8 +34,6 @@ use super::route::{Route, number, text};
 use super::{ApiState, Pass, Shared};
 
 use crate::timeouts::http_events::SILENCE_MAX;
-
-const EVENT_STREAM: &str = "text/event-stream";
 
 #[derive(Deserialize)]
 struct ActorRequest {
@@ -94,10 +92,8 @@ async fn open(
              actor's, and `crank events` hears them all",
         )
     })?)?;
-    // A browser that reconnects repeats its first URL, and says in this header how far it has got since.
-    let resumed = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
-    let since = match resumed.as_deref().filter(|id| !id.is_empty()).or(request.after.as_deref()) {
-        None | Some("") => Since::Oldest,
+    let since = match stream::position(&headers, request.after.as_deref()).as_deref() {
+        None => Since::Oldest,
         Some("now") => Since::Now,
         Some(cursor) => Since::After(cursor.parse().map_err(|_| {
             Problem::new(Code::BadCursor, "`after` must be `0`, `now` or the `id` of an event")
@@ -107,37 +103,20 @@ async fn open(
     pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
     let first = Page::read(&api, kernel, since, Freshness::Linearizable).await?;
 
-    let (out, mut chunks) = mpsc::channel(1);
     let told = match since {
         Since::After(cursor) => Some(cursor),
         // Without a cursor, a client that connects again would begin with whatever is oldest by then.
         Since::Oldest | Since::Now => None,
     };
     let (cursor, last_sent) = (first.after, Instant::now());
-    let listener =
-        Listener { api, pass, kernel, request, cursor, told, out, last_sent, _places: places };
-    // The last frame waits in the body for as long as the client takes, and holds nothing else.
-    let last = stream::once(tokio::spawn(listener.run(first)));
-    let chunks = stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok).chain(last);
-    let headers =
-        [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store, no-transform")];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
+        Listener { api, pass, kernel, request, cursor, told, out, last_sent, _places: places }
+            .relay(first)
+    }))
 }
 
 impl Listener {
-    /// Gives the last frame, which says why there are no more.
-    async fn run(mut self, first: Page) -> Bytes {
-        let (api, pass, out) = (Arc::clone(&self.api), self.pass.clone(), self.out.clone());
-        let problem = tokio::select! {
-            ended = self.relay(first) => ended.err(),
-            () = out.closed() => None,
-            () = api.closing() => Some(ApiError::unavailable("this node is stopping; use another")),
-            lapse = pass.lapsed() => Some(lapse),
-        };
-        problem.map_or(frame::END, |problem| frame::problem(&problem))
-    }
-
-    async fn relay(&mut self, first: Page) -> Result<(), ApiError> {
+    async fn relay(mut self, first: Page) -> Result<(), ApiError> {
         let (api, kernel) = (Arc::clone(&self.api), self.kernel);
         self.mark_progress().await;
         self.pass_on(&first.frames).await?;

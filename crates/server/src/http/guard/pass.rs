@@ -96,16 +96,32 @@ impl Pass {
 
     /// Whether a scope takes in a method or view of an actor.
     pub fn reaches(&self, actor: &ActorId, name: &str) -> Result<(), ApiError> {
-        if self.has_scope(|scope| scope.covers(&actor.actor_type, &actor.id, name)) {
-            return Ok(());
-        }
-        let detail = "no scope of this token takes in that method of that actor";
-        Err(Problem::new(Code::Forbidden, detail).into())
+        let covers = |scope: &Scope| scope.covers(&actor.actor_type, &actor.id, name);
+        self.require_scope("that method of that actor", covers)
+    }
+
+    /// Whether a scope takes in anything of an actor.
+    pub fn concerns(&self, actor: &ActorId) -> Result<(), ApiError> {
+        self.require_scope("that actor", |scope| scope.covers_actor(&actor.actor_type, &actor.id))
+    }
+
+    /// Whether a scope takes in any topic of an actor's feed.
+    pub fn follows(&self, actor: &ActorId) -> Result<(), ApiError> {
+        self.require_scope("that actor's events", |scope| {
+            scope.covers_feed(&actor.actor_type, &actor.id)
+        })
     }
 
     /// Whether a scope takes in an actor's events on a topic.
     pub fn hears(&self, actor: &ActorId, topic: &str) -> bool {
         self.has_scope(|scope| scope.covers_topic(&actor.actor_type, &actor.id, topic))
+    }
+
+    fn require_scope(&self, what: &str, wanted: impl Fn(&Scope) -> bool) -> Result<(), ApiError> {
+        if self.has_scope(wanted) {
+            return Ok(());
+        }
+        Err(Problem::new(Code::Forbidden, format!("no scope of this token takes in {what}")).into())
     }
 
     fn has_scope(&self, wanted: impl Fn(&Scope) -> bool) -> bool {

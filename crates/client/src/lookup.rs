@@ -1,0 +1,39 @@
+//! What became of a call, found by its key.
+
+use bytes::Bytes;
+use hyper::Method;
+
+use crate::client::ATTEMPT_LIMIT;
+use crate::events::escape;
+use crate::{Answer, Client, Error};
+
+impl Client {
+    /// The answer to the last call of an actor that this client's principal made with a key, however long ago. Nothing is run.
+    ///
+    /// It is `None` if there was no such call, and has no `result` while the call runs. A call that failed or stalled gives
+    /// that error again. Any other error, such as `not_indexed`, says nothing of the call.
+    pub async fn look_up(
+        &self,
+        actor_type: &str,
+        id: &str,
+        key: &str,
+    ) -> Result<Option<Answer>, Error> {
+        self.look_up_for(None, actor_type, id, key).await
+    }
+
+    /// The same for any principal, which takes an auditor's or an admin's token.
+    pub async fn look_up_for(
+        &self,
+        principal: Option<&str>,
+        actor_type: &str,
+        id: &str,
+        key: &str,
+    ) -> Result<Option<Answer>, Error> {
+        let query = principal.map_or_else(String::new, |it| format!("?principal={}", escape(it)));
+        let path = format!("/v1/keys/{}/{}/{}{query}", escape(actor_type), escape(id), escape(key));
+        match self.json(Method::GET, &path, Bytes::new(), ATTEMPT_LIMIT).await {
+            Err(error) if error.problem.code == "unknown_request" => Ok(None),
+            found => found.map(Some),
+        }
+    }
+}

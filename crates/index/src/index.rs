@@ -1,0 +1,221 @@
+//! One node's index, for any thread to use.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use crank_kernel::{BatchIndex, KernelId, KeyDigest, Time};
+use crank_node::excerpt::Excerpt;
+use crank_node::sizes::INDEX_RUN_BYTES;
+use parking_lot::Mutex;
+
+use crate::coverage::Coverage;
+use crate::recent::Recent;
+use crate::store::{Earlier, Store};
+use crate::view::View;
+use crate::{Audience, KeyState, Page, Place, StoreError, Unanswered};
+
+/// The outcomes and events of the kernels that a node is given excerpts of.
+pub struct Index {
+    folder: PathBuf,
+    /// By kernel.
+    recent: Vec<Mutex<Recent>>,
+    /// None until it is needed, and after a failure.
+    store: Mutex<Option<Arc<Store>>>,
+    /// The last failure that a reader has met, for the writer to act on.
+    failure: Mutex<Option<StoreError>>,
+}
+
+/// Batches that are missing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Gap {
+    /// The last before them.
+    pub after: BatchIndex,
+    /// The last of them.
+    pub until: BatchIndex,
+}
+
+/// # Reading
+impl Index {
+    /// An index in this folder, for a cluster of so many kernels. This does not touch the disk.
+    pub fn new(folder: PathBuf, kernels: u32) -> Self {
+        let recent = (0..kernels).map(|_| Mutex::default()).collect();
+        Self { folder, recent, store: Mutex::default(), failure: Mutex::default() }
+    }
+
+    /// The end of a kernel's last batch, and when its excerpt came.
+    pub fn head(&self, kernel: KernelId) -> Option<(Place, Instant)> {
+        let recent = self.recent.get(kernel.0 as usize)?.lock();
+        Some((Place::at(kernel, recent.head()?), recent.last_added()?))
+    }
+
+    /// What had become of a key by the given batch, or a later one.
+    pub fn find(
+        &self,
+        kernel: KernelId,
+        at_least: BatchIndex,
+        key: KeyDigest,
+    ) -> Result<KeyState, Unanswered> {
+        self.read((kernel, at_least), Place::START, |view| view.find(key))
+    }
+
+    /// A kernel's next events for an audience, up to about so many bytes, once it has the given batch.
+    pub fn page(
+        &self,
+        (kernel, at_least): (KernelId, BatchIndex),
+        after: Place,
+        audience: &Audience,
+        bytes: usize,
+    ) -> Result<Page, Unanswered> {
+        self.read((kernel, at_least), after, |view| view.page(after, audience, bytes))
+    }
+
+    fn read<T>(
+        &self,
+        (kernel, at_least): (KernelId, BatchIndex),
+        after: Place,
+        read: impl FnOnce(View) -> Result<Result<T, Unanswered>, StoreError>,
+    ) -> Result<T, Unanswered> {
+        let recent = self.recent.get(kernel.0 as usize).ok_or(Unanswered::Behind)?;
+        // Before the disk, since excerpts move from here to there.
+        let recent = recent.lock().since(kernel, after);
+        if recent.last().is_none_or(|last| last.until().batch < at_least) {
+            return Err(Unanswered::Behind);
+        }
+        let store = self.opened().filter(|_| after < Place::at(kernel, recent[0].after()));
+        let disk = store.as_ref().map(|store| store.snapshot(kernel)).transpose();
+        disk.and_then(|disk| read(View::new(kernel, recent, disk))).unwrap_or_else(|error| {
+            let why = Unanswered::Unreadable(error.to_string());
+            self.note_failure(error);
+            Err(why)
+        })
+    }
+
+    fn opened(&self) -> Option<Arc<Store>> {
+        self.store.lock().clone()
+    }
+}
+
+/// # Writing
+impl Index {
+    /// Takes the excerpt of a released batch into memory. Says whether that has made a [`write`](Self::write) due.
+    pub fn add(&self, kernel: KernelId, excerpt: Arc<Excerpt>) -> bool {
+        let mut recent = self.recent[kernel.0 as usize].lock();
+        let was_due = recent.is_due();
+        recent.add(excerpt);
+        recent.is_due() && !was_due
+    }
+
+    /// Opens the disk if need be, and writes what is due. One thread calls this, and passes any error to
+    /// [`note_failure`](Self::note_failure).
+    pub fn write(&self) -> Result<(), StoreError> {
+        if self.opened().is_none()
+            && (self.folder.exists() || self.recent.iter().any(|it| it.lock().is_due()))
+        {
+            let store = Store::open(&self.folder)?;
+            *self.store.lock() = Some(Arc::new(store));
+        }
+        let Some(store) = self.opened() else { return Ok(()) };
+        for (kernel, recent) in (0..).map(KernelId).zip(&self.recent) {
+            let due = Some(recent.lock()).filter(|it| it.is_due()).map(|it| it.unwritten());
+            let Some(excerpts @ [.., last]) = due.as_deref() else { continue };
+            self.clear_if(kernel, |coverage| coverage.outlives(last.until()))?;
+            match store.insert(kernel, excerpts)? {
+                Earlier::Kept => recent.lock().note_written(excerpts),
+                Earlier::Dropped => recent.lock().note_lost(),
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the next call of [`recover`](Self::recover) act on a failure.
+    pub fn note_failure(&self, error: StoreError) {
+        *self.failure.lock() = Some(error);
+    }
+
+    /// After a failure, closes the disk, deletes it if it is damaged, and says what was wrong. It is for the thread that writes.
+    pub fn recover(&self) -> Option<StoreError> {
+        let failure = self.failure.lock().clone()?;
+        let store = self.store.lock().take();
+        // Whoever still had it open could write into the folder of the next.
+        while store.as_ref().is_some_and(|store| Arc::strong_count(store) > 1) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        drop(store);
+        self.recent.iter().for_each(|recent| recent.lock().note_lost());
+        let is_mended = matches!(failure, StoreError::Unavailable(_))
+            || std::fs::remove_dir_all(&self.folder)
+                .err()
+                .is_none_or(|it| it.kind() == ErrorKind::NotFound);
+        self.failure.lock().take_if(|_| is_mended);
+        Some(failure)
+    }
+
+    /// Removes some of a kernel's events that are older than a time, if it has any.
+    pub fn expire(&self, kernel: KernelId, before: Time) -> Result<(), StoreError> {
+        self.opened().map_or(Ok(()), |store| store.expire(kernel, before))
+    }
+
+    /// Drops all of a kernel whose replica has left this node.
+    pub fn forget(&self, kernel: KernelId) -> Result<(), StoreError> {
+        *self.recent[kernel.0 as usize].lock() = Recent::default();
+        self.clear_if(kernel, |coverage| coverage.last_span().is_some())
+    }
+
+    fn clear_if(
+        &self,
+        kernel: KernelId,
+        is_useless: impl FnOnce(&Coverage) -> bool,
+    ) -> Result<(), StoreError> {
+        let Some(store) = self.opened() else { return Ok(()) };
+        store.amend(kernel, |coverage| {
+            if is_useless(coverage) {
+                coverage.clear();
+            }
+        })
+    }
+}
+
+/// # Mending
+/// These may take hours, so they are for another thread than the one that writes.
+impl Index {
+    /// What is missing of a kernel, the latest first.
+    pub fn gaps(&self, kernel: KernelId) -> Result<Vec<Gap>, StoreError> {
+        let Some(store) = self.opened() else { return Ok(Vec::new()) };
+        let snapshot = store.snapshot(kernel)?;
+        Ok(snapshot.coverage().gaps().map(|(after, until)| Gap { after, until }).collect())
+    }
+
+    /// Writes consecutive excerpts that a replay has made.
+    pub fn fill(
+        &self,
+        kernel: KernelId,
+        excerpts: impl Iterator<Item = Arc<Excerpt>>,
+    ) -> Result<(), StoreError> {
+        let (mut excerpts, mut run, mut bytes) = (excerpts.peekable(), Vec::new(), 0);
+        while let Some(excerpt) = excerpts.next() {
+            bytes += excerpt.weight();
+            run.push(excerpt);
+            if bytes >= INDEX_RUN_BYTES || excerpts.peek().is_none() {
+                let Some(store) = self.opened() else { break };
+                if store.insert(kernel, &run)? == Earlier::Dropped {
+                    self.recent[kernel.0 as usize].lock().note_lost();
+                }
+                run.clear();
+                bytes = 0;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes that a kernel's batches up to this one are in an earlier format, and so are no gap.
+    pub fn set_origin(&self, kernel: KernelId, origin: BatchIndex) -> Result<(), StoreError> {
+        self.opened().map_or(Ok(()), |store| store.amend(kernel, |it| it.set_origin(origin)))
+    }
+
+    /// Frees the room of what a kernel has dropped.
+    pub fn sweep(&self, kernel: KernelId) -> Result<(), StoreError> {
+        self.opened().map_or(Ok(()), |store| store.sweep(kernel))
+    }
+}

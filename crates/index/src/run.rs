@@ -1,0 +1,196 @@
+//! A *run*: the excerpts of some thousands of requests, as they lie on disk.
+//!
+//! An entry in the store for each key and each event would cost more than the kernel spends on emitting them. So
+//! records are packed into compressed pages, and a run is a few hundred entries.
+//!
+//! - **Requests** stay in their order, in which they compress well. Each has a *pointer* of five bytes, in the list of
+//!   the bucket that its tag begins with. The store keeps one bucket's lists of all runs together, so a look-up reads
+//!   a 256th of the pointers, in one scan.
+//! - **Events** are sorted by their recipient's tag, so a feed reads only its own pages of each run.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Hash, KernelId, Time};
+use crank_node::excerpt::{Excerpt, Record, Tag};
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes as Raw;
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::coverage::Span;
+use crate::{Audience, Entry, Place, StoreError};
+
+/// Before compression. A page takes no further record once it is this large.
+const PAGE_BYTES: usize = 16 << 10;
+const COMPRESSION_LEVEL: i32 = -1;
+/// The rest of a tag, and the number of a page.
+const POINTER_BYTES: usize = 5;
+
+/// A batch, its hash, and a record of it.
+pub type RequestRow<'a> = (BatchIndex, Hash, &'a Raw);
+/// A tag, a place, and a record.
+type EventRow<'a> = ([u8; 4], Time, BatchIndex, u32, &'a Raw);
+
+/// A run that is ready to be written.
+pub struct Run {
+    pub span: Span,
+    pub request_pages: Vec<Vec<u8>>,
+    /// By bucket.
+    pub pointers: Vec<(u8, Vec<u8>)>,
+    /// Each with the tag of its last event.
+    pub event_pages: Vec<(Tag, Vec<u8>)>,
+}
+
+/// Cuts rows into pages.
+struct Packer {
+    compressor: Compressor<'static>,
+    open: Vec<u8>,
+}
+
+/// Reads pages, one after another.
+pub struct Unpacker(Decompressor<'static>);
+
+impl Run {
+    /// Packs consecutive excerpts of one era.
+    pub fn pack(excerpts: &[Arc<Excerpt>]) -> Result<Self, StoreError> {
+        let span =
+            Span { after: *excerpts[0].after(), until: *excerpts[excerpts.len() - 1].until() };
+        let (request_pages, pointers, event_pages) = Default::default();
+        let mut run = Self { span, request_pages, pointers, event_pages };
+        let mut packer =
+            Packer { compressor: Compressor::new(COMPRESSION_LEVEL)?, open: Vec::new() };
+        run.pack_requests(excerpts, &mut packer)?;
+        run.pack_events(excerpts, &mut packer)?;
+        Ok(run)
+    }
+
+    fn pack_requests(
+        &mut self,
+        excerpts: &[Arc<Excerpt>],
+        packer: &mut Packer,
+    ) -> Result<(), StoreError> {
+        let mut pointers = Vec::new();
+        for excerpt in excerpts {
+            for record in excerpt.requests() {
+                let page =
+                    u16::try_from(self.request_pages.len()).expect("fuel bounds a batch's results");
+                pointers.push(u64::from(record.tag.0) << u16::BITS | u64::from(page));
+                let row: RequestRow<'_> =
+                    (excerpt.until().batch, excerpt.until().hash, Raw::new(record.bytes));
+                self.request_pages.extend(packer.add(&row)?);
+            }
+        }
+        self.request_pages.extend(packer.close()?);
+        pointers.sort_unstable();
+        pointers.dedup();
+        let bucket = |pointer: &u64| (pointer >> (8 * POINTER_BYTES)) as u8;
+        for same in pointers.chunk_by(|one, other| bucket(one) == bucket(other)) {
+            let mut list = Vec::with_capacity(same.len() * POINTER_BYTES);
+            same.iter().for_each(|it| list.extend(&it.to_be_bytes()[8 - POINTER_BYTES..]));
+            self.pointers.push((bucket(&same[0]), list));
+        }
+        Ok(())
+    }
+
+    fn pack_events(
+        &mut self,
+        excerpts: &[Arc<Excerpt>],
+        packer: &mut Packer,
+    ) -> Result<(), StoreError> {
+        let events = excerpts.iter().flat_map(|it| it.events().map(|record| (it.until(), record)));
+        let events: Vec<_> = events.collect();
+        let rank =
+            |(number, (_, record)): (u64, &(_, Record<'_>))| u64::from(record.tag.0) << 32 | number;
+        let mut order: Vec<u64> = (0..).zip(&events).map(rank).collect();
+        order.sort_unstable();
+        let mut last = Tag(0);
+        for rank in order {
+            let (mark, Record { tag, position, bytes }) = events[rank as u32 as usize];
+            let row: EventRow<'_> =
+                (tag.0.to_be_bytes(), mark.time, mark.batch, position, Raw::new(bytes));
+            self.event_pages.extend(packer.add(&row)?.map(|page| (tag, page)));
+            last = tag;
+        }
+        self.event_pages.extend(packer.close()?.map(|page| (last, page)));
+        Ok(())
+    }
+}
+
+/// The bucket of a key's pointers.
+pub fn bucket_of(tag: Tag) -> u8 {
+    tag.0.to_be_bytes()[0]
+}
+
+/// The pages to which a list points for a tag, the latest first.
+pub fn pages_of(tag: Tag, list: &[u8]) -> impl Iterator<Item = u16> {
+    let pointers = list.as_chunks::<POINTER_BYTES>().0.iter().rev();
+    let own = pointers.filter(move |pointer| pointer[..3] == tag.0.to_be_bytes()[1..]);
+    own.map(|&[.., high, low]| u16::from_be_bytes([high, low]))
+}
+
+impl Packer {
+    /// Returns a page if the row has filled it.
+    fn add(&mut self, row: &impl Serialize) -> Result<Option<Vec<u8>>, StoreError> {
+        self.open = postcard::to_extend(row, std::mem::take(&mut self.open))?;
+        if self.open.len() < PAGE_BYTES { Ok(None) } else { self.close() }
+    }
+
+    fn close(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
+        let page = (!self.open.is_empty()).then(|| self.compressor.compress(&self.open));
+        self.open.clear();
+        Ok(page.transpose()?)
+    }
+}
+
+impl Unpacker {
+    pub fn new() -> Result<Self, StoreError> {
+        Ok(Self(Decompressor::new()?))
+    }
+
+    /// What `pick` makes of the last row of a page of requests that it wants.
+    pub fn last_request<T>(
+        &mut self,
+        page: &[u8],
+        pick: impl Fn(RequestRow<'_>) -> Option<T>,
+    ) -> Result<Option<T>, StoreError> {
+        let mut last = None;
+        for row in rows(&self.unpack(page)?) {
+            last = pick(row?).or(last);
+        }
+        Ok(last)
+    }
+
+    /// Adds a page's events for an audience to `entries`.
+    pub fn events(
+        &mut self,
+        page: &[u8],
+        (kernel, audience): (KernelId, &Audience),
+        entries: &mut Vec<Entry>,
+    ) -> Result<(), StoreError> {
+        for row in rows::<EventRow<'_>>(&self.unpack(page)?) {
+            let (tag, time, batch, position, record) = row?;
+            if audience.has(Tag(u32::from_be_bytes(tag))) {
+                let place = Place { time, kernel, batch, position };
+                entries.push(Entry { place, record: Bytes::copy_from_slice(record) });
+            }
+        }
+        Ok(())
+    }
+
+    fn unpack(&mut self, page: &[u8]) -> Result<Vec<u8>, StoreError> {
+        let size = zstd::zstd_safe::get_frame_content_size(page).ok().flatten();
+        let rows = size.and_then(|size| self.0.decompress(page, size as usize).ok());
+        rows.ok_or_else(|| StoreError::damaged("a page cannot be unpacked"))
+    }
+}
+
+fn rows<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = postcard::Result<T>> {
+    std::iter::from_fn(move || {
+        let row =
+            (!bytes.is_empty()).then(|| postcard::take_from_bytes(std::mem::take(&mut bytes)))?;
+        Some(row.map(|(row, rest)| {
+            bytes = rest;
+            row
+        }))
+    })
+}

@@ -1,0 +1,217 @@
+//! Reads one kernel's index: its recent excerpts, and the runs that lead up to them without a gap.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Finished, KernelId, KeyDigest, Mark, RequestId, Time};
+use crank_node::excerpt::{Excerpt, Tag, decode_request};
+use serde::{Deserialize, Serialize};
+
+use crate::coverage::Span;
+use crate::layout::Keys;
+use crate::page::PageBuilder;
+use crate::run::{RequestRow, Unpacker, bucket_of, pages_of};
+use crate::store::Snapshot;
+use crate::{Audience, Entry, Page, Place, StoreError, rfc3339};
+
+/// Bounds the time that a page takes when few events are for its audience.
+const RUNS_A_PAGE: usize = 32;
+
+/// What became of the last request that had a key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyState {
+    /// No batch since the first has admitted one.
+    Unused,
+    /// It has not ended.
+    Running(RequestId),
+    /// It has.
+    Finished(Finished),
+}
+
+/// Why one replica's index gives no answer. Another's may.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unanswered {
+    /// It lacks the latest batches.
+    #[error("its latest batches are not indexed yet")]
+    Behind,
+    /// It lacks batches up to this time.
+    #[error("some batches before {} are not indexed yet", rfc3339(*.0))]
+    Gap(Time),
+    /// The history up to this time is in an earlier format.
+    #[error("the batches before the upgrade of {} are not indexed", rfc3339(*.0))]
+    EarlierFormat(Time),
+    /// It no longer keeps the events up to this place.
+    #[error("its events before {} are no longer kept", rfc3339(.0.time))]
+    Expired(Place),
+    /// Its disk has failed it.
+    #[error("{0}")]
+    Unreadable(String),
+}
+
+pub(crate) struct View {
+    kernel: KernelId,
+    /// Never empty.
+    recent: Vec<Arc<Excerpt>>,
+    disk: Option<Snapshot>,
+    /// It has every batch after this.
+    start: Mark,
+}
+
+type Answered<T> = Result<Result<T, Unanswered>, StoreError>;
+
+impl View {
+    pub fn new(kernel: KernelId, recent: Vec<Arc<Excerpt>>, disk: Option<Snapshot>) -> Self {
+        let (first, head) = (*recent[0].after(), *recent[recent.len() - 1].until());
+        // After a restart, the replica runs batches again that the disk already has.
+        let joins = |span: &&Span| match span.until.batch > head.batch {
+            true => span.until.era == head.era,
+            false => span.until == first || recent.iter().any(|it| *it.until() == span.until),
+        };
+        let span = disk.as_ref().and_then(|disk| disk.coverage().last_span()).filter(joins);
+        let start = span.map(|span| span.after).filter(|start| start.batch < first.batch);
+        Self { kernel, start: start.unwrap_or(first), recent, disk }
+    }
+
+    pub fn find(&self, key: KeyDigest) -> Answered<KeyState> {
+        let tag = Tag::of_key(key);
+        let in_memory = self.recent.iter().rev().find_map(|excerpt| {
+            let Mark { batch, hash, .. } = *excerpt.until();
+            let mut records = excerpt.requests().rev().filter(|record| record.tag == tag);
+            records.find_map(|record| self.state_in((batch, hash, record.bytes.into()), key))
+        });
+        let found = match (in_memory, self.runs()) {
+            (None, Some(disk)) => self.find_on(disk, key)?,
+            (found, _) => found,
+        };
+        Ok(match found {
+            Some(state) => Ok(state),
+            None if self.start.batch == BatchIndex(0) => Ok(KeyState::Unused),
+            None if self.starts_at_origin() => Err(Unanswered::EarlierFormat(self.start.time)),
+            None => Err(Unanswered::Gap(self.start.time)),
+        })
+    }
+
+    pub fn page(&self, after: Place, audience: &Audience, room_bytes: usize) -> Answered<Page> {
+        let at = |mark: &Mark| Place::at(self.kernel, mark);
+        let needs_runs = after < at(self.recent[0].after());
+        let expired = self.disk.as_ref().and_then(|disk| disk.coverage().expired()).map(at);
+        if let Some(expired) = expired.filter(|&expired| needs_runs && after < expired) {
+            return Ok(Err(Unanswered::Expired(expired)));
+        }
+        // Feeds begin with the upgrade to a format that has them.
+        if after < at(&self.start) && !self.starts_at_origin() {
+            return Ok(Err(Unanswered::Gap(self.start.time)));
+        }
+        let start = if needs_runs { &self.start } else { self.recent[0].after() };
+        let mut page = PageBuilder::new(self.kernel, start, after, room_bytes);
+        if let Some(disk) = self.runs().filter(|_| needs_runs)
+            && !self.add_runs(disk, (after, audience), &mut page)?
+        {
+            return Ok(Ok(page.finish(false)));
+        }
+        let is_latest = self.recent.iter().all(|excerpt| {
+            let records = excerpt.events().filter(|record| audience.has(record.tag));
+            let entries = records.map(|record| Entry {
+                place: Place { position: record.position, ..at(excerpt.until()) },
+                record: Bytes::copy_from_slice(record.bytes),
+            });
+            page.add(entries, excerpt.until())
+        });
+        Ok(Ok(page.finish(is_latest)))
+    }
+
+    /// The disk, if it has batches that come just before the recent ones.
+    fn runs(&self) -> Option<&Snapshot> {
+        self.disk.as_ref().filter(|_| self.start.batch < self.recent[0].after().batch)
+    }
+
+    fn starts_at_origin(&self) -> bool {
+        self.start.batch == self.disk.as_ref().map_or(BatchIndex(0), |it| it.coverage().origin())
+    }
+
+    fn find_on(&self, disk: &Snapshot, key: KeyDigest) -> Result<Option<KeyState>, StoreError> {
+        let (tag, keys) = (Tag::of_key(key), disk.keys());
+        let (mut unpacker, mut lists) = (Unpacker::new()?, 0);
+        for entry in disk.range(keys.bucket(bucket_of(tag))).rev() {
+            let (name, list) = entry.into_inner()?;
+            let run = Keys::run_of_pointers(&name).unwrap_or_default();
+            lists += 1;
+            for number in pages_of(tag, &list).filter(|_| run > self.start.batch) {
+                let page = disk.require(keys.request_page(run, number))?;
+                if let Some(state) = unpacker.last_request(&page, |row| self.state_in(row, key))? {
+                    return Ok(Some(state));
+                }
+            }
+        }
+        match lists == disk.coverage().pointer_lists(bucket_of(tag)) {
+            true => Ok(None),
+            false => Err(StoreError::damaged("some pointers are missing")),
+        }
+    }
+
+    fn state_in(
+        &self,
+        (batch, hash, record): RequestRow<'_>,
+        wanted: KeyDigest,
+    ) -> Option<KeyState> {
+        let (key, admitted, outcome) = decode_request(record).filter(|(key, ..)| *key == wanted)?;
+        let request = RequestId { kernel: self.kernel, batch: admitted, key };
+        let finished = |outcome| KeyState::Finished(Finished { request, batch, hash, outcome });
+        Some(outcome.map_or(KeyState::Running(request), finished))
+    }
+
+    /// Says whether the page has reached the recent excerpts.
+    fn add_runs(
+        &self,
+        disk: &Snapshot,
+        (after, audience): (Place, &Audience),
+        page: &mut PageBuilder,
+    ) -> Result<bool, StoreError> {
+        let (at, last) = (|mark: &Mark| Place::at(self.kernel, mark), self.recent[0].after());
+        let (mut unpacker, mut reached, mut runs) =
+            (Unpacker::new()?, after.max(at(&self.start)), 0);
+        for span in disk.spans_from(after.time) {
+            let span = span?;
+            if at(&span.until) < after || span.until.batch <= self.start.batch {
+                continue;
+            }
+            if at(&span.after) > reached {
+                break;
+            }
+            let is_last = span.until.batch >= last.batch;
+            let until = if is_last { last } else { &span.until };
+            let mut entries = self.events_of(disk, span.until.batch, audience, &mut unpacker)?;
+            entries.retain(|entry| entry.place <= at(until));
+            entries.sort_by_key(|entry| entry.place);
+            (reached, runs) = (at(until), runs + 1);
+            let has_room = page.add(entries.into_iter(), until);
+            if is_last || !has_room || runs == RUNS_A_PAGE {
+                return Ok(is_last && has_room);
+            }
+        }
+        Err(StoreError::damaged("a run is missing"))
+    }
+
+    fn events_of(
+        &self,
+        disk: &Snapshot,
+        run: BatchIndex,
+        audience: &Audience,
+        unpacker: &mut Unpacker,
+    ) -> Result<Vec<Entry>, StoreError> {
+        let mut entries = Vec::new();
+        let Some(mut wanted) = audience.first_from(Tag(0)) else { return Ok(entries) };
+        for entry in disk.range(disk.keys().event_pages_from(run, wanted)) {
+            let last_tag = |name: &[u8]| Keys::last_tag_of_event_page(name).unwrap_or(Tag(0));
+            let (name, Some(page)) = entry.into_inner_if(|name| last_tag(name) >= wanted)? else {
+                continue;
+            };
+            unpacker.events(&page, (self.kernel, audience), &mut entries)?;
+            match audience.first_from(last_tag(&name)) {
+                Some(next) => wanted = next,
+                None => break,
+            }
+        }
+        Ok(entries)
+    }
+}

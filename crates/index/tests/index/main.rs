@@ -1,0 +1,224 @@
+//! The index against a plain list of all that its kernels did.
+
+mod history;
+
+use std::fs;
+use std::sync::Arc;
+
+use crank_index::{
+    Audience, Cursor, Forked, Gap, Index, KeyState, Merge, Place, StoreError, Unanswered,
+};
+use crank_kernel::{ActorId, BatchIndex, Era, KernelId, KeyDigest, Time};
+use crank_node::excerpt::{Excerpt, decode_event};
+use history::{History, firm};
+use tempfile::TempDir;
+
+const KERNEL: KernelId = KernelId(0);
+const ANY: BatchIndex = BatchIndex(0);
+const UNUSED: KeyDigest = KeyDigest([7; 16]);
+
+fn index_in(folder: &TempDir, kernels: u32) -> Index {
+    Index::new(folder.path().join("index"), kernels)
+}
+
+fn feed(index: &Index, kernel: KernelId, excerpts: &[Arc<Excerpt>]) {
+    for excerpt in excerpts {
+        if index.add(kernel, excerpt.clone()) {
+            // One that drops another past leaves a second to do.
+            (0..2).for_each(|_| index.write().unwrap());
+        }
+    }
+}
+
+fn start() -> Cursor {
+    Cursor::starting_after(Place::START)
+}
+
+/// Reads for as long as that gives anything, and returns each event's cursor and number.
+fn read(
+    index: &Index,
+    merge: &mut Merge,
+    actors: &[ActorId],
+    bytes: usize,
+) -> Result<Vec<(Cursor, u64)>, Forked> {
+    let (audience, mut events) = (Audience::of(actors), Vec::new());
+    loop {
+        let mut has_news = false;
+        for (kernel, after) in merge.wanted_pages().collect::<Vec<_>>() {
+            has_news |= merge.take(index.page((kernel, ANY), after, &audience, bytes).unwrap());
+        }
+        for (cursor, entry) in merge.advance()? {
+            let event = decode_event(&entry.record).unwrap();
+            if event.feeds().iter().any(|it| actors.contains(it)) {
+                events.push((cursor, event.topic.parse().unwrap()));
+            }
+        }
+        if !has_news {
+            return Ok(events);
+        }
+    }
+}
+
+fn numbers(events: &[(Cursor, u64)]) -> Vec<u64> {
+    events.iter().map(|(_, number)| *number).collect()
+}
+
+#[track_caller]
+fn assert_whole(index: &Index, history: &History) {
+    for (key, state) in &history.keys {
+        assert_eq!(index.find(history.kernel, ANY, *key).as_ref(), Ok(state));
+    }
+    assert_eq!(index.find(history.kernel, ANY, UNUSED), Ok(KeyState::Unused));
+    let events = read(index, &mut Merge::new(start(), 1), &[firm(0)], 4096).unwrap();
+    assert_eq!(numbers(&events), History::feed(&[history], &[firm(0)]));
+}
+
+#[test]
+fn a_feed_has_one_order_and_resumes_from_any_cursor() {
+    let folder = TempDir::new().unwrap();
+    let (index, mut histories) = (index_in(&folder, 3), [0, 1, 2].map(History::new));
+    for (history, batches_a_run) in histories.iter_mut().zip([3, 40, 250]) {
+        history.run(400, batches_a_run);
+        history.tick(Time(1 << 20));
+        feed(&index, history.kernel, &history.excerpts);
+    }
+    let crowd = (1..900).map(firm).collect();
+    for (actors, bytes) in [(vec![firm(0)], 3000), (vec![firm(30)], 1), (crowd, 1 << 20)] {
+        let all = read(&index, &mut Merge::new(start(), 3), &actors, bytes).unwrap();
+        assert_eq!(numbers(&all), History::feed(&histories.each_ref(), &actors));
+        for (place, (cursor, _)) in all.iter().enumerate().step_by(all.len() / 7) {
+            let mut merge = Merge::new(cursor.to_string().parse().unwrap(), 3);
+            assert_eq!(read(&index, &mut merge, &actors, 20_000).unwrap(), all[place + 1..]);
+        }
+    }
+}
+
+#[test]
+fn an_event_waits_until_every_kernel_has_passed_it() {
+    let folder = TempDir::new().unwrap();
+    let (index, [mut quiet, mut busy]) = (index_in(&folder, 2), [0, 1].map(History::new));
+    quiet.tick(Time(0));
+    busy.run(20, 5);
+    [&quiet, &busy].iter().for_each(|history| feed(&index, history.kernel, &history.excerpts));
+    let mut merge = Merge::new(start(), 2);
+    assert_eq!(read(&index, &mut merge, &[firm(0)], 4096), Ok(Vec::new()));
+    quiet.tick(Time(merge.awaited().time.0 + 1));
+    feed(&index, quiet.kernel, &quiet.excerpts[1..]);
+    let events = read(&index, &mut merge, &[firm(0)], 4096).unwrap();
+    assert_eq!(numbers(&events), History::feed(&[&busy], &[firm(0)]));
+}
+
+#[test]
+fn batches_that_are_run_again_after_a_restart_count_once() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    history.run(300, 40);
+    feed(&index_in(&folder, 1), KERNEL, &history.excerpts[..190]);
+    let index = index_in(&folder, 1);
+    feed(&index, KERNEL, &history.excerpts[80..100]);
+    assert_eq!(index.find(KERNEL, BatchIndex(190), UNUSED), Err(Unanswered::Behind));
+    feed(&index, KERNEL, &history.excerpts[100..]);
+    assert_whole(&index, &history);
+}
+
+#[test]
+fn a_gap_is_never_taken_for_nothing_and_can_be_filled_in_any_order() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    history.run(300, 40);
+    let index = index_in(&folder, 1);
+    feed(&index, KERNEL, &history.excerpts[..100]);
+    feed(&index, KERNEL, &history.excerpts[200..]);
+    for (after, until) in [(150, 200), (80, 150)] {
+        assert_eq!(
+            index.gaps(KERNEL).unwrap(),
+            [Gap { after: BatchIndex(80), until: BatchIndex(until as u64) }]
+        );
+        for (key, state) in history.keys.iter().chain([(&UNUSED, &KeyState::Unused)]) {
+            match index.find(KERNEL, ANY, *key) {
+                Ok(found) => assert!(found == *state && found != KeyState::Unused),
+                Err(why) => assert!(matches!(why, Unanswered::Gap(_)), "{why}"),
+            }
+        }
+        let page = index.page((KERNEL, ANY), Place::START, &Audience::of(&[firm(0)]), 4096);
+        assert!(matches!(page, Err(Unanswered::Gap(_))));
+        index.fill(KERNEL, history.excerpts[after..until].iter().cloned()).unwrap();
+    }
+    assert_whole(&index, &history);
+}
+
+#[test]
+fn batches_that_were_given_up_leave_the_index_and_expire_their_cursors() {
+    let (folder, [mut lost, mut new]) = (TempDir::new().unwrap(), [0, 0].map(History::new));
+    lost.run(200, 30);
+    new.run(100, 30);
+    new.reopen(Era(1), Time(1 << 20));
+    new.run(20, 30);
+    let index = index_in(&folder, 1);
+    feed(&index, KERNEL, &lost.excerpts);
+    let seen = read(&index, &mut Merge::new(start(), 1), &[firm(0)], 4096).unwrap();
+    let kept = seen.partition_point(|(cursor, _)| cursor.place().batch <= BatchIndex(100));
+
+    feed(&index, KERNEL, &new.excerpts[90..]);
+    let [Gap { after: ANY, until }] = index.gaps(KERNEL).unwrap()[..] else { panic!() };
+    index.fill(KERNEL, new.excerpts[..until.0 as usize].iter().cloned()).unwrap();
+    index.sweep(KERNEL).unwrap();
+    assert_whole(&index, &new);
+    let resume = |place: usize| read(&index, &mut Merge::new(seen[place].0, 1), &[firm(0)], 4096);
+    assert_eq!(numbers(&resume(kept - 1).unwrap()), History::feed(&[&new], &[firm(0)])[kept..]);
+    assert_eq!(resume(kept), Err(Forked));
+}
+
+#[test]
+fn old_events_expire_and_old_keys_do_not() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    history.run(300, 40);
+    history.tick(Time(1 << 20));
+    let index = index_in(&folder, 1);
+    feed(&index, KERNEL, &history.excerpts);
+    let all = read(&index, &mut Merge::new(start(), 1), &[firm(0)], 4096).unwrap();
+    index.expire(KERNEL, history.excerpts[140].until().time).unwrap();
+    let page = index.page((KERNEL, ANY), Place::START, &Audience::of(&[firm(0)]), 4096);
+    let Err(Unanswered::Expired(oldest)) = page else { panic!("{page:?}") };
+    assert_eq!(oldest.batch, BatchIndex(120));
+    let rest = read(&index, &mut Merge::new(Cursor::starting_after(oldest), 1), &[firm(0)], 4096);
+    assert_eq!(rest.unwrap(), all[all.partition_point(|(it, _)| it.place() <= oldest)..]);
+    assert!(
+        history.keys.iter().all(|(key, state)| index.find(KERNEL, ANY, *key).as_ref() == Ok(state))
+    );
+}
+
+#[test]
+fn damage_to_any_file_gives_no_wrong_answer_and_is_mended() {
+    let mut history = History::new(0);
+    history.run(121, 40);
+    for victim in 0.. {
+        let folder = TempDir::new().unwrap();
+        feed(&index_in(&folder, 1), KERNEL, &history.excerpts[..120]);
+        let files = walkdir::WalkDir::new(&folder).sort_by_file_name().into_iter().flatten();
+        let mut files =
+            files.filter(|it| it.metadata().is_ok_and(|it| it.is_file() && it.len() > 0));
+        let Some(file) = files.nth(victim) else { return assert!(victim > 1) };
+        let mut bytes = fs::read(file.path()).unwrap();
+        bytes.truncate(1 << 20);
+        let middle = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0) / 2;
+        bytes[middle] ^= 0x10;
+        fs::write(file.path(), bytes).unwrap();
+
+        let index = index_in(&folder, 1);
+        index.add(KERNEL, history.excerpts[120].clone());
+        let written = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| index.write()));
+        if let Err(error) = written.unwrap_or(Err(StoreError::Damaged("a panic".into()))) {
+            index.note_failure(error);
+        }
+        for (key, state) in &history.keys {
+            assert!(index.find(KERNEL, ANY, *key).ok().is_none_or(|it| it == *state), "{file:?}");
+        }
+        index.recover();
+        index.write().unwrap();
+        for Gap { after, until } in index.gaps(KERNEL).unwrap() {
+            index
+                .fill(KERNEL, history.excerpts[after.0 as usize..until.0 as usize].iter().cloned())
+                .unwrap();
+        }
+        assert_whole(&index, &history);
+    }
+}

@@ -1,0 +1,167 @@
+//! What an index keeps of a batch.
+//!
+//! Every replica computes each request's outcome and each event, and a follower would only drop them. So the index
+//! needs no replay of its own. An excerpt is made on the kernel's thread, while they are in its cache, and it is three
+//! allocations however much the batch did.
+
+use std::ops::Range;
+
+use crank_kernel::{
+    ActorId, BatchIndex, Event, KeyDigest, Mark, Notice, Outcome, Outputs, RequestId,
+};
+use serde::Serialize;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Room enough for most records of requests, and of events.
+const REQUEST_BYTES_USUAL: usize = 32;
+const EVENT_BYTES_USUAL: usize = 160;
+
+/// The requests that one batch has admitted or ended, and the events that it has emitted.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Excerpt {
+    after: Mark,
+    until: Mark,
+    is_checkpoint: bool,
+    bytes: Vec<u8>,
+    requests: Vec<Slot>,
+    /// One for each feed that an event is in.
+    events: Vec<Slot>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Slot {
+    tag: Tag,
+    position: u32,
+    bytes: Range<u32>,
+}
+
+/// A short hash by which records are found. Different keys or actors may share one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tag(pub u32);
+
+/// A request's state or an event, still encoded.
+#[derive(Debug, Clone, Copy)]
+pub struct Record<'a> {
+    /// That of its key, or of the actor whose feed it is in.
+    pub tag: Tag,
+    /// Its place among the batch's records of its kind.
+    pub position: u32,
+    /// For [`decode_request`] or [`decode_event`].
+    pub bytes: &'a [u8],
+}
+
+impl Excerpt {
+    /// The excerpt of the batch that has moved a kernel from one mark to the next. It takes from the outputs the
+    /// events that have recipients, which nothing else reads.
+    pub fn take(outputs: &mut Outputs, [after, until]: [Mark; 2], is_checkpoint: bool) -> Self {
+        let Outputs { notices, decisions, events, .. } = outputs;
+        let room = notices.len() * REQUEST_BYTES_USUAL + events.len() * EVENT_BYTES_USUAL;
+        let mut excerpt = Self {
+            after,
+            until,
+            is_checkpoint,
+            bytes: Vec::with_capacity(room),
+            requests: Vec::with_capacity(notices.len()),
+            events: Vec::with_capacity(2 * events.len()),
+        };
+        for (place, notice) in notices.iter().enumerate() {
+            let ends_next = |request| matches!(notices.get(place + 1), Some(Notice::Finished(it)) if it.request == request);
+            // A repeat is told of an earlier batch.
+            match notice {
+                &Notice::Saved(_, request)
+                    if request.batch == until.batch && !ends_next(request) =>
+                {
+                    excerpt.add_request(request, None);
+                }
+                Notice::Finished(finished) if finished.batch == until.batch => {
+                    excerpt.add_request(finished.request, Some(&finished.outcome));
+                }
+                _ => {}
+            }
+        }
+        for decision in decisions {
+            excerpt.add_request(decision.request, Some(&decision.outcome));
+        }
+        for (position, event) in (0..).zip(&*events) {
+            let bytes = excerpt.encode(&(event, event.crank, event.request));
+            let slot = |actor| Slot { tag: Tag::of_actor(actor), position, bytes: bytes.clone() };
+            excerpt.events.extend(event.feeds().iter().map(slot));
+        }
+        events.retain(|event| event.recipients.is_empty());
+        excerpt
+    }
+
+    /// Where the kernel stood before the batch.
+    pub fn after(&self) -> &Mark {
+        &self.after
+    }
+
+    /// Where it stood once it had run it.
+    pub fn until(&self) -> &Mark {
+        &self.until
+    }
+
+    /// Whether the batch took a checkpoint, so that a restart will not run it again.
+    pub fn is_checkpoint(&self) -> bool {
+        self.is_checkpoint
+    }
+
+    /// In order, so that a key's last record is its state.
+    pub fn requests(&self) -> impl DoubleEndedIterator<Item = Record<'_>> {
+        self.requests.iter().map(|slot| self.record(slot))
+    }
+
+    /// In order, each once for every feed that it is in.
+    pub fn events(&self) -> impl Iterator<Item = Record<'_>> {
+        self.events.iter().map(|slot| self.record(slot))
+    }
+
+    /// The memory that it takes.
+    pub fn weight(&self) -> usize {
+        let slots = self.requests.capacity() + self.events.capacity();
+        size_of::<Self>() + self.bytes.capacity() + slots * size_of::<Slot>()
+    }
+
+    fn record(&self, Slot { tag, position, bytes }: &Slot) -> Record<'_> {
+        let bytes = &self.bytes[bytes.start as usize..bytes.end as usize];
+        Record { tag: *tag, position: *position, bytes }
+    }
+
+    fn add_request(&mut self, request: RequestId, outcome: Option<&Outcome>) {
+        let bytes = self.encode(&(request.key, request.batch, outcome));
+        let position = self.requests.len() as u32;
+        self.requests.push(Slot { tag: Tag::of_key(request.key), position, bytes });
+    }
+
+    fn encode(&mut self, record: &impl Serialize) -> Range<u32> {
+        let offset =
+            |bytes: &[u8]| u32::try_from(bytes.len()).expect("fuel bounds a batch's outputs");
+        let start = offset(&self.bytes);
+        self.bytes = postcard::to_extend(record, std::mem::take(&mut self.bytes))
+            .expect("our own types always encode");
+        start..offset(&self.bytes)
+    }
+}
+
+impl Tag {
+    /// That of a key.
+    pub fn of_key(key: KeyDigest) -> Self {
+        Self(xxh3_64(&key.0) as u32)
+    }
+
+    /// That of an actor's feed.
+    pub fn of_actor(ActorId { actor_type, id }: &ActorId) -> Self {
+        Self(xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes())) as u32)
+    }
+}
+
+/// A request's key, the batch that admitted it, and its outcome if it has ended.
+pub fn decode_request(record: &[u8]) -> Option<(KeyDigest, BatchIndex, Option<Outcome>)> {
+    postcard::from_bytes(record).ok()
+}
+
+/// The event in a record.
+pub fn decode_event(record: &[u8]) -> Option<Event> {
+    let (event, crank, request) = postcard::from_bytes(record).ok()?;
+    Some(Event { crank, request, ..event })
+}

@@ -1,0 +1,212 @@
+//! `GET /v1/feeds/{type}/{id}`: the events for one actor from all kernels, as server-sent events.
+//!
+//! A stream that is behind has a [`Reader`] of its own, which goes no faster than its client. Once it is level it
+//! joins the node's [`Hub`], so each index is asked once for each node, however many clients follow.
+
+mod hub;
+mod reader;
+
+use std::sync::Arc;
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use bytes::Bytes;
+use crank_index::{Audience, Cursor, Place};
+use crank_kernel::{ActorId, Code, Problem};
+use crank_trust::Need;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+pub use self::hub::Hub;
+use self::hub::Subscription;
+use self::reader::{Frame, Reader};
+use super::body::JSON_BYTES_MAX;
+use super::error::ApiError;
+use super::events::frame;
+use super::events::stream::{self, EVENT_STREAM};
+use super::guard::{Places, weight};
+use super::route::{Route, text};
+use super::{ApiState, Pass, Shared};
+use crate::indexer::wall_time;
+use crate::timeouts::http_events::SILENCE_MAX;
+use crate::timeouts::indexer::CLOCK_SLACK;
+
+#[derive(Deserialize)]
+struct Parameters {
+    after: Option<String>,
+    topic: Option<String>,
+    follow: Option<bool>,
+}
+
+/// The client's end of a feed.
+struct Listener {
+    api: Arc<ApiState>,
+    pass: Pass,
+    actor: ActorId,
+    topic: Option<String>,
+    /// How far it has read, and how far the client knows that it has.
+    cursor: Cursor,
+    told: Option<Cursor>,
+    out: mpsc::Sender<Bytes>,
+    last_sent: Instant,
+    _places: Places,
+}
+
+pub fn routes() -> Vec<Route> {
+    let meaning = "Each event's `id` is its cursor, and its `data` is JSON: `cursor`, `kernel`, \
+                   `batch`, `time_ms`, `delivery`, perhaps `request`, the emitter's `type` and \
+                   `id`, `topic` and `data`.";
+    vec![
+        Route::get("/v1/feeds/{type}/{id}", Need::Read, open)
+            .named("feed", "Stream the events for one actor")
+            .parameter(json!({"name": "Last-Event-ID", "in": "header", "schema": text()}))
+            .query("after", text())
+            .query("topic", text())
+            .query("follow", json!({"type": "boolean", "default": true}))
+            .fails_with(&[410])
+            .answers_as(200, EVENT_STREAM, meaning, json!({})),
+    ]
+}
+
+async fn open(
+    State(api): Shared,
+    pass: Pass,
+    headers: HeaderMap,
+    actor: Result<Path<(String, String)>, PathRejection>,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let (Path((actor_type, id)), Query(Parameters { after, topic, follow })) =
+        (actor?, parameters?);
+    let (actor, after) = (ActorId { actor_type, id }, stream::position(&headers, after.as_deref()));
+    pass.follows(&actor)?;
+    let (is_now, follows) = (after.as_deref() == Some("now"), follow != Some(false));
+    let given = after.as_deref().filter(|_| !is_now).map(str::parse::<Cursor>).transpose();
+    let given = given.map_err(|error| Problem::new(Code::BadCursor, error.to_string()))?;
+    api.kernel_of_named(&actor).await?;
+    let mut places = Places::default();
+    pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
+
+    let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
+    let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
+    let needs_ends = is_now || !follows || suspect.is_some();
+    let ends = if needs_ends { reader::ends(&api).await? } else { Vec::new() };
+    let end = ends.iter().copied().fold(Place::START, Ord::max);
+    if suspect.is_some_and(|place| place > end)
+        || given.is_some_and(|it| it.place().kernel.0 >= api.settings.kernel.kernels)
+    {
+        let detail = "`after` lies in the future, or is of another cluster";
+        return Err(Problem::new(Code::BadCursor, detail).into());
+    }
+    let start = if is_now { Some(Cursor::starting_after(end)) } else { given };
+    let mut reader = Reader::new(Arc::clone(&api), Audience::of([&actor]), start);
+    let first = reader.confirm().await?;
+
+    let (cursor, last_sent) =
+        (start.unwrap_or(Cursor::starting_after(Place::START)), Instant::now());
+    Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| async move {
+        let mut listener = Listener {
+            api,
+            pass,
+            actor,
+            topic,
+            cursor,
+            told: given,
+            out,
+            last_sent,
+            _places: places,
+        };
+        listener.pass_on(&first, reader.cursor()).await?;
+        listener.mark_progress().await;
+        if follows { listener.follow(reader).await } else { listener.read_to(reader, &ends).await }
+    }))
+}
+
+impl Listener {
+    async fn read_to(&mut self, mut reader: Reader, ends: &[Place]) -> Result<(), ApiError> {
+        while !reader.has_passed(ends) {
+            reader.require_progress()?;
+            self.pass_on(&reader.next().await?, reader.cursor()).await?;
+        }
+        self.mark_progress().await;
+        Ok(())
+    }
+
+    async fn follow(&mut self, mut reader: Reader) -> Result<(), ApiError> {
+        loop {
+            while !reader.is_level() {
+                self.pass_on(&reader.next().await?, reader.cursor()).await?;
+            }
+            let mut subscription = Hub::subscribe(&self.api, self.actor.clone(), self.cursor);
+            let start = self.keeping_alive(subscription.start()).await;
+            while start.is_some_and(|start| self.cursor.place() < start) {
+                self.pass_on(&reader.next().await?, reader.cursor()).await?;
+            }
+            drop(reader);
+            self.listen(subscription).await?;
+            reader =
+                Reader::new(Arc::clone(&self.api), Audience::of([&self.actor]), Some(self.cursor));
+        }
+    }
+
+    /// Returns once the hub has dropped it.
+    async fn listen(&mut self, mut subscription: Subscription) -> Result<(), ApiError> {
+        while let Some((frames, through)) = self.keeping_alive(subscription.next()).await {
+            self.pass_on(&frames, through).await?;
+        }
+        Ok(())
+    }
+
+    async fn keeping_alive<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            match timeout_at(self.last_sent + SILENCE_MAX, &mut wait).await {
+                Ok(ended) => return ended,
+                Err(_) => self.mark_progress().await,
+            }
+        }
+    }
+
+    /// The frames must hold all of its events from its cursor up to `through`.
+    async fn pass_on(&mut self, frames: &[Arc<Frame>], through: Cursor) -> Result<(), ApiError> {
+        self.api.guard.ready().await;
+        self.pass.check()?;
+        let mut chunk = Vec::new();
+        for frame in frames {
+            if frame.cursor.place() > self.cursor.place() && self.wants(frame) {
+                chunk.extend_from_slice(&frame.text);
+                self.told = Some(frame.cursor);
+            }
+        }
+        if through.place() >= self.cursor.place() {
+            self.cursor = through;
+        }
+        if !chunk.is_empty() {
+            self.send(chunk.into()).await;
+        } else if self.last_sent.elapsed() >= SILENCE_MAX {
+            self.mark_progress().await;
+        }
+        Ok(())
+    }
+
+    fn wants(&self, Frame { event, .. }: &Frame) -> bool {
+        event.feeds().contains(&self.actor)
+            && self.topic.as_ref().is_none_or(|topic| *topic == event.topic)
+            && self.pass.hears(&self.actor, &event.topic)
+    }
+
+    /// Or else the cursor of a quiet feed would grow old, and expire.
+    async fn mark_progress(&mut self) {
+        let is_news = self.told.replace(self.cursor) != Some(self.cursor);
+        self.send(if is_news { frame::progress(self.cursor) } else { frame::STILL_HERE }).await;
+    }
+
+    async fn send(&mut self, chunk: Bytes) {
+        // That the client has gone is seen in `stream`.
+        let _ = self.out.send(chunk).await;
+        self.last_sent = Instant::now();
+    }
+}

@@ -1,0 +1,294 @@
+//! Reads feeds from the indexes of all kernels, in rounds.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_index::{Audience, Cursor, Entry, Forked, Merge, Page, Place, Unanswered, rfc3339};
+use crank_kernel::{BatchIndex, Code, DeliveryId, Event, KernelId, Problem};
+use crank_node::excerpt::decode_event;
+use futures_util::future::{join_all, try_join_all};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::http::ApiState;
+use crate::http::error::ApiError;
+use crate::http::events::frame;
+use crate::http::lookup::not_indexed;
+use crate::indexer::{Answer, PageWanted, Question};
+use crate::timeouts::indexer::{LAG_MAX_MS, RETRY_PAUSE, ROUND_PAUSE, ROUND_PAUSE_A_NODE};
+
+/// Rounds that are under way for single clients. The hub's do not wait for these.
+static ROUNDS: Semaphore = Semaphore::const_new(16);
+/// A slow client leaves much time between two rounds, so time alone does not show that a kernel's indexes fail.
+const ATTEMPTS_MIN: usize = 4;
+
+/// One event, written once for all who listen.
+pub struct Frame {
+    pub cursor: Cursor,
+    pub event: Event,
+    pub text: Vec<u8>,
+}
+
+pub struct Reader {
+    sources: Sources,
+    audience: Audience,
+    merge: Merge,
+    /// Whether it may skip events that are no longer kept.
+    wants_oldest: bool,
+    next_round: Instant,
+    /// For how long its rounds have not moved the cursor.
+    stalled: Duration,
+}
+
+/// Which replica of each kernel is asked next.
+struct Sources {
+    api: Arc<ApiState>,
+    kernels: Vec<Source>,
+    is_shared: bool,
+    /// How many nodes the last round asked.
+    nodes: u32,
+}
+
+#[derive(Clone, Default)]
+struct Source {
+    turn: usize,
+    /// The rounds since it last gave a page.
+    failures: usize,
+    /// When the first of them began, and what went wrong in the last.
+    failing: Option<(Instant, Unanswered)>,
+}
+
+/// Where each kernel's last batch ends. All that anyone had an answer of lies before these places.
+pub async fn ends(api: &Arc<ApiState>) -> Result<Vec<Place>, ApiError> {
+    let last_page = async |kernel| {
+        let at_least = api.latest_batch(kernel).await?;
+        Ok::<_, ApiError>(PageWanted { kernel, at_least, after: Place::END })
+    };
+    let mut wanted =
+        try_join_all((0..api.settings.kernel.kernels).map(KernelId).map(last_page)).await?;
+    let (mut sources, mut ends) = (Sources::new(Arc::clone(api)), Vec::new());
+    loop {
+        for page in sources
+            .fetch(&wanted, &Audience::default(), (1, Place::START))
+            .await?
+            .into_iter()
+            .flatten()
+        {
+            wanted.retain(|it| it.kernel != page.through().kernel);
+            ends.push(page.through());
+        }
+        if wanted.is_empty() {
+            return Ok(ends);
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+impl Reader {
+    /// Without a cursor, it begins with the oldest events that are kept.
+    pub fn new(api: Arc<ApiState>, audience: Audience, cursor: Option<Cursor>) -> Self {
+        let start = cursor.unwrap_or(Cursor::starting_after(Place::START));
+        Self {
+            merge: Merge::new(start, api.settings.kernel.kernels),
+            sources: Sources::new(api),
+            audience,
+            wants_oldest: cursor.is_none(),
+            next_round: Instant::now(),
+            stalled: Duration::ZERO,
+        }
+    }
+
+    /// From its cursor on, it reads for these feeds, on behalf of all who follow them.
+    pub fn share(&mut self, audience: Audience) {
+        self.sources.is_shared = true;
+        if audience != self.audience {
+            self.audience = audience;
+            self.restart(self.cursor());
+        }
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        self.merge.cursor()
+    }
+
+    pub fn is_level(&self) -> bool {
+        self.merge.is_level() && self.merge.is_confirmed()
+    }
+
+    /// Whether it has given out all that the kernels had emitted by their [`ends`].
+    pub fn has_passed(&self, ends: &[Place]) -> bool {
+        ends.iter().all(|&end| self.merge.has_passed(end))
+    }
+
+    /// Reads until the cursor is known to be good, and returns the first events.
+    pub async fn confirm(&mut self) -> Result<Vec<Arc<Frame>>, ApiError> {
+        loop {
+            let frames = self.next().await?;
+            if self.merge.is_confirmed() {
+                return Ok(frames);
+            }
+            self.require_progress()?;
+        }
+    }
+
+    /// Fails if the cursor has stood still for as long as a request may wait.
+    pub fn require_progress(&self) -> Result<(), ApiError> {
+        if self.stalled < self.sources.api.settings.request_timeout {
+            return Ok(());
+        }
+        let failure =
+            (0..).map(KernelId).zip(&self.sources.kernels).find_map(|(kernel, source)| {
+                Some(not_indexed(kernel, &source.failing.as_ref()?.1.to_string()))
+            });
+        let detail = "a kernel takes no new batch, and feeds wait for it; see `crank status`";
+        Err(failure.unwrap_or_else(|| ApiError::unavailable(detail)))
+    }
+
+    /// Waits until the next round is due.
+    pub async fn rest(&self) {
+        if self.next_round > Instant::now() {
+            sleep_until(self.next_round).await;
+        }
+    }
+
+    /// Makes one round, and returns the events from the old cursor to the new.
+    pub async fn next(&mut self) -> Result<Vec<Arc<Frame>>, ApiError> {
+        let (called, before) = (Instant::now(), self.cursor());
+        self.rest().await;
+        let (began, mut has_more) = (Instant::now(), false);
+        let page = |(kernel, after)| PageWanted { kernel, after, at_least: BatchIndex(0) };
+        let wanted: Vec<_> = self.merge.wanted_pages().map(page).collect();
+        let terms = (self.merge.page_bytes(), self.merge.awaited());
+        let pages = self.sources.fetch(&wanted, &self.audience, terms).await?;
+        if let Some(&expired) = pages.iter().filter_map(|page| page.as_ref().err()).max() {
+            return self.skip_to(expired).map(|()| Vec::new());
+        }
+        let furthest_ms = pages.iter().flatten().map(|page| page.through().time.0).max();
+        for page in pages.into_iter().flatten() {
+            let (end, is_latest) = (page.through(), page.is_latest());
+            let lags = is_latest && Some(end.time.0.saturating_add(LAG_MAX_MS)) < furthest_ms;
+            // A replica that is cut off would say for ever that there is no news.
+            self.sources.kernels[end.kernel.0 as usize].turn +=
+                usize::from(!self.merge.take(page) || lags);
+            has_more |= !is_latest;
+        }
+        let entries = self.merge.advance().map_err(|Forked| {
+            let time = rfc3339(before.place().time);
+            let detail = format!(
+                "cursor {before} is of batches that were given up in a reopening or a restore; read \
+                 again from a time well before {time}, and compare with what you have"
+            );
+            Problem::new(Code::CursorExpired, detail)
+        })?;
+        let has_moved = self.cursor() != before;
+        self.stalled = if has_moved { Duration::ZERO } else { self.stalled + called.elapsed() };
+        if !(has_more || (has_moved && !self.merge.is_level())) {
+            self.next_round = began + ROUND_PAUSE + ROUND_PAUSE_A_NODE * self.sources.nodes;
+        }
+        entries
+            .into_iter()
+            .map(|(cursor, entry)| Frame::new(cursor, &entry).map(Arc::new))
+            .collect()
+    }
+
+    fn skip_to(&mut self, expired: Place) -> Result<(), ApiError> {
+        if !self.wants_oldest || self.merge.is_confirmed() {
+            let time = rfc3339(expired.time);
+            let detail = format!(
+                "events from before {time} are now only in the history; without `after` you get all that are kept"
+            );
+            return Err(Problem::new(Code::CursorExpired, detail).into());
+        }
+        self.restart(Cursor::starting_after(expired));
+        Ok(())
+    }
+
+    fn restart(&mut self, cursor: Cursor) {
+        self.merge = Merge::new(cursor, self.sources.kernels.len() as u32);
+    }
+}
+
+impl Sources {
+    fn new(api: Arc<ApiState>) -> Self {
+        let kernels = vec![Source::default(); api.settings.kernel.kernels as usize];
+        Self { api, kernels, is_shared: false, nodes: 0 }
+    }
+
+    /// Asks one replica of each kernel, with one question to each node. Returns the pages that came, and for a kernel
+    /// whose events have expired, up to where. Fails once some kernel has given neither for as long as a request may wait.
+    async fn fetch(
+        &mut self,
+        wanted: &[PageWanted],
+        audience: &Audience,
+        (page_bytes, awaited): (usize, Place),
+    ) -> Result<Vec<Result<Page, Place>>, ApiError> {
+        let _turn = if self.is_shared { None } else { Some(ROUNDS.acquire().await) };
+        let (began, mut by_node) = (Instant::now(), BTreeMap::<_, (Vec<_>, usize)>::new());
+        for page in wanted {
+            let source = &self.kernels[page.kernel.0 as usize];
+            let (pages, failures) =
+                by_node.entry(self.api.indexes.choose(page.kernel, source.turn)).or_default();
+            pages.push(*page);
+            *failures = source.failures.max(*failures);
+        }
+        let asked = by_node.iter().map(|(&node, (pages, failures))| {
+            let (pages, audience) = (pages.clone(), audience.clone());
+            self.api.indexes.ask(
+                node,
+                Question::Pages { pages, audience, page_bytes, awaited },
+                *failures,
+            )
+        });
+        let (answers, mut fetched) = (join_all(asked).await, Vec::new());
+        self.nodes = by_node.len() as u32;
+        for ((asked, _), answer) in by_node.into_values().zip(answers) {
+            let pages = match answer {
+                Ok(Answer::Pages(pages)) => pages,
+                other => {
+                    vec![Err(Unanswered::Unreadable(other.err().unwrap_or_default())); asked.len()]
+                }
+            };
+            for (PageWanted { kernel, .. }, page) in asked.into_iter().zip(pages) {
+                let source = &mut self.kernels[kernel.0 as usize];
+                match page {
+                    Ok(page) => fetched.push(Ok(page)),
+                    Err(Unanswered::Expired(place)) => fetched.push(Err(place)),
+                    Err(why) => {
+                        let since = source.failing.as_ref().map_or(began, |(since, _)| *since);
+                        if source.failures >= ATTEMPTS_MIN
+                            && since.elapsed() >= self.api.settings.request_timeout
+                        {
+                            return Err(not_indexed(kernel, &why.to_string()));
+                        }
+                        (source.turn, source.failures) = (source.turn + 1, source.failures + 1);
+                        source.failing = Some((since, why));
+                        continue;
+                    }
+                }
+                (source.failures, source.failing) = (0, None);
+            }
+        }
+        Ok(fetched)
+    }
+}
+
+impl Frame {
+    fn new(cursor: Cursor, Entry { place, record }: &Entry) -> Result<Self, ApiError> {
+        let Place { kernel, batch, time, .. } = *place;
+        let event =
+            decode_event(record).ok_or_else(|| not_indexed(kernel, "an event is damaged"))?;
+        let mut text = frame::begin(cursor, (kernel, batch, time));
+        let _ = write!(
+            text,
+            ",\"delivery\":\"{}\"",
+            DeliveryId { kernel, batch, position: event.crank }
+        );
+        if let Some(request) = event.request {
+            let _ = write!(text, ",\"request\":\"{request}\"");
+        }
+        frame::finish(&mut text, &event);
+        Ok(Self { cursor, event, text })
+    }
+}

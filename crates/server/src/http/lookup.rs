@@ -1,0 +1,145 @@
+//! `GET /v1/keys/{type}/{id}/{key}`: what became of the request that had a key, however long ago.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{self, Path, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use bytes::Bytes;
+use crank_index::{KeyState, Unanswered};
+use crank_kernel::{
+    ActorId, BatchIndex, Code, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query, Request,
+};
+use crank_node::{Freshness, Operation, Reply};
+use crank_trust::Need;
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::actors::{FAILURES, respond};
+use super::answer::{Success, ended, turned_away};
+use super::error::ApiError;
+use super::guard::Visit;
+use super::key::key_of;
+use super::route::{Route, shared, text};
+use super::{ApiState, Pass, Shared};
+use crate::indexer::{Answer, Question};
+use crate::timeouts::indexer::RETRY_PAUSE;
+
+/// Look-ups that are being put to an index.
+static ASKING: Semaphore = Semaphore::const_new(32);
+
+#[derive(Deserialize)]
+struct Parameters {
+    principal: Option<String>,
+}
+
+pub fn routes() -> Vec<Route> {
+    vec![
+        Route::get("/v1/keys/{type}/{id}/{key}", Need::Read, look_up)
+            .named("lookUp", "Ask what became of the request that had an idempotency key")
+            .query("principal", text())
+            .fails_with(&FAILURES)
+            .fails_with(&[410])
+            .answers("The request has ended.", shared("Answer"))
+            .answers_as(
+                202,
+                "application/json",
+                "The request is saved, and runs.",
+                shared("Answer"),
+            ),
+    ]
+}
+
+async fn look_up(
+    State(api): Shared,
+    pass: Pass,
+    Extension(visit): Extension<Arc<Visit>>,
+    target: Result<Path<(String, String, String)>, PathRejection>,
+    parameters: Result<extract::Query<Parameters>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let deadline = Instant::now() + api.settings.request_timeout;
+    let Path((actor_type, id, key)) = target?;
+    let (actor, key) = (ActorId { actor_type, id }, key_of(Some(&key))?);
+    let principal = parameters?.0.principal.unwrap_or_else(|| pass.principal().to_owned());
+    if principal != pass.principal() {
+        pass.meets(Need::Audit)?;
+    }
+    pass.concerns(&actor)?;
+    let kernel = api.kernel_of_named(&actor).await?;
+    let request = Request { principal, key, actor, method: String::new(), argument: Bytes::new() };
+    let latest = api.latest_batch(kernel).await?;
+    let answer = match find(&api, (kernel, latest), request.digest(), deadline).await? {
+        KeyState::Finished(finished) => ended(finished),
+        KeyState::Running(request) => {
+            Ok(Success::running(request, latest.max(request.batch), None))
+        }
+        KeyState::Unused => {
+            let Request { actor, principal, .. } = request;
+            let whose =
+                if principal.is_empty() { principal } else { format!(" from `{principal}`") };
+            let detail = format!("{actor} has never admitted a request with this key{whose}");
+            Err(ApiError::refused(StatusCode::NOT_FOUND, "unknown_request", detail))
+        }
+    };
+    Ok(respond((&visit, &pass), answer, None))
+}
+
+/// Asks the kernel's indexes in turn.
+async fn find(
+    api: &ApiState,
+    (kernel, at_least): (KernelId, BatchIndex),
+    key: KeyDigest,
+    deadline: Instant,
+) -> Result<KeyState, ApiError> {
+    let mut why = "no index has answered in time".to_owned();
+    for turn in 0.. {
+        let ask = async {
+            sleep(RETRY_PAUSE * (turn as u32).saturating_sub(1)).await;
+            let (_turn, node) = (ASKING.acquire().await, api.indexes.choose(kernel, turn));
+            api.indexes.ask(node, Question::Key { kernel, at_least, key }, turn).await
+        };
+        match timeout_at(deadline, ask).await {
+            Ok(Ok(Answer::Key(Ok(state)))) => return Ok(state),
+            Ok(Ok(Answer::Key(Err(why @ Unanswered::EarlierFormat(_))))) => {
+                let detail = format!("the key has not been used since, but {why}");
+                return Err(ApiError::refused(StatusCode::GONE, "not_indexed", detail));
+            }
+            Ok(Ok(Answer::Key(Err(unanswered)))) => why = unanswered.to_string(),
+            Ok(Err(silence)) => why = silence,
+            Ok(Ok(_)) | Err(_) => break,
+        }
+    }
+    Err(not_indexed(kernel, &why))
+}
+
+/// No index can answer now. That says nothing of what the answer would be.
+pub fn not_indexed(kernel: KernelId, why: &str) -> ApiError {
+    let detail = format!("no index of kernel {kernel} can tell: {why}; ask again later");
+    ApiError::refused(StatusCode::SERVICE_UNAVAILABLE, "not_indexed", detail)
+}
+
+impl ApiState {
+    /// The kernel of an actor that a client has named, unless no actor can have that name.
+    pub(super) async fn kernel_of_named(&self, actor: &ActorId) -> Result<KernelId, ApiError> {
+        if actor.id.len() > NAME_BYTES_MAX {
+            return Err(ApiError::too_large("an actor's id", NAME_BYTES_MAX));
+        }
+        if crank_abi::parse_branch_id(&actor.id).is_some() {
+            let detail = "this id is a branch's; name the split actor itself";
+            return Err(Problem::new(Code::Forbidden, detail).into());
+        }
+        Ok(self.kernel_of(actor, self.catalog.vats(&actor.actor_type, Instant::now()).await?))
+    }
+
+    /// A batch that holds everything of which anyone had an answer before this was called.
+    pub(super) async fn latest_batch(&self, kernel: KernelId) -> Result<BatchIndex, ApiError> {
+        let read = Operation::Read(Query::Ping, Freshness::Linearizable);
+        match self.inbox.perform(kernel, read, self.settings.request_timeout).await {
+            Reply::Read(_, batch) => Ok(batch),
+            refusal => Err(turned_away(refusal)),
+        }
+    }
+}
