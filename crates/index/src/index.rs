@@ -3,7 +3,9 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use crank_kernel::{BatchIndex, KernelId, KeyDigest, Time};
 use crank_node::excerpt::Excerpt;
@@ -16,6 +18,9 @@ use crate::store::{Earlier, Store};
 use crate::view::View;
 use crate::{Audience, KeyState, Page, Place, StoreError, Unanswered};
 
+/// A full disk poisons the store once. Damage that only a compaction meets does so again and again.
+const POISONINGS_MAX: u32 = 3;
+
 /// The outcomes and events of the kernels that a node is given excerpts of.
 pub struct Index {
     folder: PathBuf,
@@ -25,6 +30,7 @@ pub struct Index {
     store: Mutex<Option<Arc<Store>>>,
     /// The last failure that a reader has met, for the writer to act on.
     failure: Mutex<Option<StoreError>>,
+    poisonings: AtomicU32,
 }
 
 /// Batches that are missing.
@@ -41,7 +47,13 @@ impl Index {
     /// An index in this folder, for a cluster of so many kernels. This does not touch the disk.
     pub fn new(folder: PathBuf, kernels: u32) -> Self {
         let recent = (0..kernels).map(|_| Mutex::default()).collect();
-        Self { folder, recent, store: Mutex::default(), failure: Mutex::default() }
+        Self {
+            folder,
+            recent,
+            store: Mutex::default(),
+            failure: Mutex::default(),
+            poisonings: AtomicU32::new(0),
+        }
     }
 
     /// The end of a kernel's last batch, and when its excerpt came.
@@ -140,11 +152,18 @@ impl Index {
         let store = self.store.lock().take();
         // Whoever still had it open could write into the folder of the next.
         while store.as_ref().is_some_and(|store| Arc::strong_count(store) > 1) {
-            std::thread::sleep(std::time::Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(10));
         }
         drop(store);
         self.recent.iter().for_each(|recent| recent.lock().note_lost());
-        let is_mended = matches!(failure, StoreError::Unavailable(_))
+        let is_sound = match failure {
+            StoreError::Unavailable(_) => true,
+            StoreError::Poisoned => {
+                !(self.poisonings.fetch_add(1, Relaxed) + 1).is_multiple_of(POISONINGS_MAX)
+            }
+            StoreError::Damaged(_) => false,
+        };
+        let is_mended = is_sound
             || std::fs::remove_dir_all(&self.folder)
                 .err()
                 .is_none_or(|it| it.kind() == ErrorKind::NotFound);

@@ -48,6 +48,9 @@ pub enum StoreError {
     /// It lacks room or descriptors. What it holds is sound.
     #[error("the index cannot use its disk: {0}")]
     Unavailable(String),
+    /// Work in the background has failed, for a reason that the store does not tell.
+    #[error("the index has failed to write its disk")]
+    Poisoned,
     /// It must be built anew.
     #[error("the index is damaged: {0}")]
     Damaged(String),
@@ -257,8 +260,7 @@ impl From<fjall::Error> for StoreError {
     fn from(error: fjall::Error) -> Self {
         match error {
             fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => error.into(),
-            // An earlier write has failed, or a reader still has the store that was closed for that.
-            fjall::Error::Poisoned | fjall::Error::Locked => Self::Unavailable(error.to_string()),
+            fjall::Error::Poisoned | fjall::Error::Locked => Self::Poisoned,
             error => Self::damaged(error),
         }
     }

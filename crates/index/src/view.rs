@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Finished, KernelId, KeyDigest, Mark, RequestId, Time};
+use crank_kernel::{BatchIndex, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time};
 use crank_node::excerpt::{Excerpt, Tag, decode_request};
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +22,8 @@ const RUNS_A_PAGE: usize = 32;
 pub enum KeyState {
     /// No batch since the first has admitted one.
     Unused,
-    /// It has not ended.
-    Running(RequestId),
+    /// It has not ended. The hash is that of the batch that admitted it.
+    Running(RequestId, Hash),
     /// It has.
     Finished(Finished),
 }
@@ -157,7 +157,7 @@ impl View {
         let (key, admitted, outcome) = decode_request(record).filter(|(key, ..)| *key == wanted)?;
         let request = RequestId { kernel: self.kernel, batch: admitted, key };
         let finished = |outcome| KeyState::Finished(Finished { request, batch, hash, outcome });
-        Some(outcome.map_or(KeyState::Running(request), finished))
+        Some(outcome.map_or(KeyState::Running(request, hash), finished))
     }
 
     /// Says whether the page has reached the recent excerpts.

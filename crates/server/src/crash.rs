@@ -32,7 +32,9 @@ pub(crate) fn abort_on_panic() {
             if backtrace.status() == BacktraceStatus::Captured {
                 Stderr::line(backtrace);
             }
-            if !IS_CATCHING.get() {
+            // The index's store refuses further writes once one of its threads has panicked, and is then opened anew.
+            let is_of_index = thread.name().is_some_and(|name| name.starts_with("fjall"));
+            if !IS_CATCHING.get() && !is_of_index {
                 Stderr::drain();
                 std::process::abort();
             }

@@ -49,7 +49,7 @@ impl History {
             let time = Time(self.mark.time.0 + self.dice.u64(..2) * 20);
             let (mark, mut outputs) = (self.next_mark(time), Outputs::default());
             for position in 0..self.dice.u32(..8) {
-                self.admit(Attempt { batch: mark.batch, position }, &mut outputs);
+                self.admit(Attempt { batch: mark.batch, position }, mark.hash, &mut outputs);
                 self.emit(
                     Place { time, kernel: self.kernel, batch: mark.batch, position },
                     &mut outputs,
@@ -79,10 +79,10 @@ impl History {
         self.add(Outputs::default(), mark, false);
     }
 
-    fn admit(&mut self, attempt: Attempt, outputs: &mut Outputs) {
+    fn admit(&mut self, attempt: Attempt, hash: Hash, outputs: &mut Outputs) {
         let key = KeyDigest(self.dice.u128(..3000).to_le_bytes());
         match self.keys.get(&key) {
-            Some(KeyState::Running(request)) => {
+            Some(KeyState::Running(request, _)) => {
                 outputs.notices.push(Notice::Saved(attempt, *request))
             }
             Some(KeyState::Finished(first)) if self.dice.bool() => {
@@ -94,7 +94,7 @@ impl History {
             _ => {
                 let request = RequestId { kernel: self.kernel, batch: attempt.batch, key };
                 outputs.notices.push(Notice::Saved(attempt, request));
-                self.keys.insert(key, KeyState::Running(request));
+                self.keys.insert(key, KeyState::Running(request, hash));
                 self.running.push(request);
             }
         }

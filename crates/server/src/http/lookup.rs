@@ -73,8 +73,8 @@ async fn look_up(
     let latest = api.latest_batch(kernel).await?;
     let answer = match find(&api, (kernel, latest), request.digest(), deadline).await? {
         KeyState::Finished(finished) => ended(finished),
-        KeyState::Running(request) => {
-            Ok(Success::running(request, latest.max(request.batch), None))
+        KeyState::Running(request, hash) => {
+            Ok(Success::running(request, request.batch, Some(hash)))
         }
         KeyState::Unused => {
             let Request { actor, principal, .. } = request;

@@ -105,7 +105,7 @@ impl Writer {
                 last_expiry = std::time::Instant::now();
                 indexer.attempt(|_| indexer.kernels().try_for_each(|it| self.tidy(it, control)));
             }
-            if let Some(failure) = indexer.index.recover() {
+            if let Ok(Some(failure)) = catch_panic(|| indexer.index.recover()) {
                 tracing::warn!("{failure}; what it lacks will be computed again from the history");
                 thread::sleep(FAILURE_PAUSE);
             }

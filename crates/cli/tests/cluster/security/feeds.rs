@@ -21,6 +21,7 @@ fn a_token_reads_only_the_feeds_of_its_scopes_and_only_its_own_keys() {
             0,
         ),
         ("--principal admin --scope firm/ada/@other", [200, 403, 403], 0),
+        ("--principal firm/bob --scope */*/*", [403, 404, 403], 0),
         ("--principal eve --role auditor", [200, 404, 200], 1),
     ] {
         let token = Token::new(&cluster, terms);

@@ -14,7 +14,8 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
 use crank_index::{Audience, Cursor, Place};
-use crank_kernel::{ActorId, Code, Problem};
+use crank_kernel::{ActorId, Answer, Code, KernelId, Problem};
+use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::json;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, timeout_at};
 pub use self::hub::Hub;
 use self::hub::Subscription;
 use self::reader::{Frame, Reader};
+use super::answer::interpret;
 use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
 use super::events::frame;
@@ -34,6 +36,10 @@ use super::{ApiState, Pass, Shared};
 use crate::indexer::wall_time;
 use crate::timeouts::http_events::SILENCE_MAX;
 use crate::timeouts::indexer::CLOCK_SLACK;
+
+const AUTHORIZING_VIEW: &str = "authorize_feed";
+const CBOR_NULL: &[u8] = &[0xf6];
+const CBOR_FALSE: &[u8] = &[0xf4];
 
 #[derive(Deserialize)]
 struct Parameters {
@@ -86,9 +92,13 @@ async fn open(
     let (is_now, follows) = (after.as_deref() == Some("now"), follow != Some(false));
     let given = after.as_deref().filter(|_| !is_now).map(str::parse::<Cursor>).transpose();
     let given = given.map_err(|error| Problem::new(Code::BadCursor, error.to_string()))?;
-    api.kernel_of_named(&actor).await?;
+    let home = api.kernel_of_named(&actor).await?;
     let mut places = Places::default();
     pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
+    // An auditor has every event in the history anyway.
+    if pass.meets(Need::Audit).is_err() {
+        authorize(&api, &pass, (home, &actor)).await?;
+    }
 
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
     let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
@@ -123,6 +133,39 @@ async fn open(
         listener.mark_progress().await;
         if follows { listener.follow(reader).await } else { listener.read_to(reader, &ends).await }
     }))
+}
+
+/// Fails if the actor has a view that decides who reads its feed, and that fails or returns `false`.
+async fn authorize(
+    api: &ApiState,
+    pass: &Pass,
+    (home, actor): (KernelId, &ActorId),
+) -> Result<(), ApiError> {
+    let view = crank_kernel::Query::View {
+        principal: pass.principal().to_owned(),
+        actor: actor.clone(),
+        view: AUTHORIZING_VIEW.to_owned(),
+        argument: Bytes::from_static(CBOR_NULL),
+    };
+    let read = Operation::Read(view, Freshness::Linearizable);
+    match api.inbox.perform(home, read, api.settings.request_timeout).await {
+        Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
+            if problem.code == Code::UnknownMethod =>
+        {
+            Ok(())
+        }
+        Reply::Read(Answer::View(Ok(result)), _)
+        | Reply::Combined(Combined { result: Ok(result), .. })
+            if result == CBOR_FALSE =>
+        {
+            Err(Problem::new(
+                Code::Forbidden,
+                format!("{actor} does not let this principal read its feed"),
+            )
+            .into())
+        }
+        reply => interpret(home, reply).map(drop),
+    }
 }
 
 impl Listener {
