@@ -6,13 +6,13 @@ use bytes::{Bytes, BytesMut};
 use http_body_util::{BodyExt, Empty};
 use hyper::Method;
 use hyper::body::Incoming;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::api::Problem;
+use crate::paths::escape;
 use crate::probe::watched;
 use crate::{Client, Endpoint, Error, TransportError};
 
@@ -218,10 +218,6 @@ impl Stream {
             self.unread.extend_from_slice(&chunk);
         }
     }
-}
-
-pub(crate) fn escape(text: &str) -> impl std::fmt::Display {
-    utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hyper::Method;
 
 use crate::client::ATTEMPT_LIMIT;
-use crate::events::escape;
+use crate::paths::{escape, query};
 use crate::{Answer, Client, Error};
 
 impl Client {
@@ -29,7 +29,7 @@ impl Client {
         id: &str,
         key: &str,
     ) -> Result<Option<Answer>, Error> {
-        let query = principal.map_or_else(String::new, |it| format!("?principal={}", escape(it)));
+        let query = query([("principal", principal)]);
         let path = format!("/v1/keys/{}/{}/{}{query}", escape(actor_type), escape(id), escape(key));
         match self.json(Method::GET, &path, Bytes::new(), ATTEMPT_LIMIT).await {
             Err(error) if error.problem.code == "unknown_request" => Ok(None),

@@ -53,6 +53,11 @@ export class Firm {
     return ctx.escrow.total(CASH);
   }
 
+  /** Refuses those who may not read the firm's feed. */
+  @view static authorize_feed(): void {
+    requireFirm(ctx.id);
+  }
+
   /** Gives the firm a branch on every kernel. A busy firm does this by itself. */
   @method split(): void {
     requireFirm();

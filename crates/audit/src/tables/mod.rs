@@ -4,7 +4,6 @@
 //! as `'DEST/deliveries/*.parquet'`. Values are JSON. `docs/auditing.md` describes the columns.
 
 pub(crate) mod file;
-mod file;
 mod keys;
 
 use std::path::Path;

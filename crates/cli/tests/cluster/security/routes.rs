@@ -10,12 +10,14 @@ use crate::stage::crank;
 const PUBLIC: [&str; 6] =
     ["/", "/console.css", "/console.js", "/healthz", "/readyz", "/readyz/traffic"];
 /// All that a client may use, besides actors.
-const FOR_CLIENTS: [&str; 10] = [
+const FOR_CLIENTS: [&str; 12] = [
     "/openapi.json",
     "/v1/apps",
     "/v1/batch",
     "/v1/cluster",
     "/v1/events",
+    "/v1/feeds/{type}/{id}",
+    "/v1/keys/{type}/{id}/{key}",
     "/v1/requests/{request}",
     "/v1/route/{type}/{id}",
     "/v1/snapshots",
@@ -47,6 +49,7 @@ fn filled(method: &Method, path: &str) -> String {
             "new"
         }
         "{id}" if path.contains("/contract/") => "ab",
+        "{id}" if path.starts_with("/v1/feeds/") => "a?follow=false",
         "{id}" => "a",
         "{name}" if method == Method::GET => "balance",
         "{name}" => "open",
@@ -122,6 +125,11 @@ fn every_route_refuses_all_but_those_it_is_for() {
             } else if path.starts_with("/v1/actors/") {
                 for token in [&other_firm, &wide_firm] {
                     assert_eq!(refusal(&send(token, argument_of(&path)), 403), "forbidden");
+                }
+            }
+            if path.starts_with("/v1/feeds/") {
+                for token in [&other_firm, &wide_firm] {
+                    assert_eq!(refusal(&send(token, ""), 403), "forbidden");
                 }
             }
             tried += 1;
