@@ -24,6 +24,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 
 - [Turns and floods](turns-and-floods.md): keeping one actor's backlog from everyone else.
 - [Upgrades](upgrades.md): how old tasks and new code share one actor's state.
+- [Converting format 5](converting-format-5.md): a kernel's whole state, with its tasks and split actors, by a pure function.
 - [Old code and new rows](old-code-and-new-rows.md): the one rule that keeps old code from losing new fields.
 - [Levers](levers.md): what an operator may do to a kernel, and how heat is counted.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.

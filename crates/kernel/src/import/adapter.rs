@@ -226,3 +226,10 @@ impl<A: Answers> Answers for Adapter<'_, A> {
         self.answers.fuel()
     }
 }
+
+#[test]
+fn an_old_module_hears_of_a_conflict_as_an_error() {
+    let mut reply = Err(Failure::new(FailureKind::Conflict, "why"));
+    use_old_kind(&mut reply);
+    assert_eq!(reply, Err(Failure::new(FailureKind::Error, "why")));
+}

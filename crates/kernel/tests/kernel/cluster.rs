@@ -65,6 +65,8 @@ pub struct Member {
     pub kernel: Kernel,
     /// Every batch that it ran, and what came out.
     pub log: Vec<(Batch, Outputs)>,
+    /// The last batch before those, if it was converted from an earlier format.
+    pub seam: u64,
     /// Whether a search finds none of those.
     pub lacks_history: bool,
     inbox: Vec<(Ticket, Input)>,
@@ -135,6 +137,7 @@ impl Cluster {
         let member = |id| Member {
             kernel: Kernel::new(KernelId(id), settings.clone(), SANDBOX.clone()),
             log: Vec::new(),
+            seam: 0,
             lacks_history: false,
             inbox: Vec::new(),
             silence: BTreeMap::new(),
@@ -166,9 +169,23 @@ impl Cluster {
     pub fn deploy(&mut self, wasm: &[u8]) -> Result<(), Problem> {
         self.command(&Command::Install { module: Bytes::copy_from_slice(wasm) })?;
         self.command(&Command::Activate { module: Hash::of(wasm) })?;
+        self.learn_placement();
+        Ok(())
+    }
+
+    /// Goes on with kernels that were converted from an earlier format.
+    pub fn of_kernels(kernels: Vec<Kernel>, time: Time) -> Self {
+        let mut cluster = Self { time, ..Self::new(kernels.len() as u32, &[], Weather::Calm, 1) };
+        for (member, kernel) in cluster.members.iter_mut().zip(kernels) {
+            (member.seam, member.kernel) = (kernel.batch().0, kernel);
+        }
+        cluster.learn_placement();
+        cluster
+    }
+
+    fn learn_placement(&mut self) {
         let Answer::Apps(apps) = self.query(0, &Query::Apps) else { panic!("not the apps") };
         self.placement = apps.iter().flat_map(|app| app.manifest.vat_rules()).collect();
-        Ok(())
     }
 
     pub fn command(&mut self, command: &Command) -> Result<(), Problem> {
@@ -428,6 +445,7 @@ impl Cluster {
     }
 
     fn hear(&mut self, kernel: KernelId, notice: Notice) {
+        let Member { seam, ref log, .. } = self.members[kernel.0 as usize];
         let (attempt, fate) = match notice {
             Notice::Refused(attempt, problem) => (attempt, Fate::Refused(problem)),
             Notice::Done(attempt) => (attempt, Fate::Done),
@@ -435,8 +453,15 @@ impl Cluster {
             Notice::Finished(finished) => {
                 let first = self.finished.entry(finished.request).or_insert(finished.clone());
                 assert_eq!(*first, finished, "one request had two answers");
-                let receipt = &self.members[kernel.0 as usize].log[finished.batch.0 as usize - 1].1;
-                assert_eq!(finished.hash, receipt.hash, "a receipt names its batch's hash");
+                if let Some(place) = finished.batch.0.checked_sub(seam + 1) {
+                    assert_eq!(
+                        finished.hash, log[place as usize].1.hash,
+                        "a receipt names its batch's hash"
+                    );
+                }
+                if finished.request.batch.0 <= seam {
+                    self.waiting.entry(finished.request).or_default();
+                }
                 let waiting = self.waiting.get_mut(&finished.request).expect("finished unsaved");
                 for ticket in waiting.drain(..) {
                     self.fates[ticket.0] = Fate::Finished(finished.clone());
@@ -444,6 +469,10 @@ impl Cluster {
                 return;
             }
         };
+        if attempt.batch.0 <= seam {
+            self.attempts.insert((kernel, attempt), Ticket(self.fates.len()));
+            self.fates.push(Fate::Unheard);
+        }
         let ticket = self.attempts.remove(&(kernel, attempt)).expect("one notice for each attempt");
         if let Fate::Saved(request) = fate {
             self.waiting.entry(request).or_default().push(ticket);
