@@ -1,7 +1,7 @@
 //! The protocol by which the parts of a split actor share its amounts.
 //!
 //! Each asset is a whole number from 0 to 2^63 - 1. The [`Home`] is the actor itself. While it is split it has a
-//! [`Branch`] on every kernel. A branch that has the rights to a change makes it at once. Any other change goes to the
+//! [`Branch`] on every kernel, which begins with equal [`Shares`]. A branch that has the rights to a change makes it at once. Any other change goes to the
 //! home, which lends the branch more rights if the asset is plentiful. The home knows which branches have borrowed each
 //! asset. It recalls their rights if it must, and refuses only what the actor as a whole cannot afford.
 //!
@@ -16,6 +16,7 @@ mod home;
 mod lifecycle;
 mod message;
 mod recovery;
+mod shares;
 mod status;
 mod store;
 mod sums;
@@ -27,6 +28,7 @@ pub(crate) use self::home::{Decision, Home, Request};
 pub(crate) use self::lifecycle::extra_changes;
 pub(crate) use self::message::{Action, Change, Message, Refusal, Ruling, borrow_all, own_all};
 pub(crate) use self::recovery::in_range;
+pub(crate) use self::shares::{Share, Shares};
 pub(crate) use self::status::Status;
 pub(crate) use self::store::{Heard, Held, Store, Ticket};
 pub(crate) use self::sums::{Page, Part, Split, Sums};

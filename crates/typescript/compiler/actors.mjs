@@ -10,7 +10,7 @@ const { ModifierFlags, SymbolFlags } = ts;
 /** How many changes a second split an actor, unless its type says otherwise. */
 const SPLIT_ABOVE = 1000;
 /** The maps that a type gains with an escrow. */
-const ESCROW_NAMES = ["escrow", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds", "escrow_empty", "escrow_names", "escrow_heard"];
+const ESCROW_NAMES = ["escrow", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds", "escrow_empty", "escrow_names", "escrow_heard", "escrow_shares"];
 const CHOOSE = `other deliveries run on this actor while this method waits, so it must have one of two marks, from "crankworks":
     @isolated     if another delivery writes the actor after this method has read it, the method fails
                   with a conflict at its next write, call, send, fetch, hold or apply. Choose this if in doubt.

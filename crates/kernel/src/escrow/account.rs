@@ -1,10 +1,9 @@
 //! What one part of an actor records of one asset.
 
-use std::ops::Range;
-
 use crank_format_5::escrow as old;
 use serde::{Deserialize, Serialize};
 
+use super::shares::Share;
 use super::status::Status;
 
 /// The least time for which an asset stays at the home after it was lacking there, so that recalls and grants do not
@@ -20,27 +19,38 @@ const ASK_AGAIN_MS: (u64, u64) = (100, 1600);
 /// actor's amount is the sum of `owned` over its parts, whatever rights are on their way. A right that is
 /// given to another part is set aside just as for a hold, and one that is received is the negative of that.
 /// So two accounts are merged by adding them, and a hold may be taken at one part and ended at another.
+/// Only the rights that every branch begins with are recorded in none of these numbers. They follow from `share`.
 ///
 /// The three numbers wrap around, since rights may go round any number of times. What is computed from
 /// them is exact, because it always lies between 0 and 2^63 - 1.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize)]
 pub(crate) struct Account {
     /// The sum of the changes that were made at this part.
     owned: i64,
     /// How much of that this part may not spend.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(skip_serializing_if = "is_default")]
     outgoing: i64,
     /// How much of its room against overflow it may not fill.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(skip_serializing_if = "is_default")]
     incoming: i64,
-    #[serde(default, skip_serializing_if = "is_default")]
+    /// A copy of what the table of this split says.
+    #[serde(skip_serializing_if = "is_default")]
+    share: Share,
+    #[serde(skip_serializing_if = "is_default")]
     last_heard: Word,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(skip_serializing_if = "is_default")]
     loans: Loans,
 }
 
-/// What a branch has last heard of an asset.
+/// What a closing branch hands over of an [`Account`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Balance {
+    pub owned: i64,
+    pub set_aside: Rights,
+}
+
+/// What a branch has last heard of an asset.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Word {
     #[default]
@@ -50,8 +60,7 @@ enum Word {
 }
 
 /// Where the rights to an asset are, as the home knows it. A branch uses only `awaited` and `until_ms`.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(default)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize)]
 struct Loans {
     /// The split that this is about. In any other it means nothing.
     generation: u64,
@@ -61,7 +70,7 @@ struct Loans {
     awaited: u32,
     /// Nothing is granted before then. At a branch, nothing is asked for.
     until_ms: u64,
-    /// While the asset is scarce: the size of a large recent change, to judge when it is plentiful again.
+    /// While the asset is kept at the home: the size of a large recent change, to judge when it is plentiful.
     large_change: i64,
     /// Whether changes may be waiting for it.
     has_waiters: bool,
@@ -87,12 +96,24 @@ impl Account {
         Self { owned, ..Self::default() }
     }
 
-    /// The rights that are free here, at a part that began with so much room.
-    pub(super) fn rights(&self, base_room: i64) -> Rights {
+    /// The rights that are free here, at a part that began with these.
+    #[inline]
+    pub(super) fn rights(&self, first: Rights) -> Rights {
         Rights {
-            spend: self.owned.wrapping_sub(self.outgoing),
-            room: base_room.wrapping_sub(self.owned).wrapping_sub(self.incoming),
+            spend: first.spend.wrapping_add(self.owned).wrapping_sub(self.outgoing),
+            room: first.room.wrapping_sub(self.owned).wrapping_sub(self.incoming),
         }
+    }
+
+    /// What each branch of this split began with.
+    #[inline]
+    pub(super) fn first_rights(&self, status: &Status) -> Rights {
+        let is_lent = match self.share {
+            Share::UNLISTED => !status.is_wide,
+            share => share != Share::WITHHELD && status.branch_room > 0,
+        };
+        let rights = Rights { spend: self.share.spend(), room: status.branch_room };
+        if is_lent { rights } else { Rights::default() }
     }
 
     /// The rights that are set aside or lent.
@@ -116,10 +137,14 @@ impl Account {
         self.add(if commits { change } else { 0 });
     }
 
+    pub(super) fn balance(&self) -> Balance {
+        Balance { owned: self.owned, set_aside: self.set_aside() }
+    }
+
     /// Adds a closed branch's account.
-    pub(super) fn absorb(&mut self, other: &Self) {
+    pub(super) fn absorb(&mut self, other: Balance) {
         self.add(other.owned);
-        self.give(other.set_aside());
+        self.give(other.set_aside);
     }
 
     /// The amounts alone.
@@ -142,19 +167,40 @@ impl Account {
 ///
 /// Invariant: if there is no borrower and no answer is awaited, all free rights are at the home.
 impl Account {
-    /// The stored account, as it stands at a home with this status.
+    /// The stored account, as it stands at a home with this status and this table.
     #[inline]
-    pub(super) fn at_home(self, status: &Status) -> Self {
+    pub(super) fn at_home(self, status: &Status, look_up: impl FnOnce() -> Share) -> Self {
         if status.branches > 0 && self.loans.generation == status.generation {
             return self;
         }
-        Self { loans: Loans::at_first(status), ..self }
+        let share = if status.branch_room > 0 { look_up() } else { Share::UNLISTED };
+        Self { share, loans: Self { share, ..self }.first_loans(status), ..self }
     }
 
     /// The reverse of that. An asset that nothing has happened to takes no row.
     #[inline]
     pub(super) fn to_store(self, status: &Status) -> Self {
-        if self.loans == Loans::at_first(status) { self.without_loans() } else { self }
+        let is_new = self.balance() == Balance::default() && self.loans == self.first_loans(status);
+        if is_new { Self::default() } else { self }
+    }
+
+    /// Branches that have begun with room for the asset may have been given some, and so have rights to spend it.
+    #[inline]
+    fn first_loans(&self, status: &Status) -> Loans {
+        if status.branch_room == 0 {
+            return Loans::default();
+        }
+        let borrowers = if self.first_rights(status).room > 0 { u64::MAX } else { 0 };
+        Loans { generation: status.generation, borrowers, ..Loans::default() }
+    }
+
+    /// The rights that are free at the home. It has all that its branches did not begin with.
+    #[inline]
+    pub(super) fn home_rights(&self, status: &Status) -> Rights {
+        let (Rights { spend, room }, branches) =
+            (self.first_rights(status), i64::from(status.branches));
+        let room = i64::MAX.wrapping_sub(room.wrapping_mul(branches));
+        self.rights(Rights { spend: spend.wrapping_mul(-branches), room })
     }
 
     /// Whether what the home lacks the actor lacks. This waits for no hold to end, since two actors could otherwise wait
@@ -173,25 +219,10 @@ impl Account {
         self.loans.borrowers & bit_of(branch) != 0
     }
 
-    pub(super) fn has_lent_to_all(&self, branches: u32) -> bool {
-        self.loans.borrowers.trailing_ones() >= branches.min(u64::BITS)
-    }
-
-    /// Begins a split in which the branches have room for any asset but this.
-    pub(super) fn withhold(&mut self, generation: u64, branches_room: i64) {
-        self.loans = Loans { generation, ..Loans::default() };
-        // It is as if they had been given their room, and had returned it.
-        self.receive(Rights { spend: 0, room: branches_room });
-    }
-
-    /// Lends each of some branches so much.
-    pub(super) fn lend(&mut self, generation: u64, branches: Range<u32>, rights: Rights) {
-        let borrowers = self.loans.borrowers;
+    pub(super) fn lend(&mut self, generation: u64, branch: u32, rights: Rights) {
+        let borrowers = self.loans.borrowers | bit_of(branch);
         self.loans = Loans { generation, borrowers, ..Loans::default() };
-        for branch in branches {
-            self.give(rights);
-            self.loans.borrowers |= bit_of(branch);
-        }
+        self.give(rights);
     }
 
     /// Gives those of the branches that must now be asked to return their rights.
@@ -225,9 +256,10 @@ impl Account {
         self.loans.large_change > 0
     }
 
-    /// Notes the size of a change to a scarce asset. An unusually large one is forgotten over the next few dozen.
+    /// Notes the size of a change to an asset that a split actor has not lent. An unusually large one is forgotten over the
+    /// next few dozen.
     pub(super) fn note_size(&mut self, change: i64) {
-        if self.is_scarce() {
+        if self.is_scarce() || self.loans.generation > 0 && self.has_all_rights() {
             let before = self.loans.large_change;
             self.loans.large_change = (before - before / 16).max(change.saturating_abs());
         }
@@ -244,9 +276,27 @@ impl Account {
 
 /// # At a branch
 impl Account {
+    /// The stored account, as it stands at a branch with this table.
+    #[inline]
+    pub(super) fn at_branch(self, look_up: impl FnOnce() -> Share) -> Self {
+        if is_default(&self) { Self { share: look_up(), ..self } } else { self }
+    }
+
+    /// The reverse of that.
+    #[inline]
+    pub(super) fn to_store_at_branch(self) -> Self {
+        if is_default(&Self { share: Share::UNLISTED, ..self }) { Self::default() } else { self }
+    }
+
+    #[inline]
+    pub(super) fn branch_rights(&self, status: &Status) -> Rights {
+        self.rights(self.first_rights(status))
+    }
+
     /// Whether the home counts this branch among the borrowers. Only then may it have free rights.
-    pub(super) fn is_borrower(&self, base_room: i64) -> bool {
-        self.last_heard == Word::Grant || self.last_heard == Word::Nothing && base_room > 0
+    pub(super) fn is_borrower(&self, status: &Status) -> bool {
+        self.last_heard == Word::Grant
+            || self.last_heard == Word::Nothing && self.first_rights(status).room > 0
     }
 
     /// Takes in a grant.
@@ -256,8 +306,8 @@ impl Account {
     }
 
     /// Gives up all free rights, and gains none until the next grant.
-    pub(super) fn give_back(&mut self, base_room: i64) -> Rights {
-        let rights = self.rights(base_room);
+    pub(super) fn give_back(&mut self, status: &Status) -> Rights {
+        let rights = self.branch_rights(status);
         self.give(rights);
         self.last_heard = Word::Recall;
         rights
@@ -277,27 +327,31 @@ impl Account {
 
 /// # As it is stored
 ///
-/// A byte of flags and the three amounts, and then the loans if there are any. A change leaves the length as it is.
+/// A byte of flags and the three amounts, and then the share and the loans if there are any. A change leaves the length as it is.
 impl Account {
     /// It fits one cache line.
-    pub const BYTES_MAX: usize = 61;
+    pub const BYTES_MAX: usize = 63;
     const BYTES_MIN: usize = 25;
 
     #[inline]
     pub fn write<'r>(&self, row: &'r mut [u8; Self::BYTES_MAX]) -> &'r [u8] {
-        let Self { owned, outgoing, incoming, last_heard, loans } = self;
+        let Self { owned, outgoing, incoming, share, last_heard, loans } = self;
         row[0] = (*last_heard as u8) << 1 | u8::from(loans.has_waiters);
         row[1..9].copy_from_slice(&owned.to_le_bytes());
         row[9..17].copy_from_slice(&outgoing.to_le_bytes());
         row[17..25].copy_from_slice(&incoming.to_le_bytes());
-        if is_default(loans) {
+        if is_default(share) && is_default(loans) {
             return &row[..Self::BYTES_MIN];
         }
-        row[25..33].copy_from_slice(&loans.generation.to_le_bytes());
-        row[33..41].copy_from_slice(&loans.borrowers.to_le_bytes());
-        row[41..45].copy_from_slice(&loans.awaited.to_le_bytes());
-        row[45..53].copy_from_slice(&loans.until_ms.to_le_bytes());
-        row[53..].copy_from_slice(&loans.large_change.to_le_bytes());
+        row[25..27].copy_from_slice(&share.0.to_le_bytes());
+        if is_default(loans) {
+            return &row[..27];
+        }
+        row[27..35].copy_from_slice(&loans.generation.to_le_bytes());
+        row[35..43].copy_from_slice(&loans.borrowers.to_le_bytes());
+        row[43..47].copy_from_slice(&loans.awaited.to_le_bytes());
+        row[47..55].copy_from_slice(&loans.until_ms.to_le_bytes());
+        row[55..].copy_from_slice(&loans.large_change.to_le_bytes());
         row
     }
 
@@ -307,6 +361,7 @@ impl Account {
         let owned = i64::from_le_bytes(take(&mut row)?);
         let outgoing = i64::from_le_bytes(take(&mut row)?);
         let incoming = i64::from_le_bytes(take(&mut row)?);
+        let share = Share(u16::from_le_bytes(take(&mut row).unwrap_or_default()));
         let loans = match row {
             [] => Loans::default(),
             _ => Loans {
@@ -320,7 +375,7 @@ impl Account {
         };
         let last_heard =
             *[Word::Nothing, Word::Grant, Word::Recall].get(usize::from(flags >> 1))?;
-        Some(Self { owned, outgoing, incoming, last_heard, loans })
+        Some(Self { owned, outgoing, incoming, share, last_heard, loans })
     }
 }
 
@@ -332,7 +387,7 @@ impl Account {
         let account = Self { owned, outgoing, incoming, ..Self::default() };
         let Some(status @ &Status { generation, branches, .. }) = home else {
             // Without rights it waits for a grant, since the home may have no row that counts it as a borrower.
-            let has_rights = account.rights(0) != Rights::default();
+            let has_rights = account.rights(Rights::default()) != Rights::default();
             let granted = if has_rights { Word::Grant } else { Word::Nothing };
             return Self { last_heard: recall.map_or(granted, |_| Word::Recall), ..account };
         };
@@ -350,16 +405,6 @@ impl Account {
     pub fn to_old(self) -> old::Account {
         let Self { owned, outgoing, incoming, .. } = self;
         old::Account { owned, outgoing, incoming, recall: None }
-    }
-}
-
-impl Loans {
-    /// If the branches have begun with room for any asset, each may have been given some, and so have rights to spend it.
-    fn at_first(status: &Status) -> Self {
-        match status.branch_room {
-            0 => Self::default(),
-            _ => Self { generation: status.generation, borrowers: u64::MAX, ..Self::default() },
-        }
     }
 }
 
@@ -402,9 +447,8 @@ fn an_account_is_read_as_it_was_written() {
     let (generation, borrowers, awaited, until_ms) = (4, 5 << 60, 6, 7);
     let loans =
         Loans { generation, borrowers, awaited, until_ms, large_change: 8, has_waiters: true };
-    for account in
-        [plain, Account { last_heard: Word::Recall, ..plain }, Account { loans, ..plain }]
-    {
+    let lent = Account { share: Share::lent(9), last_heard: Word::Recall, ..plain };
+    for account in [plain, lent, Account { loans, ..plain }, Account { loans, ..lent }] {
         assert_eq!(Account::read(account.write(&mut [0; _])), Some(account));
     }
 }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::account::{Account, Rights};
+use super::account::{Account, Balance, Rights};
 use super::message::{Action, Change, Message};
 use super::recovery;
 use super::status::{Stage, Status, branch_net_max};
@@ -44,13 +44,13 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Applies or holds all of the changes, or none.
     pub fn attempt(self, action: Action, changes: &[Change<'_>]) -> Result<(), AskHome> {
         let mut status = self.open_status()?;
-        let mut accounts: Accounts = changes.iter().map(|it| self.store.account(it.0)).collect();
+        let mut accounts: Accounts = changes.iter().map(|it| self.account(it.0)).collect();
         if !changes
             .iter()
             .zip(&accounts)
-            .all(|(it, account)| account.rights(status.branch_room).allow(it.1))
+            .all(|(it, account)| account.branch_rights(&status).allow(it.1))
         {
-            return Err(self.ask_for_rights(changes, &mut accounts, status.branch_room));
+            return Err(self.ask_for_rights(changes, &mut accounts, &status));
         }
         for ((_, change), account) in changes.iter().zip(&mut accounts) {
             match action {
@@ -74,10 +74,8 @@ impl<'a, S: Store> Branch<'a, S> {
         recovery: u64,
     ) -> Result<(), AskHome> {
         let mut status = self.open_status()?;
-        let mut accounts: Accounts = changes.iter().map(|it| self.store.account(it.0)).collect();
-        if status.recovery != recovery
-            || !accounts.iter().all(|it| it.is_borrower(status.branch_room))
-        {
+        let mut accounts: Accounts = changes.iter().map(|it| self.account(it.0)).collect();
+        if status.recovery != recovery || !accounts.iter().all(|it| it.is_borrower(&status)) {
             return Err(AskHome::default());
         }
         changes.iter().zip(&mut accounts).for_each(|(it, account)| account.end_hold(it.1, commits));
@@ -98,21 +96,30 @@ impl<'a, S: Store> Branch<'a, S> {
         match message {
             Message::Lost => recovery::stop(self.store),
             // Only lost batches can have an open branch opened again.
-            Message::Open { .. } if self.status.is_some() => recovery::stop(self.store),
+            Message::Open { .. } | Message::OpenAsInFormat5 { .. } if self.status.is_some() => {
+                recovery::stop(self.store)
+            }
             Message::Surrender { recovery, ended } => {
                 recovery::surrender(self.store, self.number, recovery, ended)
             }
             Message::Rebuild { recovery, step, from } => {
                 recovery::rebuild_branch(self.store, self.number, recovery, step, &from)
             }
-            Message::Open { generation, shares, room, withheld, recovery, ended } => {
-                let status =
-                    Status { generation, recovery, ended, branch_room: room, ..Status::default() };
-                self.store.set_heard(Heard { split: generation, ended });
-                self.status = Some(status);
-                self.store.set_status(Some(&status));
+            Message::Open { generation, shares, room, is_wide, recovery, ended } => {
+                let status = Status { generation, recovery, ended, ..Status::default() };
+                self.open(Status { branch_room: room, is_wide, ..status });
+                self.store.set_shares(Some(&shares));
+            }
+            Message::OpenAsInFormat5 { generation, shares, room, recalled, recovery, ended } => {
+                self.open(Status {
+                    generation,
+                    recovery,
+                    ended,
+                    branch_room: room,
+                    ..Status::default()
+                });
                 shares.into_iter().for_each(|(asset, rights)| self.borrow(&asset, rights));
-                withheld.iter().for_each(|asset| _ = self.give_back(asset));
+                recalled.iter().for_each(|asset| _ = self.give_back(asset));
             }
             Message::Grant { shares } => {
                 shares.into_iter().for_each(|(asset, rights)| self.borrow(&asset, rights));
@@ -132,17 +139,33 @@ impl<'a, S: Store> Branch<'a, S> {
         }
     }
 
+    fn open(&mut self, status: Status) {
+        self.store.set_heard(Heard { split: status.generation, ended: status.ended });
+        self.store.set_status(Some(&status));
+        self.status = Some(status);
+    }
+
+    #[inline]
+    fn account(&self, asset: &str) -> Account {
+        self.store.account(asset).at_branch(|| self.store.share(asset))
+    }
+
+    #[inline]
+    fn set_account(&mut self, asset: &str, account: &Account) {
+        self.store.set_account(asset, &account.to_store_at_branch());
+    }
+
     fn borrow(&mut self, asset: &str, rights: Rights) {
-        let mut account = self.store.account(asset);
+        let mut account = self.account(asset);
         account.borrow(rights);
-        self.store.set_account(asset, &account);
+        self.set_account(asset, &account);
     }
 
     /// Takes all free rights to an asset out of this branch. One that is gone has none.
     fn give_back(&mut self, asset: &str) -> Option<Rights> {
-        let (base_room, mut account) = (self.status?.branch_room, self.store.account(asset));
-        let rights = account.is_borrower(base_room).then(|| account.give_back(base_room))?;
-        self.store.set_account(asset, &account);
+        let (status, mut account) = (&self.status?, self.account(asset));
+        let rights = account.is_borrower(status).then(|| account.give_back(status))?;
+        self.set_account(asset, &account);
         Some(rights)
     }
 
@@ -152,15 +175,15 @@ impl<'a, S: Store> Branch<'a, S> {
 
     #[inline(never)]
     fn ask_for_rights(
-        self,
+        mut self,
         changes: &[Change<'_>],
         accounts: &mut [Account],
-        base_room: i64,
+        status: &Status,
     ) -> AskHome {
         let (mut wants, now_ms) = (Vec::new(), self.store.now_ms());
         for (place, (&(asset, change), account)) in changes.iter().zip(accounts).enumerate() {
-            if !account.rights(base_room).allow(change) && account.ask_for_rights(now_ms) {
-                self.store.set_account(asset, account);
+            if !account.branch_rights(status).allow(change) && account.ask_for_rights(now_ms) {
+                self.set_account(asset, account);
                 wants.push(place);
             }
         }
@@ -216,7 +239,7 @@ impl<'a, S: Store> Branch<'a, S> {
             self.count_names(status.ended, changes, accounts)?;
         }
         for ((asset, _), account) in changes.iter().zip(accounts) {
-            self.store.set_account(asset, account);
+            self.set_account(asset, account);
         }
         self.store.set_status(Some(status));
         Ok(())
@@ -225,12 +248,13 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Holds that are still open go to the home with the accounts, so this waits for nothing.
     fn close(self) {
         let Some(status) = self.status.filter(|it| !it.is_recovering()) else { return };
-        let (accounts, is_last) = self.first_page();
-        for (asset, account) in &accounts {
-            hand_over(self.store, status.ended, asset, account.owned());
+        let (mut accounts, is_last) = self.first_page();
+        for (asset, balance) in &accounts {
+            hand_over(self.store, status.ended, asset, balance.owned);
         }
+        accounts.retain(|(_, balance)| *balance != Balance::default());
         let holds = is_last.then_some(status.holds);
-        let owned = accounts.iter().map(|(asset, account)| (asset.clone(), account.owned()));
+        let owned = accounts.iter().map(|(asset, balance)| (asset.clone(), balance.owned));
         let owned = owned.filter(|(_, amount)| *amount != 0).collect();
         let Status { generation, pages: number, .. } = status;
         let page = Page { generation, number, holds: holds.unwrap_or(0), owned };
@@ -238,6 +262,7 @@ impl<'a, S: Store> Branch<'a, S> {
         self.store.send_home(&Message::Absorb { accounts, holds });
         if is_last {
             self.store.set_status(None);
+            self.store.set_shares(None);
         } else {
             let status = Status { stage: Stage::Moving, pages: number + 1, ..status };
             self.store.set_status(Some(&status));
@@ -246,14 +271,14 @@ impl<'a, S: Store> Branch<'a, S> {
     }
 
     /// As many of its first accounts as fit in one message, and whether those are all.
-    fn first_page(&self) -> (Vec<(String, Account)>, bool) {
+    fn first_page(&self) -> (Vec<(String, Balance)>, bool) {
         let (mut page, mut bytes) = (Vec::new(), 0);
         for (asset, account) in self.store.accounts_from("") {
             if bytes >= S::PAGE_BYTES {
                 return (page, false);
             }
             bytes += asset.len() + Account::BYTES_MAX;
-            page.push((asset, account.without_loans()));
+            page.push((asset, account.balance()));
         }
         (page, true)
     }

@@ -77,14 +77,16 @@ impl Message {
                 };
                 Self::Change { action, changes, wants: lacking.map(|it| vec![it]), recovery, split }
             }
-            Old::Open { generation, room, spend, recalled, recovery, ended } => Self::Open {
-                generation,
-                shares: shares(spend),
-                room,
-                withheld: recalled,
-                recovery,
-                ended,
-            },
+            Old::Open { generation, room, spend, recalled, recovery, ended } => {
+                Self::OpenAsInFormat5 {
+                    generation,
+                    shares: shares(spend),
+                    room,
+                    recalled,
+                    recovery,
+                    ended,
+                }
+            }
             Old::Shares { spend } => Self::Grant { shares: shares(spend) },
             Old::Grant { asset, rights: old::Rights { spend, room } } => {
                 Self::Grant { shares: vec![(asset, Rights { spend, room })] }
@@ -95,7 +97,7 @@ impl Message {
             Old::Absorb { accounts, holds } => {
                 let accounts = accounts
                     .into_iter()
-                    .map(|(asset, it)| (asset, Account::from_old(it, None).without_loans()));
+                    .map(|(asset, it)| (asset, Account::from_old(it, None).balance()));
                 Self::Absorb { accounts: accounts.collect(), holds }
             }
             Old::Rebuild { recovery, step, from } => {

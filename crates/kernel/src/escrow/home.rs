@@ -1,7 +1,5 @@
 //! The home: it keeps a reserve, lends rights, recalls them, and alone may say no.
 
-use std::ops::Range;
-
 use smallvec::SmallVec;
 
 use super::account::{Account, Rights};
@@ -16,11 +14,6 @@ use super::store::Store;
 /// can have only so much, however often they ask.
 const TOP_UP_CHANGES: i64 = 1 << 10;
 const TOP_UP_ROOM_MIN: i64 = 1 << 40;
-/// A page of assets for all branches has at most so many, out of so many that are looked at. A share of each must pay for
-/// so many changes like the one that asks.
-const PAGE_ASSETS: usize = 32;
-const PAGE_LOOKS: usize = 128;
-const PAGE_CHANGES: i64 = 16;
 /// A change that waits keeps its assets at the home for as long again as it has waited, up to this. The first of them
 /// could otherwise be lent out each time before the last has come.
 const STAY_MS_MAX: u64 = 30_000;
@@ -74,7 +67,7 @@ impl<'a, S: Store> Home<'a, S> {
         let Request { action, changes, wants, .. } = request;
         let mut accounts: SmallVec<[_; 2]> = changes.iter().map(|it| self.account(it.0)).collect();
         let mut pairs = changes.iter().zip(&accounts);
-        if !pairs.all(|((_, change), account)| self.status.home_rights(account).allow(*change)) {
+        if !pairs.all(|((_, change), account)| account.home_rights(&self.status).allow(*change)) {
             return self.refuse_or_recall(request, &mut accounts);
         }
         for (&(asset, change), account) in changes.iter().zip(&mut accounts) {
@@ -86,7 +79,7 @@ impl<'a, S: Store> Home<'a, S> {
             self.save(asset, account);
         }
         if let Some((branch, places @ [_, ..])) = wants {
-            self.top_up(branch, places.iter().filter_map(|place| changes.get(*place).copied()));
+            self.top_up(branch, places, changes, &mut accounts);
         }
         self.status.holds += i64::from(action == Action::Hold);
         self.lifecycle().count_change(changes);
@@ -125,7 +118,7 @@ impl<'a, S: Store> Home<'a, S> {
             let fits = match self.status.stage {
                 // Its rights mean nothing until the account is corrected.
                 Stage::Recovering => account.owned().checked_add(amount).is_some(),
-                _ => self.status.home_rights(account).allow(amount),
+                _ => account.home_rights(&self.status).allow(amount),
             };
             if amount < 0 || !fits {
                 return Err(asset);
@@ -153,9 +146,9 @@ impl<'a, S: Store> Home<'a, S> {
             Message::Absorb { accounts, holds } => {
                 for (asset, theirs) in accounts {
                     let mut account = self.account(&asset);
-                    account.absorb(&theirs);
+                    account.absorb(theirs);
                     self.save(&asset, &mut account);
-                    self.store.add_moved(self.status.ended, &asset, theirs.owned());
+                    self.store.add_moved(self.status.ended, &asset, theirs.owned);
                 }
                 self.lifecycle().absorbed(holds)
             }
@@ -168,7 +161,7 @@ impl<'a, S: Store> Home<'a, S> {
             Message::Rebuild { recovery, step, from } => {
                 recovery::rebuild_home(self.store, recovery, step, &from)
             }
-            Message::Hot { hot_ms, used, pings } => self.lifecycle().prepare(hot_ms, used, pings),
+            Message::Hot { hot_ms, pings } => self.lifecycle().prepare(hot_ms, pings),
             Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
             Message::Counted { generation, changes } => {
                 self.lifecycle().counted(generation, changes)
@@ -184,7 +177,7 @@ impl<'a, S: Store> Home<'a, S> {
 
     #[inline]
     fn account(&self, asset: &str) -> Account {
-        self.store.account(asset).at_home(&self.status)
+        self.store.account(asset).at_home(&self.status, || self.store.share(asset))
     }
 
     /// Every account is written by this, so no change goes on waiting for rights that are here.
@@ -199,7 +192,7 @@ impl<'a, S: Store> Home<'a, S> {
     /// Wakes as many changes as the rights suffice for, or all once no more rights can come.
     #[inline(never)]
     fn wake(&mut self, asset: &str, account: &mut Account) {
-        let (mut rights, mut has_waiters) = (self.status.home_rights(account), false);
+        let (mut rights, mut has_waiters) = (account.home_rights(&self.status), false);
         for adds in [false, true] {
             while let Some((change, ticket)) = self.store.first_waiter(asset, adds) {
                 if !rights.allow(change) && !account.has_all_rights() {
@@ -222,12 +215,14 @@ impl<'a, S: Store> Home<'a, S> {
         accounts: &mut [Account],
     ) -> Decision<'r> {
         let status @ Status { generation, branches, .. } = self.status;
-        let lacks = |change: i64, account: &Account| !status.home_rights(account).allow(change);
-        // The room that a closing branch began with comes with its last page, after what it has used of that.
-        let is_room_owed = status.stage == Stage::Moving && status.branch_room > 0;
+        let lacks = |change: i64, account: &Account| !account.home_rights(&status).allow(change);
+        // The rights that a closing branch began with come with its last page, after what it has used of them.
+        let is_owed = |change: i64, account: &Account| {
+            status.stage == Stage::Moving && account.first_rights(&status).allow(change.signum())
+        };
         let certain = |accounts: &[Account]| {
             changes.iter().zip(accounts).position(|(&(_, change), account)| {
-                lacks(change, account) && account.has_all_rights() && (change < 0 || !is_room_owed)
+                lacks(change, account) && account.has_all_rights() && !is_owed(change, account)
             })
         };
         let from_ms = self.store.now_ms() + waited_ms.min(STAY_MS_MAX);
@@ -276,73 +271,42 @@ impl<'a, S: Store> Home<'a, S> {
         }
     }
 
-    /// Lends a branch more of what it has lacked for these changes.
+    /// Lends a branch more of what it has lacked at these places of the changes. It gets nothing if one of their assets is
+    /// to stay here, since such changes would come here all the same.
     #[inline(never)]
-    fn top_up<'r>(&mut self, branch: u32, lacking: impl Iterator<Item = Change<'r>>) {
-        if branch >= self.status.branches || self.status.stage != Stage::Steady {
+    fn top_up(
+        &mut self,
+        branch: u32,
+        places: &[usize],
+        changes: &[Change<'_>],
+        accounts: &mut [Account],
+    ) {
+        let (status, now_ms) = (self.status, self.store.now_ms());
+        let stays = |account: &Account| !account.may_lend(share_of(account, &status), now_ms);
+        if branch >= status.branches || status.stage != Stage::Steady || accounts.iter().any(stays)
+        {
             return;
         }
-        let (mut shares, mut new) = (Vec::new(), None);
-        for (asset, change) in lacking {
-            let account = self.account(asset);
-            if let Some(rights) = self.lend(branch..branch + 1, (asset, change), account) {
-                new = new.or((!account.has_lent_to(branch)).then_some((asset, change)));
-                shares.push((asset.to_owned(), rights));
+        let mut shares = Vec::new();
+        for &place in places.iter().filter(|place| **place < changes.len()) {
+            let ((asset, change), account) = (changes[place], &mut accounts[place]);
+            let share = share_of(account, &status);
+            if !share.allow(change) {
+                continue;
             }
+            let ample = change.saturating_abs().saturating_mul(TOP_UP_CHANGES).max(TOP_UP_ROOM_MIN);
+            // An asset that is taken out at a branch is usually put in there too.
+            let is_first = !account.has_lent_to(branch);
+            let rights = Rights {
+                spend: if is_first || change < 0 { share.spend } else { 0 },
+                room: if is_first || change > 0 { share.room.min(ample) } else { 0 },
+            };
+            account.lend(status.generation, branch, rights);
+            self.save(asset, account);
+            shares.push((asset.to_owned(), rights));
         }
         if !shares.is_empty() {
             self.store.send_branches(branch..branch + 1, &Message::Grant { shares });
         }
-        if let Some(change) = new {
-            self.status.first_grants += 1;
-            if self.status.first_grants >= (self.status.branches / 2).max(S::GRANTS_PER_PAGE_MIN) {
-                self.status.first_grants = 0;
-                self.lend_page(change);
-            }
-        }
-    }
-
-    /// Lends every branch the plentiful assets from this one on, in the order of their names.
-    ///
-    /// A question to the home costs as much as some twenty rows that are lent so. A page therefore goes out each time that
-    /// branches have spent about its price on asking for new assets. An actor that is used widely soon has all of them
-    /// everywhere, and one that uses few of its assets never sends a page.
-    fn lend_page(&mut self, (first, change): Change<'_>) {
-        let (branches, mut shares) = (0..self.status.branches, Vec::new());
-        let many = change.saturating_abs().saturating_mul(-PAGE_CHANGES);
-        for (asset, account) in Vec::from_iter(self.store.accounts_from(first).take(PAGE_LOOKS)) {
-            let account = account.at_home(&self.status);
-            let is_wanted = !account.is_scarce() && !account.has_lent_to_all(branches.end);
-            if is_wanted && shares.len() < PAGE_ASSETS {
-                let rights = self.lend(branches.clone(), (&asset, many), account);
-                shares.extend(rights.map(|rights| (asset, rights)));
-            }
-        }
-        if !shares.is_empty() {
-            self.store.send_branches(branches, &Message::Grant { shares });
-        }
-    }
-
-    /// Gives each of some branches a share of an asset, unless that is scarce or would not pay for the change. A first
-    /// share has both kinds of right, since an asset that is taken out at a branch is usually put in there too.
-    fn lend(
-        &mut self,
-        branches: Range<u32>,
-        (asset, change): Change<'_>,
-        mut account: Account,
-    ) -> Option<Rights> {
-        let share = share_of(&account, &self.status);
-        if !share.allow(change) || !account.may_lend(share, self.store.now_ms()) {
-            return None;
-        }
-        let ample = change.saturating_abs().saturating_mul(TOP_UP_CHANGES).max(TOP_UP_ROOM_MIN);
-        let is_first = !branches.clone().all(|branch| account.has_lent_to(branch));
-        let rights = Rights {
-            spend: if is_first || change < 0 { share.spend } else { 0 },
-            room: if is_first || change > 0 { share.room.min(ample) } else { 0 },
-        };
-        account.lend(self.status.generation, branches, rights);
-        self.save(asset, &mut account);
-        Some(rights)
     }
 }

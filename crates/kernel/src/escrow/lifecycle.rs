@@ -8,7 +8,8 @@
 //! of its stream since the actor became hot. A kernel does that as it takes the frame in, however much waits for its vats.
 
 use super::account::{Account, Rights};
-use super::message::{Change, Changes, Message, own_all};
+use super::message::{Change, Message};
+use super::shares::{Share, Shares};
 use super::status::{BRANCHES_NET_MAX, Stage, Status, branch_net_max};
 use super::store::Store;
 
@@ -27,6 +28,10 @@ const COOL_RATIO: u64 = 8;
 const ACKS_MS_MAX: u64 = 5_000;
 /// The shortest and the longest pause between two looks at them.
 const ACKS_PAUSE_MS: (u64, u64) = (1, 100);
+/// The table of shares is made from at most so many assets.
+const TABLE_ASSETS_MAX: usize = 1 << 15;
+/// What all its copies together may have, and what one may. A part checks the whole of it for each asset that it looks up.
+const TABLE_BYTES_MAX: (u64, u64) = (8 << 20, 64 << 10);
 
 /// The home's part in splitting and merging. Each method that changes the status ends by storing it.
 pub(crate) struct Lifecycle<'a, S> {
@@ -44,9 +49,9 @@ pub(crate) fn extra_changes(fuel: u64, split_above: u64) -> u64 {
 
 /// One branch's part of the half of the home's reserve that it would lend.
 pub(super) fn share_of(account: &Account, status: &Status) -> Rights {
-    let (Rights { spend, room }, branches) = (status.home_rights(account), status.branches);
-    let (lent, parts) =
-        (status.branches_room().wrapping_add(account.set_aside().room), 2 * i64::from(branches));
+    let (Rights { spend, room }, branches) = (account.home_rights(status), status.branches);
+    let at_first = account.first_rights(status).room * i64::from(branches);
+    let (lent, parts) = (at_first.wrapping_add(account.set_aside().room), 2 * i64::from(branches));
     // The home keeps all other room, since a deposit cannot wait for a recall.
     let spare = BRANCHES_NET_MAX.saturating_sub(lent).max(0);
     Rights { spend: spend / parts, room: (room.min(spare) / parts).min(branch_net_max(branches)) }
@@ -60,7 +65,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     /// Splits the actor until [`merge`](Self::merge) is called, or says why not.
     pub fn split(mut self) -> Result<(), &'static str> {
         match self.status {
-            Status { branches: 0, .. } => self.open_branches(&Vec::new()),
+            Status { branches: 0, .. } => self.open_branches(),
             Status { stage: Stage::Steady, .. } => return Err("is already split"),
             _ => return Err("is in the middle of a merge; wait until that has ended"),
         }
@@ -89,12 +94,12 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     #[inline]
     pub(super) fn count_change(mut self, changes: &[Change<'_>]) {
         self.count(1);
+        self.note_size(changes);
         if self.status.branches == 0 && self.status.hot_ms.is_none() && self.is_hot() {
             let hot_ms = self.store.now_ms();
             self.status.hot_ms = Some(hot_ms);
-            let used = own_all(&changes[..changes.len().min(S::SHARES_MAX)]);
             // This crank may yet be taken back, and a request is refused if it sends to a kernel that is swamped.
-            self.store.send_home(&Message::Hot { hot_ms, used, pings: None });
+            self.store.send_home(&Message::Hot { hot_ms, pings: None });
         }
         self.save();
     }
@@ -107,7 +112,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     }
 
     /// Splits once every kernel has acknowledged its ping, unless that takes too long.
-    pub(super) fn prepare(mut self, hot_ms: u64, used: Changes, pings: Option<Vec<(u32, u64)>>) {
+    pub(super) fn prepare(mut self, hot_ms: u64, pings: Option<Vec<(u32, u64)>>) {
         if self.status.hot_ms != Some(hot_ms) {
             return;
         }
@@ -119,11 +124,11 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         if waited_ms > ACKS_MS_MAX {
             self.status.hot_ms = None;
         } else if pings.is_empty() {
-            self.open_branches(&used);
+            self.open_branches();
             self.check_later();
         } else {
             let at_ms = now_ms + (waited_ms / 2).clamp(ACKS_PAUSE_MS.0, ACKS_PAUSE_MS.1);
-            store.set_timer(at_ms, &Message::Hot { hot_ms, used, pings: Some(pings) });
+            store.set_timer(at_ms, &Message::Hot { hot_ms, pings: Some(pings) });
         }
         self.save();
     }
@@ -164,13 +169,12 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             self.status.pages = 0;
             self.status.holds += holds;
             self.status.branches -= 1;
-            // Its room has come with this page.
-            if self.status.branches == 0 || self.status.branch_room > 0 {
-                self.store.wake_all();
-            }
+            // The rights that it began with have come with this page.
+            self.store.wake_all();
             if self.status.branches > 0 {
                 self.close_highest_branch();
             } else {
+                self.store.set_shares(None);
                 self.status = self.status.whole();
             }
         }
@@ -185,6 +189,18 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             (self.status.since_ms, self.status.changes) = (now_ms, 0);
         }
         self.status.changes = self.status.changes.saturating_add(changes);
+    }
+
+    /// Moves the usual size one step towards that of these changes, so that it stays near the median. Assets have different
+    /// units, so only the smallest amount of a change says anything of the others.
+    #[inline]
+    fn note_size(&mut self, changes: &[Change<'_>]) {
+        let Some(least) = changes.iter().map(|it| it.1.unsigned_abs()).min() else { return };
+        let bits = (u64::BITS - least.leading_zeros()) as u8;
+        self.status.usual_bits = match self.status.usual_bits {
+            0 => bits,
+            usual => bits.clamp(usual - 1, usual + 1),
+        };
     }
 
     #[inline]
@@ -206,41 +222,42 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     }
 
     /// Opens a branch on every kernel. The same message brings its shares, so no branch is used without them.
-    ///
-    /// An actor with few assets lends half of each, evenly, and room for any that it does not own yet. One with many lends
-    /// only those of the change that made it hot, and a branch asks for the others as it uses them. An asset stays here if
-    /// a share would not pay for that change, or if it is nearly full.
-    fn open_branches(&mut self, used: &Changes) {
+    fn open_branches(&mut self) {
         let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
-        let mut accounts: Vec<_> = self.store.accounts_from("").take(S::SHARES_MAX + 1).collect();
-        let mut room = branch_net_max(branches);
-        if accounts.len() > S::SHARES_MAX {
-            accounts = used.iter().map(|(it, _)| (it.clone(), self.store.account(it))).collect();
-            room = 0;
-        }
-        let status =
-            Status { generation, branches, branch_room: room, hot_ms: None, ..self.status };
-        // Assets have different units, so only the smallest amount of a change says anything of the others.
-        let least = used.iter().map(|(_, change)| change.saturating_abs()).min().unwrap_or(0);
-        let (mut shares, mut withheld) = (Vec::new(), Vec::new());
-        for (asset, account) in accounts {
-            let (mut account, share) = (account.at_home(&status), share_of(&account, &status));
-            let change = used.iter().find(|it| it.0 == asset).map_or(-least, |it| it.1);
-            let is_full = account.rights(i64::MAX).room <= status.branches_room();
-            if !is_full && (change > 0 || share.allow(change)) {
-                let share = Rights { room: if room > 0 { 0 } else { share.room }, ..share };
-                account.lend(generation, 0..branches, share);
-                shares.push((asset.clone(), share));
-            } else if room > 0 {
-                account.withhold(generation, status.branches_room());
-                withheld.push(asset.clone());
-            }
-            self.store.set_account(&asset, &account.to_store(&status));
-        }
-        let Status { recovery, ended, .. } = status;
-        let open = Message::Open { generation, shares, room, withheld, recovery, ended };
+        let is_wide = self.store.accounts_from("").nth(S::NARROW_ASSETS_MAX).is_some();
+        let (room, shares) = (branch_net_max(branches), self.shares(branches, is_wide));
+        self.store.set_shares(Some(&shares));
+        let Status { recovery, ended, .. } = self.status;
+        let open = Message::Open { generation, shares, room, is_wide, recovery, ended };
         self.store.send_branches(0..branches, &open);
-        self.status = status;
+        self.status = Status {
+            generation,
+            branches,
+            branch_room: room,
+            is_wide,
+            hot_ms: None,
+            ..self.status
+        };
+    }
+
+    /// Half of each asset, evenly, unless it is nearly full. A wide actor also keeps an asset whose share would not pay for
+    /// a usual change, and any that the table has no room for. A branch asks for those as it uses them.
+    fn shares(&self, branches: u32, is_wide: bool) -> Shares {
+        let all_room = branch_net_max(branches) * i64::from(branches);
+        let usual_bits = Some(self.status.usual_bits).filter(|bits| *bits > 0);
+        let usual_bits = usual_bits.unwrap_or(S::USUAL_BITS_AT_FIRST).min(62);
+        let share = |(asset, account): (String, Account)| {
+            let Rights { spend, room } = account.rights(Rights { spend: 0, room: i64::MAX });
+            let spend = spend / (2 * i64::from(branches));
+            match is_wide {
+                true if room <= all_room || spend >> usual_bits == 0 => None,
+                false if room <= all_room => Some((asset, Share::WITHHELD)),
+                _ => Some((asset, Share::lent(spend))),
+            }
+        };
+        let bytes_max = (TABLE_BYTES_MAX.0 / u64::from(branches)).min(TABLE_BYTES_MAX.1);
+        let shares = self.store.accounts_from("").take(TABLE_ASSETS_MAX).filter_map(share);
+        Shares::new(shares, if is_wide { bytes_max } else { u64::MAX })
     }
 
     /// One at a time, so that the home's kernel has time for other work in between.

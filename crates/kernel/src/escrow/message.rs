@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::account::{Account, Rights};
+use super::account::{Balance, Rights};
+use super::shares::Shares;
 
 /// An asset, and how much it is to change. In a list none is named twice, and no amount is zero.
 pub(crate) type Change<'a> = (&'a str, i64);
@@ -77,15 +78,18 @@ pub(crate) enum Message {
     /// To any part, from its kernel: an operator has closed the incident of this hold's task.
     Abandon { name: String, commits: bool },
 
-    /// To the home, from itself and then from its timer: it was found hot at that time, by the changes in `used`. It splits
+    /// To the home, from itself and then from its timer: it was found hot at that time. It splits
     /// once the kernels in `pings` have acknowledged those frames.
-    Hot { hot_ms: u64, used: Changes, pings: Option<Vec<(u32, u64)>> },
-    /// To a branch: begin with these rights, and with so much room for any asset but the `withheld` ones.
-    Open {
+    Hot { hot_ms: u64, pings: Option<Vec<(u32, u64)>> },
+    /// To a branch: begin with these shares, and with so much room for each. Unless the actor is wide, it has that room for
+    /// any other asset too.
+    Open { generation: u64, shares: Shares, room: i64, is_wide: bool, recovery: u64, ended: u64 },
+    /// The same from a home that [was converted](super::format_5). That has no table, and has these rights in its accounts.
+    OpenAsInFormat5 {
         generation: u64,
         shares: Vec<(String, Rights)>,
         room: i64,
-        withheld: Vec<String>,
+        recalled: Vec<String>,
         recovery: u64,
         ended: u64,
     },
@@ -106,7 +110,7 @@ pub(crate) enum Message {
     /// To a branch: send the next of its accounts to the home.
     Close,
     /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.
-    Absorb { accounts: Vec<(String, Account)>, holds: Option<i64> },
+    Absorb { accounts: Vec<(String, Balance)>, holds: Option<i64> },
     /// To a branch: the home has this page, so drop its copy.
     Absorbed { page: u32 },
 

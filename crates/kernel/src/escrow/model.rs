@@ -14,9 +14,9 @@ use self::explorer::Explorer;
 use self::rules::Broken;
 use self::world::{Mistake, Reached, Size};
 
-/// A page of a merge holds one account, and a split hands out at most one asset that was not just used.
+/// A page of a merge holds one account, and an actor that has both assets is wide.
 const SMALL_PAGE: usize = 1;
-/// A page holds all accounts, and a split hands out both assets.
+/// A page holds all accounts, and no actor is wide.
 const LARGE_PAGE: usize = 1000;
 
 /// Each branch gets 2 of the first asset, and the home keeps 4.
@@ -88,7 +88,7 @@ fn a_thin_actor_splits_merges_and_splits_again() {
     use Reached::*;
     assert_holds::<SMALL_PAGE>(
         THIN,
-        &[Short, Page, Grant, ClosedBranch, HoldEndedAtHome, Resplit, Woken],
+        &[Short, Page, Grant, ClosedBranch, HoldEndedAtHome, Resplit, Woken, Overdrawn],
     );
 }
 
@@ -121,6 +121,9 @@ fn a_wide_actor_lends_and_recalls_only_where_an_asset_is_used() {
     assert_holds::<SMALL_PAGE>(WIDE, &[Grant, RecallOfOne, RefusedAtOnce, Woken, Resplit]);
     let ample = Size { opening: [8, 64], menu: &[[-1, 0], [0, -64]], ..WIDE };
     assert_holds::<SMALL_PAGE>(ample, &[LentAhead, Woken]);
+    // The asset that was handed out is merged in the first page, and may be recalled before the second.
+    let mixed = Size { opening: [64, 8], menu: &[[-16, 0], [-64, 0], [-1, -1]], ..WIDE };
+    assert_holds::<SMALL_PAGE>(mixed, &[LentAhead, Grant, Short, Overdrawn, Resplit]);
 }
 
 #[test]
@@ -140,6 +143,7 @@ fn planted_mistakes_are_found() {
         (WIDE, Mistake::HomeForgetsBorrower, Broken::WrongRefusal),
         (THIN, Mistake::WakeIsLost, Broken::NeedlessWait),
         (FULL, Mistake::OpenIgnoresWithheld, Broken::Rights),
+        (THIN, Mistake::HomeForgetsShares, Broken::Rights),
         (READ, Mistake::ReadIgnoresMoving, Broken::WrongRead),
         (READ, Mistake::ReadHomeFirst, Broken::WrongRead),
     ] {

@@ -58,6 +58,7 @@ pub(super) fn begin(store: &mut impl Store, status: Status) {
         ended: status.ended,
         ..Status::default()
     }));
+    store.set_shares(None);
     rebuild_home(store, recovery, Step::Accounts, "");
 }
 
@@ -109,6 +110,7 @@ pub(super) fn rebuild_home(store: &mut impl Store, recovery: u64, step: Step, fr
 pub(super) fn surrender(store: &mut impl Store, number: u32, recovery: u64, ended: u64) {
     let pages: Vec<_> = store.pages().map(|page| page.number).collect();
     pages.into_iter().for_each(|number| store.set_page(number, None));
+    store.set_shares(None);
     store.set_heard(Heard { split: recovery, ended });
     // Its accounts are another actor's if either end has lost a `destroy`.
     let ended = store.status().map_or(ended, |status| status.ended);

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::account::{Account, Rights, is_default, take};
+use super::account::{is_default, take};
 use super::sums::Split;
 
 /// What all branches together may own or owe of one asset. It is also the most room that the home lends.
@@ -22,10 +22,16 @@ pub(crate) struct Status {
     /// When the home began to count.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) since_ms: u64,
+    /// At the home: about how many bits the smallest amount of a usual change has, or 0 before the first.
+    #[serde(skip)]
+    pub(super) usual_bits: u8,
     /// How many times the actor has split. At a branch, the split that it belongs to.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) generation: u64,
-    /// The room that a branch has for an asset of which it has no account.
+    /// Whether the branches began with nothing of an asset that is not in the table of shares. Otherwise they have room.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_wide: bool,
+    /// The room that a branch began with, for each asset for which it has any.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) branch_room: i64,
     /// At the home: the branches on the kernels below this number are not merged.
@@ -39,9 +45,6 @@ pub(crate) struct Status {
     /// At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) awaited_counts: u32,
-    /// At the home: how many branches have asked for an asset that was new to them, since it last sent a page to all.
-    #[serde(skip_serializing_if = "is_default")]
-    pub(super) first_grants: u32,
     /// The number of the last recovery from lost batches, or 0. A `destroy` takes such a number too.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) recovery: u64,
@@ -104,51 +107,40 @@ impl Status {
         Split { generation: self.generation, branches: self.branches, pages: self.pages }
     }
 
-    /// The room that all branches together began with.
-    pub(super) fn branches_room(&self) -> i64 {
-        self.branch_room.wrapping_mul(self.branches.into())
-    }
-
-    /// The rights that are free at a home.
-    #[inline]
-    pub(super) fn home_rights(&self, account: &Account) -> Rights {
-        account.rights(i64::MAX.wrapping_sub(self.branches_room()))
-    }
-
     /// The same actor once it has no branches.
     pub(super) fn whole(self) -> Self {
-        let Self { holds, generation, recovery, ended, has_given_undo, .. } = self;
-        Self { holds, generation, recovery, ended, has_given_undo, ..Self::default() }
+        let Self { holds, usual_bits, generation, recovery, ended, has_given_undo, .. } = self;
+        Self { holds, usual_bits, generation, recovery, ended, has_given_undo, ..Self::default() }
     }
 }
 
 /// # As it is stored
 ///
-/// An actor that has never been hot has only the first three numbers.
+/// An actor that has never been hot has only the first four numbers.
 impl Status {
-    pub const BYTES_MAX: usize = 83;
-    const BYTES_MIN: usize = 24;
+    pub const BYTES_MAX: usize = 81;
+    const BYTES_MIN: usize = 25;
 
     #[inline]
     pub fn write<'r>(&self, row: &'r mut [u8; Self::BYTES_MAX]) -> &'r [u8] {
-        let Self { holds, changes, since_ms, .. } = *self;
+        let Self { holds, changes, since_ms, usual_bits, .. } = *self;
         row[..8].copy_from_slice(&holds.to_le_bytes());
         row[8..16].copy_from_slice(&since_ms.to_le_bytes());
         row[16..24].copy_from_slice(&changes.to_le_bytes());
-        if *self == (Self { holds, changes, since_ms, ..Self::default() }) {
+        row[24] = usual_bits;
+        if *self == (Self { holds, changes, since_ms, usual_bits, ..Self::default() }) {
             return &row[..Self::BYTES_MIN];
         }
-        row[24..32].copy_from_slice(&self.generation.to_le_bytes());
-        row[32..40].copy_from_slice(&self.recovery.to_le_bytes());
-        row[40..48].copy_from_slice(&self.ended.to_le_bytes());
-        row[48..52].copy_from_slice(&self.branches.to_le_bytes());
-        row[52..56].copy_from_slice(&self.pages.to_le_bytes());
-        row[56..60].copy_from_slice(&self.awaited_counts.to_le_bytes());
-        (row[60], row[61]) = (self.stage as u8, self.hot_ms.is_some().into());
-        row[62..70].copy_from_slice(&self.hot_ms.unwrap_or(0).to_le_bytes());
-        row[70..78].copy_from_slice(&self.branch_room.to_le_bytes());
-        row[78..82].copy_from_slice(&self.first_grants.to_le_bytes());
-        row[82] = self.has_given_undo.into();
+        row[25..33].copy_from_slice(&self.generation.to_le_bytes());
+        row[33..41].copy_from_slice(&self.recovery.to_le_bytes());
+        row[41..49].copy_from_slice(&self.ended.to_le_bytes());
+        row[49..53].copy_from_slice(&self.branches.to_le_bytes());
+        row[53..57].copy_from_slice(&self.pages.to_le_bytes());
+        row[57..61].copy_from_slice(&self.awaited_counts.to_le_bytes());
+        (row[61], row[62]) = (self.stage as u8, self.hot_ms.is_some().into());
+        row[63..71].copy_from_slice(&self.hot_ms.unwrap_or(0).to_le_bytes());
+        row[71..79].copy_from_slice(&self.branch_room.to_le_bytes());
+        (row[79], row[80]) = (self.is_wide.into(), self.has_given_undo.into());
         row
     }
 
@@ -158,6 +150,7 @@ impl Status {
             holds: i64::from_le_bytes(take(&mut row)?),
             since_ms: u64::from_le_bytes(take(&mut row)?),
             changes: u64::from_le_bytes(take(&mut row)?),
+            usual_bits: u8::from_le_bytes(take(&mut row)?),
             ..Self::default()
         };
         if row.is_empty() {
@@ -174,7 +167,7 @@ impl Status {
             stage: *stages.get(usize::from(u8::from_le_bytes(take(&mut row)?)))?,
             hot_ms: (take(&mut row)? != [0]).then_some(u64::from_le_bytes(take(&mut row)?)),
             branch_room: i64::from_le_bytes(take(&mut row)?),
-            first_grants: u32::from_le_bytes(take(&mut row)?),
+            is_wide: take(&mut row)? != [0],
             has_given_undo: take(&mut row)? != [0],
             ..short
         })
@@ -189,14 +182,14 @@ pub(super) fn branch_net_max(kernels: u32) -> i64 {
 
 #[test]
 fn a_status_is_read_as_it_was_written() {
-    let short = Status { holds: -1, changes: 2, since_ms: 3, ..Status::default() };
+    let short = Status { holds: -1, changes: 2, since_ms: 3, usual_bits: 11, ..Status::default() };
     let split = Status { generation: 4, branches: 5, pages: 6, awaited_counts: 7, ..short };
     let lost = Status { stage: Stage::Recovering, recovery: 8, branch_room: 10, ended: 9, ..split };
     for status in [
         short,
         split,
         lost,
-        Status { hot_ms: Some(0), first_grants: 11, has_given_undo: true, ..short },
+        Status { hot_ms: Some(0), is_wide: true, has_given_undo: true, ..short },
     ] {
         assert_eq!(Status::read(status.write(&mut [0; _])), Some(status));
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::account::Account;
 use super::message::{Changes, Message};
+use super::shares::{Share, Shares};
 use super::status::Status;
 use super::sums::Page;
 
@@ -34,10 +35,11 @@ pub(crate) type Ticket = (u64, u32);
 pub(crate) trait Store {
     /// How many bytes of accounts one page of a merge may carry. Each counts as its name and [`Account::BYTES_MAX`].
     const PAGE_BYTES: usize = 32 << 10;
-    /// An actor with no more assets than this hands them all out as it splits. Each is a row on every kernel.
-    const SHARES_MAX: usize = 32;
-    /// One with more sends a page of them to all branches only after at least so many have been asked for.
-    const GRANTS_PER_PAGE_MIN: u32 = 8;
+    /// An actor with more assets than this is *wide*. To recall one that all branches have takes two messages for each
+    /// kernel, so a wide actor hands out only those that it is unlikely to recall.
+    const NARROW_ASSETS_MAX: usize = 32;
+    /// Until an actor has made a change, a usual one is taken to have so many bits.
+    const USUAL_BITS_AT_FIRST: u8 = 10;
 
     /// Its status, if it has one.
     fn status(&self) -> Option<Status>;
@@ -49,6 +51,10 @@ pub(crate) trait Store {
     fn set_account(&mut self, asset: &str, account: &Account);
     /// All that are not empty, in the order of their names, from this name on.
     fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)>;
+    /// What the table of its split says of an asset.
+    fn share(&self, asset: &str) -> Share;
+    /// Writes or removes that table.
+    fn set_shares(&mut self, shares: Option<&Shares>);
     /// The copies that a branch keeps of the pages that it has sent.
     fn pages(&self) -> impl Iterator<Item = Page>;
     /// Writes or removes one.

@@ -19,8 +19,9 @@ use crate::parts::to_cbor;
 pub(super) const ACCOUNTS: &str = "/a";
 /// Those that have only rights or holds. A row means nothing while the first map has the same asset.
 pub(super) const EMPTY_ACCOUNTS: &str = "/e";
-/// The status, and what a branch has last heard. Each is the only row of its map.
+/// The status, the table of shares, and what a branch has last heard. Each is the only row of its map.
 pub(super) const STATUS: &str = "/s";
+pub(super) const SHARES: &str = "/shares";
 pub(super) const HEARD: &str = "/heard";
 pub(super) const ONLY_KEY: &[u8] = &[0];
 /// A closing branch's pages, by number.
@@ -34,7 +35,7 @@ pub(super) const LEFT_HOLDS: &str = "/holds";
 pub(super) const WAITERS: &str = "/waiters";
 
 /// Each map's name for people, and the schema of its keys.
-const SHOWN: [(&str, &str, &str); 8] = [
+const SHOWN: [(&str, &str, &str); 9] = [
     (ACCOUNTS, "escrow", TEXT),
     (STATUS, "escrow_status", FLAG),
     (PAGES, "escrow_pages", r#"{"type":"integer","format":"uint32","minimum":0}"#),
@@ -47,6 +48,7 @@ const SHOWN: [(&str, &str, &str); 8] = [
     (EMPTY_ACCOUNTS, "escrow_empty", TEXT),
     (NAMES, "escrow_names", r#"{"type":"integer","format":"uint64","minimum":0}"#),
     (HEARD, "escrow_heard", FLAG),
+    (SHARES, "escrow_shares", FLAG),
 ];
 const TEXT: &str = r#"{"type":"string"}"#;
 const FLAG: &str = r#"{"type":"boolean"}"#;
@@ -78,6 +80,10 @@ impl<'a> Rows<'a> {
 
     pub fn has_status(self) -> bool {
         !matches!(self.actors.row(self.name, STATUS, ONLY_KEY), Ok(None))
+    }
+
+    pub(super) fn shares(self) -> Result<Option<&'a [u8]>, Fault> {
+        self.actors.row(self.name, SHARES, ONLY_KEY)
     }
 
     pub fn heard(self) -> Result<Heard, Fault> {
@@ -175,6 +181,7 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
     let shown = match map {
         ACCOUNTS | EMPTY_ACCOUNTS => Account::read(row).map(|it| to_cbor(&it)),
         STATUS => Status::read(row).map(|it| to_cbor(&it)),
+        SHARES => Some(to_cbor(&serde_bytes::Bytes::new(row))),
         _ => None,
     };
     shown.map_or_else(|| bare(row), Bytes::from)

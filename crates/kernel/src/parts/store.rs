@@ -10,10 +10,12 @@ use crate::api::id::{InVat, TaskId};
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
-use crate::escrow::{Account, Change, Heard, Held, Message, Page, Status, Store, Ticket};
+use crate::escrow::{
+    Account, Change, Heard, Held, Message, Page, Share, Shares, Status, Store, Ticket,
+};
 use crate::parts::rows::{
-    ACCOUNTS, EMPTY_ACCOUNTS, HEARD, Key, MOVED, NAMES, ONLY_KEY, PAGES, Rows, STATUS, WAITERS,
-    damaged, key_of, read_account, read_value, text_of,
+    ACCOUNTS, EMPTY_ACCOUNTS, HEARD, Key, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES, STATUS,
+    WAITERS, damaged, key_of, read_account, read_value, text_of,
 };
 use crate::parts::{ESCROW, to_cbor};
 use crate::queue::message::{self, Body, Lane, Letter, Manner, Sender};
@@ -22,6 +24,8 @@ use crate::{Fault, KernelId, Source, Time};
 
 /// How the keys of the waits for the end of a merge or a recovery begin. No asset's name begins so.
 const FOR_WHOLE: u8 = 0xff;
+/// A checksum takes one unit of fuel for so many bytes.
+const CHECKED_BYTES_PER_FUEL: usize = 2;
 const TICKET_BYTES: usize = 12;
 
 /// The protocol's steps cannot fail, so a damaged row reads as an empty one here, and [`Self::finish`] reports it.
@@ -150,6 +154,21 @@ impl Store for PartStore<'_, '_, '_> {
             let earlier = empty.next_if(|(asset, _)| asset <= next);
             earlier.filter(|(asset, _)| asset != next).or_else(|| owning.next())
         })
+    }
+
+    #[inline(never)]
+    fn share(&self, asset: &str) -> Share {
+        let Some(table) = self.checked(self.rows().shares()).flatten() else {
+            return Share::UNLISTED;
+        };
+        self.charge((table.len() / CHECKED_BYTES_PER_FUEL) as u64);
+        self.checked(Shares::find(table, asset).ok_or_else(damaged)).unwrap_or(Share::WITHHELD)
+    }
+
+    fn set_shares(&mut self, shares: Option<&Shares>) {
+        let table = shares.and_then(|it| self.checked(it.checked_bytes().ok_or_else(damaged)));
+        self.charge(BYTE_FUEL * table.map_or(0, <[u8]>::len) as u64);
+        self.put(SHARES, ONLY_KEY, table);
     }
 
     fn pages(&self) -> impl Iterator<Item = Page> {

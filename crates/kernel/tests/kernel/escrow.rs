@@ -267,18 +267,17 @@ fn a_wide_firm_lends_a_symbol_only_to_the_branch_that_trades_it() {
 }
 
 #[test]
-fn a_wide_actor_that_is_used_widely_lends_its_other_assets_before_they_are_asked_for() {
-    let stock = Vec::from_iter((0..100).map(|item| (format!("item{item:03}"), 1_000_000)));
+fn a_wide_actors_branches_need_no_home_for_any_asset_that_was_plentiful_when_it_split() {
+    let amount = |item| if item == 39 { 100 } else { 1_000_000 };
+    let stock = Vec::from_iter((0..100).map(|item| (format!("item{item:03}"), amount(item))));
     let [(mut cluster, away, till), _] = shops(&stock);
     run(&mut cluster, "split");
-    let sell = |cluster: &mut Cluster, item: usize| {
-        let sale = cluster.start(&till, "change", &order(&stock[item].0, -1, 0));
-        (0..30).for_each(|_| cluster.step());
-        !cluster.fate(sale).is_open()
-    };
-    assert!((0..8).all(|item| sell(&mut cluster, item)));
     cluster.network.cut_off = Some(KernelId(1 - away as u32));
-    assert_eq!([8, 38, 39].map(|item| sell(&mut cluster, item)), [true, true, false]);
+    for (item, change) in [0, 8, 38, 99, 39].into_iter().flat_map(|item| [(item, -1), (item, 2)]) {
+        let ticket = cluster.start(&till, "change", &order(&stock[item].0, change, 0));
+        (0..30).for_each(|_| cluster.step());
+        assert_eq!(cluster.fate(ticket).is_open(), item == 39, "{item}");
+    }
 }
 
 #[test]

@@ -191,11 +191,13 @@ fn nor_does_it_make_a_later_failure_of_that_handler_a_stall() {
 
 #[test]
 fn a_burst_of_credits_at_a_branch_leaves_the_home_room_for_deposits() {
-    // With so many assets, the branches begin with no room at all.
-    let stock: Vec<_> = (0..8000).map(|item| (format!("item{item}"), 1_000_000)).collect();
+    // With so many assets, the branches begin with room only for the plentiful ones.
+    let stock: Vec<_> = (0..8000)
+        .map(|item| (format!("item{item}"), if item < 3 { 1000 } else { 1_000_000 }))
+        .collect();
     for (mut cluster, _, till) in shops(&stock) {
         run(&mut cluster, "split");
-        for (item, burst) in [("item1", 40), ("item2", 130)] {
+        for (item, burst) in [("item1", 40), ("item2", 130), ("item3", 130)] {
             let credits: Vec<_> =
                 (0..burst).map(|_| cluster.start(&till, "change", &order(item, 1, 0))).collect();
             credits.into_iter().for_each(|credit| _ = cluster.wait(credit).bytes());

@@ -185,7 +185,11 @@ fn a_hot_shop_splits_sells_out_exactly_and_merges_when_it_has_cooled() {
         json!({"amounts": {"sold": 150}, "holds": 0, "is_split": true})
     );
     assert_eq!(read(&shops.cluster, "total", &json!("sold")), 150);
-    assert_eq!(branch_rows(&shops.cluster), [3; KERNELS], "each has a status, and has sold");
+    assert_eq!(
+        branch_rows(&shops.cluster),
+        [4; KERNELS],
+        "each has a status and its shares, and has sold"
+    );
 
     // The first ten seconds were busy, and the next are not.
     for is_split in [true, false] {

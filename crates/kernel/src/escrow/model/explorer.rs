@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use stateright::{Model, Property};
 
-use super::memory::{ASSETS, BRANCHES, HOME, Memory, Rows, place_of};
+use super::memory::{ASSETS, BRANCHES, HOME, Memory, Rows, place_of, unpack};
 use super::rules::{Broken, require};
 use super::world::{
     Amounts, Mistake, Reached, Read, Size, Step, Task, World, amounts_of, changes_of,
@@ -16,6 +16,7 @@ use super::world::{
 use crate::escrow::branch::{AskHome, Branch};
 use crate::escrow::home::{Decision, Home, Request};
 use crate::escrow::message::{Action, Changes, Message, Refusal, borrow_all};
+use crate::escrow::shares::{Share, Shares};
 use crate::escrow::status::{Stage, Status};
 use crate::escrow::store::Store;
 use crate::escrow::sums::{Part, Sums};
@@ -115,7 +116,8 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         let paths = [Short, Overflow, Page, Grant, RoomReturned, RecallEnded, ClosedBranch];
         let paths =
             paths.into_iter().chain([HoldEndedAtHome, Resplit, CoolMerge, ReadAgain, WrongSum]);
-        let paths = paths.chain([Woken, AckAwaited, RecallOfOne, RefusedAtOnce, LentAhead]);
+        let paths =
+            paths.chain([Woken, AckAwaited, RecallOfOne, RefusedAtOnce, LentAhead, Overdrawn]);
         Self { size, reached: paths.map(|path| (path, false.into())).collect() }
     }
 
@@ -126,6 +128,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
     /// Checks the rules that hold in every state.
     fn check(&self, world: &World) -> Result<(), Broken> {
         world.check_sums()?;
+        self.note(Reached::Overdrawn, world.rights_at(HOME, 0).spend < 0);
         for task in &world.tasks {
             if let Task::Waiting { lacks: Some((asset, change)), .. } = *task {
                 world.check_wait(asset, change)?;
@@ -288,12 +291,16 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 self.end_hold(world, HOME, changes.clone(), *commits);
                 return Ok(());
             }
-            Message::Open { generation, withheld, .. } => {
+            Message::Open { generation, shares, is_wide, .. } => {
                 self.note(Reached::Resplit, *generation > 1);
-                withheld.retain(|_| !self.makes(Mistake::OpenIgnoresWithheld));
+                let listed = unpack(shares);
+                self.note(Reached::LentAhead, *is_wide && listed != [Share::UNLISTED; 2]);
+                if self.makes(Mistake::OpenIgnoresWithheld) {
+                    let all = ASSETS.map(String::from).into_iter().zip(listed);
+                    *shares = Shares::new(all.filter(|it| it.1 != Share::WITHHELD), u64::MAX);
+                }
             }
-            Message::Grant { shares } => {
-                self.note(Reached::LentAhead, shares.iter().any(|it| it.1.spend >= 16));
+            Message::Grant { .. } => {
                 self.note(
                     if world.has_recalled { Reached::RecallEnded } else { Reached::Grant },
                     true,
@@ -307,7 +314,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             Message::Close => self.note(Reached::CoolMerge, world.commands == 0),
             Message::Absorb { accounts, holds } => {
                 self.note(Reached::Page, holds.is_none());
-                if self.makes(Mistake::AbsorbTwice) && accounts.iter().any(|it| it.1.owned() != 0) {
+                if self.makes(Mistake::AbsorbTwice) && accounts.iter().any(|it| it.1.owned != 0) {
                     accounts.extend(accounts.clone());
                 }
                 if self.makes(Mistake::AbsorbDropsHolds) {
@@ -383,6 +390,11 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         if let (Some(status), u64::MAX) = (&mut store.rows.status, self.size.split_above) {
             // Nothing reads these while the rule is off, and they would multiply the states.
             (status.changes, status.since_ms) = (0, 0);
+        }
+        // Each size says by its amounts which assets a wide actor hands out.
+        store.rows.status.iter_mut().for_each(|status| status.usual_bits = 0);
+        if part == HOME && self.makes(Mistake::HomeForgetsShares) {
+            store.rows.shares = store.rows.shares.map(|_| Default::default());
         }
         for account in &mut store.rows.accounts {
             if part != HOME

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::escrow::account::Account;
 use crate::escrow::message::Message;
+use crate::escrow::shares::{Share, Shares};
 use crate::escrow::status::Status;
 use crate::escrow::store::{Heard, Held, Store, Ticket};
 use crate::escrow::sums::Page;
@@ -22,8 +23,19 @@ pub fn place_of(asset: &str) -> usize {
 pub struct Rows {
     pub status: Option<Status>,
     pub accounts: [Account; 2],
+    pub shares: Option<[Share; 2]>,
     /// By number: the generation, holds and amounts of each page that is kept.
     pub pages: [Option<(u8, i8, [i64; 2])>; 4],
+}
+
+impl Rows {
+    pub fn share(&self, asset: usize) -> Share {
+        self.shares.unwrap_or_default()[asset]
+    }
+}
+
+pub fn unpack(shares: &Shares) -> [Share; 2] {
+    ASSETS.map(|asset| Shares::find(shares.checked_bytes().unwrap(), asset).unwrap())
 }
 
 #[derive(Default)]
@@ -40,8 +52,8 @@ pub struct Memory<const PAGE_BYTES: usize> {
 
 impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     const PAGE_BYTES: usize = PAGE_BYTES;
-    const GRANTS_PER_PAGE_MIN: u32 = 1;
-    const SHARES_MAX: usize = if PAGE_BYTES < super::LARGE_PAGE { 1 } else { ASSETS.len() };
+    const USUAL_BITS_AT_FIRST: u8 = 3;
+    const NARROW_ASSETS_MAX: usize = if PAGE_BYTES < super::LARGE_PAGE { 1 } else { ASSETS.len() };
 
     fn status(&self) -> Option<Status> {
         self.rows.status
@@ -62,6 +74,14 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
         let all = ASSETS.into_iter().zip(self.rows.accounts).filter(move |(it, _)| *it >= first);
         all.filter(|(_, it)| *it != Account::default()).map(|(asset, it)| (asset.into(), it))
+    }
+
+    fn share(&self, asset: &str) -> Share {
+        self.rows.share(place_of(asset))
+    }
+
+    fn set_shares(&mut self, shares: Option<&Shares>) {
+        self.rows.shares = shares.map(unpack);
     }
 
     fn pages(&self) -> impl Iterator<Item = Page> {

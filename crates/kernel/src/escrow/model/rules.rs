@@ -1,10 +1,10 @@
 //! What must hold, judged from the model's own record of the changes and in numbers that cannot wrap.
 
-use super::memory::{ASSETS, BRANCHES, HOME, place_of};
+use super::memory::{ASSETS, BRANCHES, HOME, Rows, place_of, unpack};
 use super::world::{Amounts, Task, World, amounts_of};
-use crate::escrow::account::Rights;
+use crate::escrow::account::{Account, Rights};
 use crate::escrow::message::{Message, Refusal};
-use crate::escrow::status::Stage;
+use crate::escrow::status::{Stage, Status};
 
 const MAX: i128 = i64::MAX as i128;
 
@@ -72,8 +72,7 @@ impl World {
                 Message::Absorb { accounts, .. } => &accounts[..],
                 _ => &[],
             });
-            let moving =
-                moving.filter(|(name, _)| place_of(name) == asset).map(|(_, it)| it.owned());
+            let moving = moving.filter(|(name, _)| place_of(name) == asset).map(|(_, it)| it.owned);
             let owned = self.parts.iter().map(|part| part.accounts[asset].owned()).chain(moving);
             let owned = i128::from(owned.fold(0, i64::wrapping_add));
             require(owned == self.truth[asset], Broken::Ownership)?;
@@ -83,12 +82,12 @@ impl World {
             require(total(at_parts.chain(in_mail)) == (spend, room), Broken::Rights)?;
             for part in 0..=HOME {
                 let rights = self.rights_at(part, asset);
-                // A closing branch's first room comes with its last page, after what it has used of that.
+                // A closing branch's first rights come with its last page, after what it has used of them.
                 let is_owed = part == HOME && home.stage == Stage::Moving;
-                let owed = if is_owed { home.branch_room } else { 0 };
-                require(rights.spend >= 0 && rights.room >= -owed, Broken::Range)?;
-                let room = self.parts[part].status.unwrap_or_default().branch_room;
-                let is_known = part == HOME || self.parts[part].accounts[asset].is_borrower(room);
+                let owed = if is_owed { self.first_rights(asset) } else { Rights::default() };
+                require(rights.spend >= -owed.spend && rights.room >= -owed.room, Broken::Range)?;
+                let status = &self.parts[part].status.unwrap_or_default();
+                let is_known = part == HOME || self.account(part, asset).is_borrower(status);
                 require(is_known || rights == Rights::default(), Broken::UnknownBorrower)?;
             }
         }
@@ -101,6 +100,8 @@ impl World {
 
         let mut closed = self.parts[..BRANCHES].iter().filter(|part| part.status.is_none());
         require(closed.all(|part| part.accounts == [Default::default(); 2]), Broken::LeftOver)?;
+        let is_split = |part: &Rows| part.status.is_some_and(|it| it.branch_room > 0);
+        require(self.parts.iter().all(|it| it.shares.is_some() == is_split(it)), Broken::LeftOver)?;
         let has_pages = self.parts.iter().any(|part| part.pages.iter().any(Option::is_some));
         require(!self.mail.is_empty() || !has_pages, Broken::LeftOver)?;
         require(!self.mail.is_empty() || home.stage == Stage::Steady, Broken::LeftOver)
@@ -144,33 +145,44 @@ impl World {
         (self.truth[asset] - spend, MAX - self.truth[asset] - room)
     }
 
-    fn rights_at(&self, part: usize, asset: usize) -> Rights {
+    fn account(&self, part: usize, asset: usize) -> Account {
+        let rows = &self.parts[part];
+        match part {
+            HOME => {
+                rows.accounts[asset].at_home(&rows.status.unwrap_or_default(), || rows.share(asset))
+            }
+            _ => rows.accounts[asset].at_branch(|| rows.share(asset)),
+        }
+    }
+
+    /// What the home takes each branch to have begun with.
+    fn first_rights(&self, asset: usize) -> Rights {
+        self.account(HOME, asset).first_rights(&self.parts[HOME].status.unwrap_or_default())
+    }
+
+    pub fn rights_at(&self, part: usize, asset: usize) -> Rights {
         let (status, account) =
-            (self.parts[part].status.unwrap_or_default(), self.parts[part].accounts[asset]);
-        if part == HOME { status.home_rights(&account) } else { account.rights(status.branch_room) }
+            (&self.parts[part].status.unwrap_or_default(), self.account(part, asset));
+        if part == HOME { account.home_rights(status) } else { account.branch_rights(status) }
     }
 
     fn rights_in(&self, message: &Message, asset: usize) -> Rights {
         match message {
-            Message::Open { withheld, .. } if withheld.iter().any(|it| place_of(it) == asset) => {
-                Rights::default()
-            }
-            Message::Open { shares, room, .. } => {
-                let share = shares
-                    .iter()
-                    .find(|it| place_of(&it.0) == asset)
-                    .map(|it| it.1)
-                    .unwrap_or_default();
-                Rights { room: share.room + room, ..share }
+            &Message::Open { ref shares, room, is_wide, .. } => {
+                let status = Status { branch_room: room, is_wide, ..Status::default() };
+                Account::default().at_branch(|| unpack(shares)[asset]).first_rights(&status)
             }
             Message::Grant { shares } => {
                 shares.iter().find(|it| place_of(&it.0) == asset).map(|it| it.1).unwrap_or_default()
             }
             Message::Return { asset: name, rights, .. } if place_of(name) == asset => *rights,
             Message::Absorb { accounts, holds } => {
-                let room = holds.and(self.parts[HOME].status).map_or(0, |it| it.branch_room);
-                let account = accounts.iter().find(|(name, _)| place_of(name) == asset);
-                account.map(|(_, it)| *it).unwrap_or_default().rights(room)
+                let mut account = Account::default();
+                accounts
+                    .iter()
+                    .filter(|it| place_of(&it.0) == asset)
+                    .for_each(|it| account.absorb(it.1));
+                account.rights(holds.map(|_| self.first_rights(asset)).unwrap_or_default())
             }
             _ => Rights::default(),
         }

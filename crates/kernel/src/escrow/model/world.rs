@@ -36,6 +36,7 @@ pub enum Mistake {
     AbsorbTwice,
     AbsorbDropsHolds,
     OpenIgnoresWithheld,
+    HomeForgetsShares,
     ReadIgnoresMoving,
     ReadHomeFirst,
 }
@@ -61,8 +62,10 @@ pub enum Reached {
     /// Only one branch was asked for its rights, or a split actor refused without ever asking one.
     RecallOfOne,
     RefusedAtOnce,
-    /// A branch was lent an asset that it had not asked for.
+    /// A wide actor handed out an asset as it split.
     LentAhead,
+    /// The home has spent what a closing branch had returned of its share, and has had its account but not its last page.
+    Overdrawn,
 }
 
 /// A change that is not over, and is not in a message.
