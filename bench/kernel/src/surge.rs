@@ -60,7 +60,7 @@ enum Case {
     Cold,
     /// So it does, and the largest firm's kernel is stopped for the first four seconds.
     Stall,
-    /// The hot firms have two thirds of what their trades need at worst.
+    /// The hot firms have two thirds of what their trades need at worst, and a hundred more.
     Thin,
     /// Other firms are hot every two seconds, and contracts lie beside their buyers.
     Moving,
@@ -212,7 +212,7 @@ impl Surge {
         }
         for ((firm, _), amount) in &mut needs {
             let is_thin = self.case == Case::Thin && *firm < HOT_FIRMS;
-            *amount = if is_thin { *amount * 2 / 3 } else { PLENTY };
+            *amount = if is_thin { *amount * 2 / 3 + 100 } else { PLENTY };
         }
         needs
     }

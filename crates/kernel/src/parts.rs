@@ -14,13 +14,14 @@ pub mod old_rows;
 pub mod rows;
 mod store;
 pub mod totals;
+pub mod wire;
 
 use serde::Serialize;
 
 /// The method of the messages between the parts of one actor. No guest may send one.
 pub(crate) const ESCROW: &str = "#escrow";
 
-/// Messages and rare rows are CBOR, like an app's, so that traces and incidents can show them.
+/// Rare rows are CBOR, like an app's, so that traces and incidents can show them.
 pub(crate) fn to_cbor(value: &impl Serialize) -> Vec<u8> {
     serde_cbor_2::to_vec(value).expect("the escrow's types all encode")
 }

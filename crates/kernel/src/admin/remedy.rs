@@ -94,7 +94,9 @@ impl State {
         for ((to, mut invocation), sender) in vats.into_iter().zip(calls).zip(senders) {
             let waiter = Waiter::Repair(number, incident.repairs.len() as u32, stamp);
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
-            let start = Start::new(Caller::Actor(sender.address()), invocation.envelope(), manner);
+            let (method, argument) = (&invocation.method, &invocation.sent_argument());
+            let envelope = crank_abi::Envelope { to: invocation.actor.address(), method, argument };
+            let start = Start::new(Caller::Actor(sender.address()), envelope, manner);
             let written_for = incident.module_for(kind, &invocation);
             let name = incident.name_of(kind, &invocation);
             let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);

@@ -25,7 +25,7 @@ use crate::escrow::{
 use crate::parts::claims::{Claim, Claims, Stage};
 use crate::parts::rows::{Rows, key_of};
 use crate::parts::store::PartStore;
-use crate::parts::{ESCROW, to_cbor};
+use crate::parts::{ESCROW, wire};
 use crate::queue::message::Stamp;
 use crate::{Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
@@ -357,7 +357,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         message: &Message,
         send: impl FnOnce(&mut Writer<'a, 'k>, Envelope<'_>) -> T,
     ) -> T {
-        let (argument, actor) = (&to_cbor(message), self.store.writer().actor);
+        let (argument, actor) = (&wire::write(message), self.store.writer().actor);
         self.store.charge_message(argument);
         let to = Address { id: home_id(actor.id), ..actor };
         send(self.store.writer(), Envelope { to, method: ESCROW, argument })

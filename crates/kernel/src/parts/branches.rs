@@ -23,7 +23,7 @@ use crate::escrow::{self, Heard, Status, is_predecessors};
 use crate::parts::books::Books;
 use crate::parts::rows::Rows;
 use crate::parts::totals::Totals;
-use crate::parts::{ESCROW, to_cbor};
+use crate::parts::{ESCROW, wire};
 use crate::queue::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::state::State;
 use crate::{Answer, Attempt, Fault, Source};
@@ -209,7 +209,7 @@ impl State {
         work: &mut Work,
     ) -> Option<Message> {
         let vat = self.apps.vat_of(to).filter(|_| self.has_escrow(to))?;
-        let envelope = Envelope { to, method: ESCROW, argument: &to_cbor(message) };
+        let envelope = Envelope { to, method: ESCROW, argument: &wire::write(message) };
         let start = Start::new(Caller::Actor(to), envelope, Manner::OneWay);
         let letter = Letter { source, body: Body::Start(start) };
         Some(Message::new(Lane { to: vat, from: Sender::Clock }, &letter, &mut work.scratch))
@@ -242,7 +242,12 @@ impl Start<'_> {
         self.envelope.method == ESCROW
     }
 
-    /// Whether it is also one-way. After lost batches, the actor's recovery takes the place of such messages.
+    /// Whether such a message is a branch's that leaves a change to the home.
+    pub fn asks_for_change(&self) -> bool {
+        matches!(wire::read(self.envelope.argument), Some(escrow::Message::Change { .. }))
+    }
+
+    /// Whether it is between parts, and one-way. After lost batches, the actor's recovery takes the place of such messages.
     pub fn is_between_parts(&self) -> bool {
         self.is_escrows() && matches!(self.manner, Manner::OneWay)
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::rules::ALARM_ENTRY_BYTES;
 use crate::checkpoint::stored::Stored;
 use crate::escrow::{Held, Ruling};
+use crate::parts::wire;
 use crate::{Fault, Time};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -69,7 +70,7 @@ impl Claims {
             if let Stage::Asked { call, ruling, .. } = &mut claim.stage
                 && *call == ended
             {
-                *ruling = serde_cbor_2::from_slice(result).ok();
+                *ruling = wire::read_ruling(result).map(Box::new);
             }
         }
     }

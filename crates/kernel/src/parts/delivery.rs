@@ -17,7 +17,7 @@ use crate::escrow::{
 };
 use crate::parts::asks::Part;
 use crate::parts::rows::{LEFT_HOLDS, Rows, key_of};
-use crate::parts::to_cbor;
+use crate::parts::wire;
 use crate::queue::message::Start;
 use crate::{Fault, Time};
 
@@ -37,8 +37,8 @@ impl Crank<'_> {
         let program = apps.with_escrow(actor.actor_type).cloned();
         let is_here =
             actor.id.len() <= crate::NAME_BYTES_MAX && apps.vat_of(actor) == Some(self.vat);
-        let (Some(program), true, Ok(message)) =
-            (program, is_here, serde_cbor_2::from_slice(start.envelope.argument))
+        let (Some(program), true, Some(message)) =
+            (program, is_here, wire::read(start.envelope.argument))
         else {
             return self.fail(task, unknown_type(actor.actor_type));
         };
@@ -60,7 +60,7 @@ impl Crank<'_> {
         self.fuel += part.finish()?;
         let (end, waits) = match ruling {
             Ok(Some(ruling)) => {
-                encode(&mut self.work.effects.answer, &Ask::Return(&to_cbor(&ruling)));
+                encode(&mut self.work.effects.answer, &Ask::Return(&wire::write_ruling(&ruling)));
                 (Ok(()), false)
             }
             Ok(None) => (Ok(()), true),

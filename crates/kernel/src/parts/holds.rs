@@ -17,7 +17,7 @@ use crate::crank::work::Work;
 use crate::escrow::{Held, Message};
 use crate::parts::claims::Claims;
 use crate::parts::rows::{LEFT_HOLDS, Rows, key_of, read_value, text_of};
-use crate::parts::to_cbor;
+use crate::parts::{to_cbor, wire};
 use crate::queue::message::Start;
 use crate::state::State;
 use crate::{Attempt, Fault, Incident};
@@ -122,7 +122,7 @@ impl State {
 /// The task whose hold a message is to end, if it is one that [`State::end_holds`] has made.
 pub(crate) fn abandoned_task(start: Start<'_>) -> Option<TaskId> {
     start.is_between_parts().then_some(())?;
-    match serde_cbor_2::from_slice(start.envelope.argument).ok()? {
+    match wire::read(start.envelope.argument)? {
         Message::Abandon { name, .. } => parse_name(&name).map(|(task, _)| task),
         _ => None,
     }

@@ -17,7 +17,7 @@ use crate::parts::rows::{
     ACCOUNTS, EMPTY_ACCOUNTS, HEARD, Key, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES, STATUS,
     WAITERS, damaged, key_of, read_account, read_value, text_of,
 };
-use crate::parts::{ESCROW, to_cbor};
+use crate::parts::{ESCROW, to_cbor, wire};
 use crate::queue::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::streams::parcel::Frame;
 use crate::{Fault, KernelId, Source, Time};
@@ -251,16 +251,16 @@ impl Store for PartStore<'_, '_, '_> {
     }
 
     fn send_home(&mut self, message: &Message) {
-        self.send(home_id(self.writer.actor.id), &to_cbor(message));
+        self.send(home_id(self.writer.actor.id), &wire::write(message));
     }
 
     fn send_branches(&mut self, branches: Range<u32>, message: &Message) {
-        let (home, argument) = (home_id(self.writer.actor.id), to_cbor(message));
+        let (home, argument) = (home_id(self.writer.actor.id), wire::write(message));
         branches.for_each(|number| self.send(&branch_id(home, number), &argument));
     }
 
     fn set_timer(&mut self, at_ms: u64, message: &Message) {
-        let argument = &to_cbor(message);
+        let argument = &wire::write(message);
         let envelope = Envelope { to: self.writer.actor, method: ESCROW, argument };
         let timer = self.writer.set_timer(Time(at_ms), envelope);
         self.checked(timer);

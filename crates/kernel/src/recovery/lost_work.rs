@@ -27,9 +27,6 @@ use crate::recovery::recent::Way;
 use crate::state::State;
 use crate::{BatchIndex, Content, Fault, Incident, KernelId, Repeated, Source};
 
-/// How the escrow's message `Change` begins, as CBOR.
-const CHANGE: &[u8] = b"\xa1\x66change";
-
 /// What a reopened kernel tells a peer.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Loss {
@@ -303,7 +300,7 @@ impl State {
         };
         // A change reaches a home as the app's call or, by way of a branch, as the escrow's. The two runs may differ in that.
         let first = match start.is_escrows() {
-            true if start.envelope.argument.starts_with(CHANGE) => runs(any).find(is_alike),
+            true if start.asks_for_change() => runs(any).find(is_alike),
             true => None,
             false => runs(same).chain(runs(None..=None)).find(is_alike),
         };
@@ -316,7 +313,7 @@ impl Crank<'_> {
     #[cold]
     pub fn take_repeat(&mut self, message: &Message, start: &Start<'_>) -> Result<bool, Fault> {
         let Some(mut first) = self.state.first_run_of(message, start) else { return Ok(false) };
-        let is_equal = first.invocation.as_ref().is_some_and(|it| it.envelope() == start.envelope);
+        let is_equal = first.invocation == Some(start.envelope.into());
         let (number, run) = (first.number, first.first_run.as_mut().expect("it was found by that"));
         let is_same = is_equal && run.lineage == Some(start.lineage);
         if let ((Source::Delivery(cause), after), Some(call)) = (run.sent, &first.invocation)
