@@ -144,13 +144,14 @@ impl<'a, S: Store> Home<'a, S> {
                 self.save(&asset, &mut account);
             }
             Message::Absorb { accounts, holds } => {
+                let count = accounts.len();
                 for (asset, theirs) in accounts {
                     let mut account = self.account(&asset);
                     account.absorb(theirs);
                     self.save(&asset, &mut account);
                     self.store.add_moved(self.status.ended, &asset, theirs.owned);
                 }
-                self.lifecycle().absorbed(holds)
+                self.lifecycle().absorbed(count, holds)
             }
             Message::Lost => recovery::hear_of_loss(self.store, self.status),
             Message::Recover => recovery::begin(self.store, self.status),
@@ -163,6 +164,7 @@ impl<'a, S: Store> Home<'a, S> {
             }
             Message::Hot { hot_ms, pings } => self.lifecycle().prepare(hot_ms, pings),
             Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
+            Message::MergeNext { generation } => self.lifecycle().merge_next(generation),
             Message::Counted { generation, changes } => {
                 self.lifecycle().counted(generation, changes)
             }

@@ -24,6 +24,8 @@ const USUAL_RATE: u64 = 1000;
 const COOL_WINDOW_MS: u64 = 10_000;
 /// It merges when its rate is this many times lower than the one that splits it.
 const COOL_RATIO: u64 = 8;
+/// Such a merge brings back about so many accounts a millisecond, which takes the home a fiftieth of a core.
+const MERGED_ACCOUNTS_PER_MS: usize = 10;
 /// If the acknowledgements take longer, a kernel that gave one early may have gone down since.
 const ACKS_MS_MAX: u64 = 5_000;
 /// The shortest and the longest pause between two looks at them.
@@ -152,6 +154,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             let elapsed_ms = self.store.now_ms().saturating_sub(self.status.since_ms);
             let cool = self.split_above.saturating_mul(elapsed_ms) / (1000 * COOL_RATIO);
             if self.status.changes <= cool {
+                self.status.has_cooled = true;
                 self.close_highest_branch()
             } else {
                 self.check_later()
@@ -160,8 +163,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         self.save();
     }
 
-    /// The highest branch has sent some of its accounts or, if its holds come too, the last of them.
-    pub(super) fn absorbed(mut self, holds: Option<i64>) {
+    /// The highest branch has sent so many of its accounts. They are the last if its holds come too.
+    pub(super) fn absorbed(mut self, accounts: usize, holds: Option<i64>) {
         let Status { branches, pages: page, .. } = self.status;
         self.store.send_branches(branches - 1..branches, &Message::Absorbed { page });
         (self.status.stage, self.status.pages) = (Stage::Moving, page + 1);
@@ -172,7 +175,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             // The rights that it began with have come with this page.
             self.store.wake_all();
             if self.status.branches > 0 {
-                self.close_highest_branch();
+                let page_accounts = S::PAGE_BYTES.div_ceil(Account::BYTES_MAX);
+                self.pause_or_go_on(page as usize * page_accounts + accounts);
             } else {
                 self.store.set_shares(None);
                 self.status = self.status.whole();
@@ -181,11 +185,32 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         self.save();
     }
 
+    pub(super) fn merge_next(mut self, generation: u64) {
+        if self.status.stage == Stage::Merging && self.status.generation == generation {
+            self.close_highest_branch();
+            self.save();
+        }
+    }
+
+    /// Follows the merge of a branch that had so many accounts. An actor that has warmed up again hurries, since it cannot
+    /// split before it is whole.
+    fn pause_or_go_on(&mut self, accounts: usize) {
+        let (now_ms, generation) = (self.store.now_ms(), self.status.generation);
+        self.count(0);
+        let is_warm = self.status.changes > self.split_above / COOL_RATIO;
+        if !self.status.has_cooled || is_warm || accounts <= S::NARROW_ASSETS_MAX {
+            return self.close_highest_branch();
+        }
+        self.status.stage = Stage::Merging;
+        let at_ms = now_ms + accounts.div_ceil(MERGED_ACCOUNTS_PER_MS) as u64;
+        self.store.set_timer(at_ms, &Message::MergeNext { generation });
+    }
+
     #[inline]
     fn count(&mut self, changes: u64) {
         let now_ms = self.store.now_ms();
-        if self.status.branches == 0 && now_ms.saturating_sub(self.status.since_ms) >= HOT_WINDOW_MS
-        {
+        let may_warm_up = self.status.branches == 0 || self.status.has_cooled;
+        if may_warm_up && now_ms.saturating_sub(self.status.since_ms) >= HOT_WINDOW_MS {
             (self.status.since_ms, self.status.changes) = (now_ms, 0);
         }
         self.status.changes = self.status.changes.saturating_add(changes);

@@ -107,6 +107,8 @@ pub(crate) enum Message {
     /// To the home: the answer to that.
     Counted { generation: u64, changes: u64 },
 
+    /// To the home, from its timer: go on with the merge of an actor that has cooled.
+    MergeNext { generation: u64 },
     /// To a branch: send the next of its accounts to the home.
     Close,
     /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.

@@ -108,6 +108,8 @@ fn the_automatic_rule_meets_splits_and_merges_by_hand() {
         AUTOMATIC,
         &[Reached::CoolMerge, Reached::Resplit, Reached::AckAwaited],
     );
+    let both = Size { menu: &[[-2, 1], [-5, 0]], commands: 1, ticks: 3, ..AUTOMATIC };
+    assert_holds::<SMALL_PAGE>(Size { opening: [64, 64], ..both }, &[Reached::PausedMerge]);
 }
 
 #[test]

@@ -39,6 +39,9 @@ pub(crate) struct Status {
     pub(super) branches: u32,
     #[serde(skip_serializing_if = "is_default")]
     pub(super) stage: Stage,
+    /// At the home: whether the merge has begun by itself, so that nobody waits for it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_cooled: bool,
     /// How many pages of accounts the closing branch has sent or, at the home, how many of those have come.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) pages: u32,
@@ -66,7 +69,7 @@ pub(super) enum Stage {
     /// None is under way.
     #[default]
     Steady,
-    /// The home has told its highest branch to close.
+    /// The home has told its highest branch to close, or will after a pause.
     Merging,
     /// That branch has sent some of its accounts, and not all. A branch that closes is in this stage too.
     Moving,
@@ -118,7 +121,7 @@ impl Status {
 ///
 /// An actor that has never been hot has only the first four numbers.
 impl Status {
-    pub const BYTES_MAX: usize = 81;
+    pub const BYTES_MAX: usize = 82;
     const BYTES_MIN: usize = 25;
 
     #[inline]
@@ -141,6 +144,7 @@ impl Status {
         row[63..71].copy_from_slice(&self.hot_ms.unwrap_or(0).to_le_bytes());
         row[71..79].copy_from_slice(&self.branch_room.to_le_bytes());
         (row[79], row[80]) = (self.is_wide.into(), self.has_given_undo.into());
+        row[81] = self.has_cooled.into();
         row
     }
 
@@ -169,6 +173,7 @@ impl Status {
             branch_room: i64::from_le_bytes(take(&mut row)?),
             is_wide: take(&mut row)? != [0],
             has_given_undo: take(&mut row)? != [0],
+            has_cooled: take(&mut row)? != [0],
             ..short
         })
     }
@@ -183,7 +188,14 @@ pub(super) fn branch_net_max(kernels: u32) -> i64 {
 #[test]
 fn a_status_is_read_as_it_was_written() {
     let short = Status { holds: -1, changes: 2, since_ms: 3, usual_bits: 11, ..Status::default() };
-    let split = Status { generation: 4, branches: 5, pages: 6, awaited_counts: 7, ..short };
+    let split = Status {
+        generation: 4,
+        branches: 5,
+        pages: 6,
+        has_cooled: true,
+        awaited_counts: 7,
+        ..short
+    };
     let lost = Status { stage: Stage::Recovering, recovery: 8, branch_room: 10, ended: 9, ..split };
     for status in [
         short,

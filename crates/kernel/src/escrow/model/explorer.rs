@@ -116,8 +116,15 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         let paths = [Short, Overflow, Page, Grant, RoomReturned, RecallEnded, ClosedBranch];
         let paths =
             paths.into_iter().chain([HoldEndedAtHome, Resplit, CoolMerge, ReadAgain, WrongSum]);
-        let paths =
-            paths.chain([Woken, AckAwaited, RecallOfOne, RefusedAtOnce, LentAhead, Overdrawn]);
+        let paths = paths.chain([
+            Woken,
+            AckAwaited,
+            RecallOfOne,
+            RefusedAtOnce,
+            LentAhead,
+            Overdrawn,
+            PausedMerge,
+        ]);
         Self { size, reached: paths.map(|path| (path, false.into())).collect() }
     }
 
@@ -311,6 +318,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 *generation = 0;
             }
             Message::Return { rights, .. } => self.note(Reached::RoomReturned, rights.room > 0),
+            Message::MergeNext { .. } => self.note(Reached::PausedMerge, true),
             Message::Close => self.note(Reached::CoolMerge, world.commands == 0),
             Message::Absorb { accounts, holds } => {
                 self.note(Reached::Page, holds.is_none());

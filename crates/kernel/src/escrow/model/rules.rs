@@ -104,7 +104,9 @@ impl World {
         require(self.parts.iter().all(|it| it.shares.is_some() == is_split(it)), Broken::LeftOver)?;
         let has_pages = self.parts.iter().any(|part| part.pages.iter().any(Option::is_some));
         require(!self.mail.is_empty() || !has_pages, Broken::LeftOver)?;
-        require(!self.mail.is_empty() || home.stage == Stage::Steady, Broken::LeftOver)
+        let is_paused =
+            self.timers.iter().any(|it| it.1 == Message::MergeNext { generation: home.generation });
+        require(!self.mail.is_empty() || is_paused || home.stage == Stage::Steady, Broken::LeftOver)
     }
 
     pub fn check_refusal(&self, refusal: &Refusal, amounts: Amounts) -> Result<(), Broken> {

@@ -66,6 +66,7 @@ pub enum Reached {
     LentAhead,
     /// The home has spent what a closing branch had returned of its share, and has had its account but not its last page.
     Overdrawn,
+    PausedMerge,
 }
 
 /// A change that is not over, and is not in a message.
