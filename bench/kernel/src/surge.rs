@@ -156,11 +156,12 @@ impl Surge {
             ensure!(run.now_ms < run.trades[count - 1].due_ms + DRAIN_MS_MAX, "it does not end");
             run.round()?;
         }
-        run.report();
+        let mut figures = run.report();
         run.check_books()?;
         if !callgrind::is_running() {
-            run.merge()?;
+            run.merge(&mut figures)?;
         }
+        println!("{figures}");
         run.check_books()
     }
 
@@ -324,7 +325,8 @@ impl Run {
         Ok(())
     }
 
-    fn report(&self) {
+    /// Prints a line for each span of time, and gives the figures of the whole run.
+    fn report(&self) -> Value {
         println!("from ms  p99 ms  the home's kernel: % of its fuel  deliveries  KiB sent");
         let p99_ms = |waits: &[Option<u64>]| {
             let mut waits = Vec::from_iter(waits.iter().flatten().copied());
@@ -338,7 +340,7 @@ impl Run {
             println!("{from_ms:7} {p99_ms:7} {percent:33} {:11} {kib:9}", work.deliveries);
         }
         let count = self.trades.len();
-        let summary = json!({
+        json!({
             "p99_ms": p99_ms(&self.waits_ms),
             "last_half_p99_ms": p99_ms(&self.waits_ms[count / 2..]),
             "refused": self.refused,
@@ -346,8 +348,7 @@ impl Run {
             "home_deliveries": self.work.iter().map(|it| it.deliveries).sum::<u64>(),
             "home_fuel": self.work.iter().map(|it| it.fuel).sum::<u64>(),
             "stream_bytes_each": self.stream_bytes / count,
-        });
-        println!("{summary}");
+        })
     }
 
     fn percent_of_fuel(&self, work: &Work) -> u64 {
@@ -355,18 +356,15 @@ impl Run {
     }
 
     /// Lets the firms cool and merge.
-    fn merge(&mut self) -> Result<()> {
+    fn merge(&mut self, figures: &mut Value) -> Result<()> {
         let (first, end_ms, bytes) = (self.work.len(), self.now_ms + MERGED_MS, self.stream_bytes);
         while self.now_ms < end_ms {
             self.round()?;
         }
         let work = &self.work[first..];
-        println!(
-            "the merges took {} million fuel of the home's kernel, at most {}% of what it had in {LINE_MS} ms, and {} KiB of streams",
-            work.iter().map(|it| it.fuel).sum::<u64>() / 1_000_000,
-            work.iter().map(|it| self.percent_of_fuel(it)).max().unwrap_or(0),
-            (self.stream_bytes - bytes) >> 10,
-        );
+        figures["merge_home_fuel"] = work.iter().map(|it| it.fuel).sum::<u64>().into();
+        figures["merge_peak_percent"] = work.iter().map(|it| self.percent_of_fuel(it)).max().into();
+        figures["merge_stream_kib"] = ((self.stream_bytes - bytes) >> 10).into();
         Ok(())
     }
 

@@ -34,7 +34,7 @@ pub(crate) struct Account {
     #[serde(skip_serializing_if = "is_default")]
     incoming: i64,
     /// A copy of what the table of this split says.
-    #[serde(skip_serializing_if = "is_default")]
+    #[serde(skip)]
     share: Share,
     #[serde(skip_serializing_if = "is_default")]
     last_heard: Word,

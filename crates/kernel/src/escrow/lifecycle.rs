@@ -67,7 +67,10 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     /// Splits the actor until [`merge`](Self::merge) is called, or says why not.
     pub fn split(mut self) -> Result<(), &'static str> {
         match self.status {
-            Status { branches: 0, .. } => self.open_branches(),
+            Status { branches: 0, .. } if self.is_wide() => {
+                self.open_branches(self.usual_change().max(S::SHARE_BY_HAND_MIN))
+            }
+            Status { branches: 0, .. } => self.open_branches(0),
             Status { stage: Stage::Steady, .. } => return Err("is already split"),
             _ => return Err("is in the middle of a merge; wait until that has ended"),
         }
@@ -126,7 +129,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         if waited_ms > ACKS_MS_MAX {
             self.status.hot_ms = None;
         } else if pings.is_empty() {
-            self.open_branches();
+            self.open_branches(self.usual_change());
             self.check_later();
         } else {
             let at_ms = now_ms + (waited_ms / 2).clamp(ACKS_PAUSE_MS.0, ACKS_PAUSE_MS.1);
@@ -235,6 +238,15 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         (changes > most || is_behind()) && self.store.kernels() > 1
     }
 
+    fn is_wide(&self) -> bool {
+        self.store.accounts_from("").nth(S::NARROW_ASSETS_MAX).is_some()
+    }
+
+    /// Rounded up to a power of two.
+    fn usual_change(&self) -> i64 {
+        1 << self.status.usual_bits.min(62)
+    }
+
     fn is_steady_in(&self, generation: u64) -> bool {
         let status = &self.status;
         status.branches > 0 && status.stage == Stage::Steady && status.generation == generation
@@ -247,10 +259,11 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     }
 
     /// Opens a branch on every kernel. The same message brings its shares, so no branch is used without them.
-    fn open_branches(&mut self) {
+    fn open_branches(&mut self, least_share: i64) {
         let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
-        let is_wide = self.store.accounts_from("").nth(S::NARROW_ASSETS_MAX).is_some();
-        let (room, shares) = (branch_net_max(branches), self.shares(branches, is_wide));
+        let is_wide = self.is_wide();
+        let (room, shares) =
+            (branch_net_max(branches), self.shares(branches, is_wide, least_share));
         self.store.set_shares(Some(&shares));
         let Status { recovery, ended, .. } = self.status;
         let open = Message::Open { generation, shares, room, is_wide, recovery, ended };
@@ -265,19 +278,16 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         };
     }
 
-    /// Half of each asset, evenly, unless it is nearly full. A wide actor also keeps an asset whose share would not pay for
-    /// a usual change, and any that the table has no room for. A branch asks for those as it uses them.
-    fn shares(&self, branches: u32, is_wide: bool) -> Shares {
+    /// Half of each asset, evenly. An asset stays here if it is nearly full, if its share would be too small, or if the
+    /// table has no room for it. A branch asks for those as it uses them.
+    fn shares(&self, branches: u32, is_wide: bool, least_share: i64) -> Shares {
         let all_room = branch_net_max(branches) * i64::from(branches);
-        let usual_bits = Some(self.status.usual_bits).filter(|bits| *bits > 0);
-        let usual_bits = usual_bits.unwrap_or(S::USUAL_BITS_AT_FIRST).min(62);
         let share = |(asset, account): (String, Account)| {
             let Rights { spend, room } = account.rights(Rights { spend: 0, room: i64::MAX });
             let spend = spend / (2 * i64::from(branches));
-            match is_wide {
-                true if room <= all_room || spend >> usual_bits == 0 => None,
-                false if room <= all_room => Some((asset, Share::WITHHELD)),
-                _ => Some((asset, Share::lent(spend))),
+            match room > all_room && spend >= least_share {
+                true => Some((asset, Share::lent(spend))),
+                false => (!is_wide).then_some((asset, Share::WITHHELD)),
             }
         };
         let bytes_max = (TABLE_BYTES_MAX.0 / u64::from(branches)).min(TABLE_BYTES_MAX.1);

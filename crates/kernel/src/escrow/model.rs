@@ -88,8 +88,11 @@ fn a_thin_actor_splits_merges_and_splits_again() {
     use Reached::*;
     assert_holds::<SMALL_PAGE>(
         THIN,
-        &[Short, Page, Grant, ClosedBranch, HoldEndedAtHome, Resplit, Woken, Overdrawn],
+        &[Short, Page, ClosedBranch, HoldEndedAtHome, Resplit, Woken, Overdrawn],
     );
+    // A branch spends its share, and is lent more.
+    let small = Size { menu: &[[-2, 1], [-1, 0]], commands: 2, ..THIN };
+    assert_holds::<SMALL_PAGE>(small, &[Grant, Page, ClosedBranch]);
 }
 
 #[test]

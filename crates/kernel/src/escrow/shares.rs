@@ -37,13 +37,6 @@ impl Share {
     }
 }
 
-/// People are shown what may be spent.
-impl Serialize for Share {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.spend().serialize(serializer)
-    }
-}
-
 impl Shares {
     /// Lists assets, which must come in the order of their names, until the table has about so many bytes.
     pub fn new(shares: impl Iterator<Item = (String, Share)>, bytes_max: u64) -> Self {
@@ -71,7 +64,7 @@ impl Shares {
 
 #[test]
 fn a_share_is_never_more_than_was_meant_and_is_exact_if_small() {
-    for spend in (0..63).flat_map(|bits| [(1 << bits) - 1, 1 << bits, i64::MAX / 3 >> bits]) {
+    for spend in (0..63).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (i64::MAX / 3) >> bits]) {
         let share = Share::lent(spend);
         assert!(share != Share::UNLISTED && share != Share::WITHHELD);
         assert!((spend - spend / 512..=spend).contains(&share.spend()), "{spend}");

@@ -38,8 +38,8 @@ pub(crate) trait Store {
     /// An actor with more assets than this is *wide*. To recall one that all branches have takes two messages for each
     /// kernel, so a wide actor hands out only those that it is unlikely to recall.
     const NARROW_ASSETS_MAX: usize = 32;
-    /// Until an actor has made a change, a usual one is taken to have so many bits.
-    const USUAL_BITS_AT_FIRST: u8 = 10;
+    /// If it is split by hand, its changes so far say little of those to come. A share must then be at least this.
+    const SHARE_BY_HAND_MIN: i64 = 1024;
 
     /// Its status, if it has one.
     fn status(&self) -> Option<Status>;

@@ -70,8 +70,17 @@ fn a_hold_outlives_a_loss_wherever_it_was_taken() {
 
 #[test]
 fn a_merge_that_one_end_has_lost_moves_nothing_twice_and_loses_nothing() {
+    lose_a_merge(1000, true);
+}
+
+#[test]
+fn nor_does_it_if_the_branch_has_had_its_shares_from_the_start() {
+    lose_a_merge(1_000_000, false);
+}
+
+fn lose_a_merge(amount: i64, must_ask: bool) {
     // So many changed assets nearly fill a page of a merge in TypeScript, and take several in a recovery.
-    let stock: Vec<_> = (0..450).map(|item| (format!("item{item}"), 1000)).collect();
+    let stock: Vec<_> = (0..450).map(|item| (format!("item{item}"), amount)).collect();
     let changes: Vec<_> = stock.iter().map(|(item, _)| (item, -7)).collect();
     for (loses_home, keeps_split) in [(false, true), (true, true), (true, false)] {
         for (mut cluster, away, till) in shops(&stock) {
@@ -81,7 +90,7 @@ fn a_merge_that_one_end_has_lost_moves_nothing_twice_and_loses_nothing() {
             for _ in 0..2 {
                 run(&mut cluster, "split");
                 // Once it has all its shares, the branch makes these changes itself. The home makes the first, and takes it back.
-                for (door, change) in [(&*till, -1), (SHOP, 1)] {
+                for (door, change) in [(&*till, -1), (SHOP, 1)].into_iter().filter(|_| must_ask) {
                     let mut trial = order("", 0, 0);
                     trial["changes"] = stock.iter().map(|it| json!([it.0, change])).collect();
                     cluster.call(door, "change", &trial).bytes();

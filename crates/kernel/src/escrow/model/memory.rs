@@ -52,7 +52,7 @@ pub struct Memory<const PAGE_BYTES: usize> {
 
 impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     const PAGE_BYTES: usize = PAGE_BYTES;
-    const USUAL_BITS_AT_FIRST: u8 = 3;
+    const SHARE_BY_HAND_MIN: i64 = 8;
     const NARROW_ASSETS_MAX: usize = if PAGE_BYTES < super::LARGE_PAGE { 1 } else { ASSETS.len() };
 
     fn status(&self) -> Option<Status> {

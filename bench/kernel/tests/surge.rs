@@ -1,0 +1,43 @@
+//! Fails if splitting no longer relieves a hot firm's kernel.
+//!
+//! The kernels are held to a budget of fuel and time is counted in rounds, so a busy machine changes none of these figures.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+const TRADES: u64 = 30_000;
+const KERNELS: u64 = 32;
+/// What a kernel would deliver if all had the same work.
+const EVEN_DELIVERIES: u64 = 5 * TRADES / KERNELS;
+
+#[test]
+fn a_cold_start_is_over_within_half_a_second_and_its_merge_leaves_the_home_most_of_its_time() {
+    let figure = surge(&["--case=cold"]);
+    assert!(figure("last_half_p99_ms") <= 24 && figure("refused") == 0);
+    assert!(figure("home_deliveries") < EVEN_DELIVERIES * 3 / 2);
+    assert!(figure("stream_bytes_each") < 150);
+    assert!(figure("merge_peak_percent") < 50);
+}
+
+/// The first firm is a side of a third of all trades, and holds its leg in a quarter of those.
+#[test]
+fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() {
+    let figure = surge(&["--case=thin", "--headroom=8"]);
+    assert!(figure("rejected") > 0 && figure("p99_ms") <= 40);
+    assert!(figure("home_deliveries") < TRADES * 5 / 12 + EVEN_DELIVERIES * 3 / 2);
+}
+
+/// Runs the workload, which checks every answer and the books, and gives its figures by name.
+fn surge(options: &[&str]) -> impl Fn(&str) -> u64 + use<> {
+    let output = Command::new(env!("CARGO_BIN_EXE_bench-kernel"))
+        .args(["surge", &format!("--kernels={KERNELS}"), &format!("--settlements={TRADES}")])
+        .args(options)
+        .output()
+        .unwrap();
+    let [report, log] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    println!("{report}");
+    assert!(output.status.success(), "{log}");
+    let figures: Value = serde_json::from_str(report.lines().last().unwrap()).unwrap();
+    move |name| figures[name].as_u64().unwrap()
+}
