@@ -4,8 +4,8 @@
 //! within half a second of passing its rate, and sooner if its messages pile up. A change that takes much fuel counts as
 //! several. It merges after ten seconds at an eighth of that rate, so one whose load hovers near either limit stays as it is.
 //!
-//! A split actor needs every kernel for its reads. So it splits by itself only once every kernel has acknowledged a frame
-//! of its stream since the actor became hot. A kernel does that as it takes the frame in, however much waits for its vats.
+//! A split actor needs every kernel for its reads. So it splits by itself only once every kernel has been heard from since the
+//! actor became hot. Any frame will do, since at an overloaded home the answer to a ping waits behind all earlier packets.
 
 use super::account::{Account, Rights};
 use super::message::{Change, Message};
@@ -26,9 +26,9 @@ const COOL_WINDOW_MS: u64 = 10_000;
 const COOL_RATIO: u64 = 8;
 /// Such a merge brings back about so many accounts a millisecond, which takes the home a fiftieth of a core.
 const MERGED_ACCOUNTS_PER_MS: usize = 10;
-/// If the acknowledgements take longer, a kernel that gave one early may have gone down since.
+/// If that takes longer, a kernel that was heard early may have gone down since.
 const ACKS_MS_MAX: u64 = 5_000;
-/// The shortest and the longest pause between two looks at them.
+/// The shortest and the longest pause between two looks at the streams.
 const ACKS_PAUSE_MS: (u64, u64) = (1, 100);
 /// The table of shares is made from at most so many assets.
 const TABLE_ASSETS_MAX: usize = 1 << 15;
@@ -116,7 +116,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         }
     }
 
-    /// Splits once every kernel has acknowledged its ping, unless that takes too long.
+    /// Splits once every kernel has been heard from, unless that takes too long.
     pub(super) fn prepare(mut self, hot_ms: u64, pings: Option<Vec<(u32, u64)>>) {
         if self.status.hot_ms != Some(hot_ms) {
             return;
@@ -124,7 +124,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         let (now_ms, store) = (self.store.now_ms(), &mut *self.store);
         let mut pings =
             pings.unwrap_or_else(|| (0..store.kernels()).map(|it| (it, store.ping(it))).collect());
-        pings.retain(|&(kernel, number)| store.acknowledged(kernel) < number);
+        pings.retain(|&(kernel, number)| store.heard_from(kernel) < number);
         let waited_ms = now_ms.saturating_sub(hot_ms);
         if waited_ms > ACKS_MS_MAX {
             self.status.hot_ms = None;

@@ -79,7 +79,7 @@ pub(crate) enum Message {
     Abandon { name: String, commits: bool },
 
     /// To the home, from itself and then from its timer: it was found hot at that time. It splits
-    /// once the kernels in `pings` have acknowledged those frames.
+    /// once the kernels in `pings` have been heard from.
     Hot { hot_ms: u64, pings: Option<Vec<(u32, u64)>> },
     /// To a branch: begin with these shares, and with so much room for each. Unless the actor is wide, it has that room for
     /// any other asset too.

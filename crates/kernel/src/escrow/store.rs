@@ -92,10 +92,11 @@ pub(crate) trait Store {
     fn send_branches(&mut self, branches: Range<u32>, message: &Message);
     /// Sends one to this part at a later time.
     fn set_timer(&mut self, at_ms: u64, message: &Message);
-    /// Sees to it that the stream to a kernel has a frame that is not acknowledged, and gives that frame's number.
+    /// Sees to it that the stream to a kernel has a frame that is not acknowledged. Gives what [`Self::heard_from`] reaches
+    /// with the next news from there.
     fn ping(&mut self, kernel: u32) -> u64;
-    /// The number of the last frame that a kernel has acknowledged.
-    fn acknowledged(&self, kernel: u32) -> u64;
+    /// A count that rises whenever a kernel sends or acknowledges a frame.
+    fn heard_from(&self, kernel: u32) -> u64;
 
     /// The batch's time.
     fn now_ms(&self) -> u64;

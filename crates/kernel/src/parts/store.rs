@@ -272,13 +272,13 @@ impl Store for PartStore<'_, '_, '_> {
         if peer != state.id && state.mail.streams.unacknowledged_by(peer) == 0 {
             state.mail.streams.send(peer, Frame::Ping);
         }
-        state.mail.streams.position_with(peer).sent
+        u64::from(peer != state.id) + self.heard_from(kernel)
     }
 
-    fn acknowledged(&self, kernel: u32) -> u64 {
-        let is_known = kernel < self.kernels();
+    fn heard_from(&self, kernel: u32) -> u64 {
         let streams = &self.writer.crank.state.mail.streams;
-        if is_known { streams.position_with(KernelId(kernel)).acked } else { 0 }
+        let position = (kernel < self.kernels()).then(|| streams.position_with(KernelId(kernel)));
+        position.map_or(0, |it| it.acked + it.received)
     }
 
     #[inline]

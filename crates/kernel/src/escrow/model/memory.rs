@@ -164,7 +164,7 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
         1
     }
 
-    fn acknowledged(&self, kernel: u32) -> u64 {
+    fn heard_from(&self, kernel: u32) -> u64 {
         (!self.pings[kernel as usize]).into()
     }
 
