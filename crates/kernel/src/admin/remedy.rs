@@ -94,8 +94,8 @@ impl State {
         for ((to, mut invocation), sender) in vats.into_iter().zip(calls).zip(senders) {
             let waiter = Waiter::Repair(number, incident.repairs.len() as u32, stamp);
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
-            let (method, argument) = (&invocation.method, &invocation.sent_argument());
-            let envelope = crank_abi::Envelope { to: invocation.actor.address(), method, argument };
+            let argument = &invocation.sent_argument();
+            let envelope = crank_abi::Envelope { argument, ..invocation.envelope() };
             let start = Start::new(Caller::Actor(sender.address()), envelope, manner);
             let written_for = incident.module_for(kind, &invocation);
             let name = incident.name_of(kind, &invocation);

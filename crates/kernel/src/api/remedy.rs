@@ -54,6 +54,10 @@ impl From<Envelope<'_>> for Invocation {
 }
 
 impl Invocation {
+    pub(crate) fn envelope(&self) -> Envelope<'_> {
+        Envelope { to: self.actor.address(), method: &self.method, argument: &self.argument }
+    }
+
     /// The argument as it is sent, and not as it is shown.
     pub(crate) fn sent_argument(&self) -> Bytes {
         let sent = if self.method == ESCROW { wire::from_shown(&self.argument) } else { None };

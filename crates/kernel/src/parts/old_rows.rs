@@ -12,7 +12,7 @@ use super::rows::{
     ACCOUNTS, EMPTY_ACCOUNTS, HEARD, LEFT_HOLDS, MOVED, NAMES, PAGES, Rows, STATUS, damaged,
     read_account, read_value,
 };
-use super::to_cbor;
+use super::{to_cbor, wire};
 use crate::Fault;
 use crate::actors::{ActorName, Actors};
 use crate::api::id::TaskId;
@@ -23,7 +23,7 @@ use crate::escrow::{Account, Heard, Held, Message, Page, Status};
 
 /// The argument of a message between parts, unless there is no longer such a message.
 pub(crate) fn argument(old: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-    Ok(Message::from_old(read_value(old)?).as_ref().map(to_cbor))
+    Ok(Message::from_old(read_value(old)?).as_ref().map(wire::write))
 }
 
 /// Writes or removes what stands for an old row. A part's status must be written before its accounts.
