@@ -25,12 +25,12 @@ class Layout:
     """Divides the cores: a quarter for the generator and the wire, and the rest for the nodes."""
 
     def __init__(self, cores: list[int], millicores: int) -> None:
-        if not 10 <= millicores <= 1000:
-            raise RigError("--millicores must be from 10 to 1000")
+        if millicores and not 10 <= millicores <= 1000:
+            raise RigError("--millicores must be from 10 to 1000, or 0 for no limit")
         spare = max(1, len(cores) // 4)
         self.spare = cores[-spare:]
         #: The core of each node. No core is promised more than it has.
-        self.places = cores[:-spare] * (1000 // millicores)
+        self.places = cores[:-spare] * (1000 // max(millicores, 10))
 
     def shape(self, kernels: int | None, replicas: int) -> Record:
         """A node for each replica of so many kernels, or of as many as fit."""
@@ -108,7 +108,8 @@ def machines(rig: Rig, settings: Record, app: Path | None = None) -> Iterator[Ma
             raise RigError("the cluster has put two replicas on one node")
         cluster.stop()
         for node, limit, core in zip(cluster.nodes, limits, layout.places, strict=False):
-            limit.limit_cpu(settings["millicores"] / 1000)
+            if settings["millicores"]:
+                limit.limit_cpu(settings["millicores"] / 1000)
             if memory_mib:
                 limit.limit_memory(memory_mib)
             # On several cores, one thread would take the whole quota of a period from the others.

@@ -12,7 +12,7 @@ import os
 import shutil
 import struct
 import subprocess
-from ipaddress import IPv4Network
+from ipaddress import IPv4Address, IPv4Network
 from pathlib import Path
 
 import network
@@ -76,6 +76,12 @@ class Wire:
 
     def mend(self, node: Node, nodes: list[Node]) -> None:
         _route(node, nodes, "wire")
+
+
+def ends_of(address: str) -> tuple[int, int] | None:
+    """The ids of the nodes that dial and are dialled at an address, if it is one of the wire's."""
+    offset = int(IPv4Address(address)) - int(ADDRESSES.network_address)
+    return divmod(offset, 1 << 12) if IPv4Address(address) in ADDRESSES else None
 
 
 def _address(dialler: Node, dialled: Node) -> str:

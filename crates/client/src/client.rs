@@ -98,6 +98,7 @@ impl Client {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(routes.clone().keep_fresh());
+        tasks.spawn(routes.clone().keep_warm());
         tasks.spawn(routes.clone().await_stragglers(stragglers));
         let throttle = Arc::new(Throttle::new(Instant::now()));
         let hot_actors = Arc::new(HotActors::new());

@@ -16,7 +16,7 @@ mod proxied;
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -69,6 +69,7 @@ pub(crate) struct Link {
     /// Probes until the address first answers.
     trial: OnceLock<JoinHandle<()>>,
     task: OnceLock<JoinHandle<()>>,
+    attempts: AtomicU64,
 }
 
 /// What the link's task shares with those who send.
@@ -118,7 +119,8 @@ impl Link {
             stranded,
             shared,
         };
-        Self { line: Arc::new(line), trial: OnceLock::new(), task: OnceLock::new() }
+        let (trial, task, attempts) = Default::default();
+        Self { line: Arc::new(line), trial, task, attempts }
     }
 
     /// Brings a new link up, since its address has answered.
@@ -158,8 +160,14 @@ impl Link {
         self.line.stranded.store(stranded, Relaxed);
     }
 
+    /// How many attempts it has had since the last call.
+    pub fn take_attempts(&self) -> u64 {
+        self.attempts.swap(0, Relaxed)
+    }
+
     /// Sends a request once.
     pub async fn attempt(&self, request: &Request, deadline: Instant) -> Told {
+        self.attempts.fetch_add(1, Relaxed);
         let told = match &mut *self.line.pipeline.lock() {
             Some(pipeline) if pipeline.unsent_bytes() >= self.line.unsent_bytes_max() => {
                 return Err(Problem::held_back(

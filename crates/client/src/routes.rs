@@ -17,6 +17,7 @@ use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Endpoint;
@@ -32,6 +33,11 @@ const REFRESH_GAP: Duration = Duration::from_millis(150);
 /// A node that takes longer than this to describe the cluster is passed over. The next has twice as long.
 const REFRESH_LIMIT_MIN: Duration = Duration::from_secs(2);
 const REFRESH_LIMIT_MAX: Duration = Duration::from_secs(30);
+
+/// On some networks the first packet to a machine is seconds late, and so is the first after half a minute. So a client probes
+/// the likely successors of a leader this often, if it has sent that leader so many requests meanwhile.
+const WARM_PERIOD: Duration = Duration::from_secs(12);
+const WARM_ATTEMPTS_MIN: u64 = 500;
 
 #[derive(Debug)]
 pub(crate) struct Routes {
@@ -141,6 +147,20 @@ impl Routes {
         }
     }
 
+    pub async fn keep_warm(self: Arc<Self>) {
+        let mut probes = JoinSet::new();
+        loop {
+            let successors = self.table.read().take_cold_successors();
+            let spacing = WARM_PERIOD / (successors.len() as u32 + 1);
+            for node in successors {
+                probes.spawn(async move { Probe::of(&node, WARM_PERIOD).await.is_ok() });
+                sleep(spacing).await;
+                while probes.try_join_next().is_some() {}
+            }
+            sleep(spacing).await;
+        }
+    }
+
     /// Takes the routes that one node knows.
     pub async fn refresh(&self, from: &Endpoint) -> Result<(), Problem> {
         let leaders = async { fetch(from, "/v1/cluster").await.map(|it| self.take_up(it, from)) };
@@ -195,6 +215,17 @@ impl Table {
     /// Whom to ask for routes: not a node whose silence may be the reason for asking.
     fn informant(&self) -> Arc<Link> {
         any_of(&self.links, |link| link.is_up() && !link.is_silent()).unwrap_or_else(|| self.any())
+    }
+
+    /// The nodes that have had no request since the last call, and follow a leader that has had many.
+    fn take_cold_successors(&self) -> Vec<Endpoint> {
+        let counts = self.links.iter().map(|link| (Arc::as_ptr(link), link.take_attempts()));
+        let mut attempts: HashMap<_, _> = counts.collect();
+        let is_busy = |link: &Arc<Link>| attempts[&Arc::as_ptr(link)] >= WARM_ATTEMPTS_MIN;
+        let busy = Vec::from_iter(self.kernels.iter().filter(|it| it.leader.iter().any(is_busy)));
+        let replicas = busy.into_iter().flat_map(|hosts| &hosts.replicas);
+        let cold = replicas.filter(|link| attempts.remove(&Arc::as_ptr(link)) == Some(0));
+        cold.map(|link| link.endpoint().clone()).collect()
     }
 
     fn all_leaders_are_up(&self) -> bool {

@@ -83,6 +83,10 @@ impl Beat {
         if now == self.last { Ok(()) } else { Err(self.next) }
     }
 
+    pub fn period(&self) -> Duration {
+        self.period
+    }
+
     /// How long the node's thread may leave events waiting, so that one wake-up serves several.
     pub fn rest(&self, now: Instant) -> Duration {
         self.deadline(now).map_or(Duration::ZERO, |_| self.period / ROUNDS_A_BEAT)

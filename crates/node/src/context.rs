@@ -9,6 +9,7 @@ use rand_pcg::Pcg64Mcg;
 use crate::beat::Beat;
 use crate::date::KernelTimes;
 use crate::message::{Body, Response, Slip};
+use crate::outbox::Outbox;
 use crate::revocations::Revocations;
 use crate::routes::Routes;
 use crate::speed::{Speed, Speedometer};
@@ -31,6 +32,7 @@ pub struct Context {
     pub memory: Memory,
     pub draining: bool,
     pub effects: Vec<Effect>,
+    pub outbox: Outbox,
     /// Messages from this node to itself, which take the same path as any other but for the wire.
     pub loopback: VecDeque<Message>,
     /// The replies to steps of combined reads, until the door is polled.
@@ -58,6 +60,7 @@ impl Context {
             memory: Memory::Enough,
             draining: false,
             effects: Vec::new(),
+            outbox: Outbox::default(),
             loopback: VecDeque::new(),
             step_replies: VecDeque::new(),
             unsynced: VecDeque::new(),
@@ -102,8 +105,13 @@ impl Context {
         if to == self.config.me && shard.shards.of_message(&message) == Some(shard.index) {
             self.loopback.push_back(message);
         } else {
-            self.effects.push(Effect::Send(to, message));
+            self.outbox.send(to, message, self.now.steady, &mut self.effects);
         }
+    }
+
+    /// Sends another node a message that is [in no hurry](crate::outbox).
+    pub fn post_paced(&mut self, to: NodeId, gap: Duration, message: Message) {
+        self.outbox.send_paced((to, gap), message, self.now.steady, &mut self.effects);
     }
 
     pub fn remark(&mut self, kernel: KernelId, remark: Remark) {
@@ -131,6 +139,11 @@ impl Context {
 
     pub fn speed(&self) -> Option<Speed> {
         self.speedometer.read(self.now.steady)
+    }
+
+    /// Whether threads wait for cores here, so that it pays to send fewer packets even if something waits for that.
+    pub fn is_contended(&self) -> bool {
+        self.speedometer.is_contended() || self.config.limits.trial & 32 != 0
     }
 
     /// The next multiple of the heartbeat. All replicas keep this beat, so that their heartbeats to a

@@ -23,6 +23,7 @@ mod id;
 mod log;
 mod message;
 mod node;
+mod outbox;
 mod placement;
 pub mod rejoin;
 mod remark;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
+use crate::replica::Carriage;
 use crate::speed::Speed;
 use crate::way::Detour;
 use crate::{Build, Entry, Members, NodeId, Operation, Position, Reply, rejoin};
@@ -61,13 +62,16 @@ pub(crate) enum Body {
     Return { slip: Slip, response: Response, leading: Option<u64>, time: Option<Time> },
 
     /// From the leader of another kernel in `term`, to the supposed leader of this one in `receiver_term`.
-    Stream { term: u64, receiver_term: u64, packet: Packet },
+    Stream { term: u64, receiver_term: u64, packet: Packet, carriage: Carriage },
 
     /// To one who has asked who leads, from a replica that has known no leader with a majority for so long.
     Leaderless { for_ms: u64 },
 
     /// From a door whose calls go unanswered, to the leader in `term`: which of them does it hold?
     Inquiry { slip: Slip, term: u64 },
+
+    /// From the leader of another kernel, by a way through carriers that its stream might take. The answer goes back by the same.
+    WayTrial { from: KernelId, is_answer: bool },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -201,6 +205,8 @@ pub(crate) struct ReleaseNotice {
     pub revocation: u64,
     /// The gate does not wait for this follower, so it may run its batches later.
     pub is_standby: bool,
+    /// Its turn to stand for election, if those on standby are sent their entries late and would lose.
+    pub turn: Option<u8>,
     /// The leader wants a report, even one with no news.
     pub roll_call: bool,
 }
@@ -289,6 +295,11 @@ impl Message {
         matches!(self.body, Body::Stream { .. } | Body::Forward(_)) && !self.is_in_transit()
     }
 
+    /// Whether it is a packet from one kernel to another.
+    pub fn is_stream(&self) -> bool {
+        matches!(self.body, Body::Stream { .. })
+    }
+
     /// The node that wrote it, if it comes through others.
     pub fn relayed_from(&self) -> Option<NodeId> {
         self.detour.as_ref().filter(|it| it.has_arrived).map(|it| it.from)
@@ -337,7 +348,7 @@ impl Body {
         use Body::*;
         matches!(self, WhoLeads { .. } | Leading { .. } | Referral { .. } | NotLeading { .. })
             || matches!(self, Forward(_) | Return { .. } | Stream { .. } | Leaderless { .. })
-            || matches!(self, Inquiry { .. })
+            || matches!(self, Inquiry { .. } | WayTrial { .. })
     }
 }
 

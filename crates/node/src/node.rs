@@ -156,13 +156,15 @@ impl Node {
                 break;
             }
         }
+        self.cx.outbox.poll(now.steady, &mut self.cx.effects);
         effects.append(&mut self.cx.effects);
     }
 
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Instant {
         let beat = self.cx.beat.deadline(self.cx.now.steady);
-        let others = [beat, self.cx.routes.deadline(), self.door.deadline()];
+        let others =
+            [beat, self.cx.routes.deadline(), self.door.deadline(), self.cx.outbox.deadline()];
         others.into_iter().flatten().fold(self.next_tick.min(self.next_wake), Ord::min)
     }
 
@@ -175,6 +177,11 @@ impl Node {
     /// Until when its driver had better let events gather after a poll. Unless it is busy, that is the time of the poll.
     pub fn rests_until(&self) -> Instant {
         (self.cx.now.steady + self.cx.beat.rest(self.cx.now.steady)).min(self.deadline())
+    }
+
+    /// Whether its threads wait for cores, so that it pays to send fewer packets even if something waits for that.
+    pub fn is_contended(&self) -> bool {
+        self.cx.is_contended()
     }
 
     /// How each replica here is doing. One that its group has dismissed is no longer here.
@@ -234,6 +241,7 @@ impl Node {
         if now >= self.next_tidy {
             self.next_tidy = now + TIDY_INTERVAL;
             self.with_each(Replica::tidy);
+            self.cx.outbox.tidy();
         }
         if now >= self.next_wake {
             self.next_wake = self.replicas.stir_due(now).min(self.next_tick);
@@ -256,6 +264,13 @@ impl Node {
             let asked: Vec<_> = match ask {
                 Ask::Leader(node, Way::Direct) => vec![directly(node)],
                 Ask::Leader(node, way) => vec![directly(node), (node, way)],
+                Ask::Preferred => {
+                    let preferred = self.cx.config.placement.group(kernel).first().copied();
+                    BTreeSet::from([preferred.unwrap_or(me), me])
+                        .into_iter()
+                        .map(directly)
+                        .collect()
+                }
                 Ask::Group => (&group() | &[me].into()).into_iter().map(directly).collect(),
                 Ask::Around => {
                     let (group, neighbour) = (group(), self.pick_neighbour());
@@ -293,7 +308,15 @@ impl Node {
             Some(&mut Detour { from, way, has_arrived: true, .. }) => self.hear(from, way, message),
             Some(detour) => {
                 let next = detour.pass(self.cx.config.me);
-                self.cx.post(next, message);
+                // A carrier gathers what is for its own leader.
+                let is_carried =
+                    matches!(message.body, Body::Stream { carriage, .. } if carriage.is_carried);
+                match self.replicas.get(message.kernel) {
+                    Some(replica) if is_carried && replica.peers().contains(&next) => {
+                        self.cx.post_paced(next, self.cx.config.limits.beat, message)
+                    }
+                    _ => self.cx.post(next, message),
+                }
             }
         }
     }
@@ -381,17 +404,28 @@ impl Node {
                 self.cx.routes.ended(kernel, term);
                 self.cx.routes.want(kernel, now);
             }
-            Body::Stream { term, receiver_term, packet } => {
+            Body::Stream { term, receiver_term, packet, carriage } => {
                 if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
                     return;
                 }
-                self.cx.routes.heard(packet.from, Leader { node: from, term }, back, now);
+                if !carriage.is_carried {
+                    self.cx.routes.heard(packet.from, Leader { node: from, term }, back, now);
+                }
                 self.with_input(kernel, !packet.resend, |replica, cx| match replica.leading() {
-                    Some(_) => replica.take_packet(cx, packet),
+                    Some(_) => {
+                        replica.hear_of_carrier(cx, packet.from, carriage.carrier);
+                        replica.take_packet(cx, packet)
+                    }
                     None => {
                         cx.send_by(back, from, kernel, Body::NotLeading { term: receiver_term })
                     }
                 });
+            }
+            Body::WayTrial { from: peer, is_answer: false } => {
+                self.cx.send_by(back, from, peer, Body::WayTrial { from: kernel, is_answer: true })
+            }
+            Body::WayTrial { from: peer, is_answer: true } => {
+                self.with(kernel, |replica, _| replica.prove_way(peer, back))
             }
         }
     }

@@ -103,6 +103,11 @@ impl Placement {
         self.wanted(kernel).map_or(&[], |wanted| &wanted.members)
     }
 
+    /// Whether a node is the preferred leader of a kernel that runs actors.
+    pub(crate) fn is_to_lead(&self, node: NodeId) -> bool {
+        self.kernels().any(|it| self.group(it).first() == Some(&node) && !self.is_control(it))
+    }
+
     /// The kernels of which a node is to hold a replica.
     pub fn hosted_by(&self, node: NodeId) -> impl Iterator<Item = KernelId> {
         self.kernels().filter(move |&kernel| self.group(kernel).contains(&node))

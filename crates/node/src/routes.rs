@@ -31,6 +31,8 @@ pub struct Leader {
 pub enum Ask {
     /// By this way, and directly.
     Leader(NodeId, Way),
+    /// Only the one that is meant to lead. A new leader looks for all kernels at once, and is connected to just those.
+    Preferred,
     Group,
     /// The group, directly and through a neighbour. Its followers are to pass the question on.
     Around,
@@ -305,9 +307,11 @@ impl Routes {
                 if live.is_none() {
                     route.unanswered_since.get_or_insert(now);
                 }
+                let is_first = route.last_leader.is_none() && route.asked_since.is_none();
+                let search = if is_first { Ask::Preferred } else { Ask::Group };
                 route.asked_since.get_or_insert(now);
                 route.open_question.get_or_insert(now);
-                let ask = live.map_or(Ask::Group, |leader| Ask::Leader(leader.node, route.way));
+                let ask = live.map_or(search, |leader| Ask::Leader(leader.node, route.way));
                 asks.push((kernel, if is_failing { Ask::Around } else { ask }));
             }
             self.wanted.insert(kernel);

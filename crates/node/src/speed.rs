@@ -9,7 +9,9 @@
 //! - **How much CPU the machine has been seen to give.** While a process waits for a core, what it uses is all that there
 //!   is. At other times there is at least as much as it has ever used since.
 //!
-//! Both are the median of several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
+//! The same windows tell whether threads *contend* for cores, which is when a node spends time to save packets.
+//!
+//! All are the median of several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
 
 use std::ops::AddAssign;
 use std::time::Duration;
@@ -56,6 +58,7 @@ pub struct Speedometer {
     usage: Usage,
     millicores: u32,
     speed: Option<Speed>,
+    is_contended: bool,
     last_sync: Instant,
 }
 
@@ -63,6 +66,7 @@ pub struct Speedometer {
 struct Window {
     millicores: u32,
     is_short_of_cpu: bool,
+    is_contended: bool,
     sync_us: Option<u32>,
 }
 
@@ -136,9 +140,11 @@ impl Speedometer {
         self.windows[0] = Window {
             millicores: saturated(cpu.as_micros() * 1000 / span.as_micros()),
             is_short_of_cpu: cpu_wait > span / 2,
+            is_contended: cpu_wait > span / 10,
             sync_us: (syncs > 0).then(|| saturated(sync_squares / syncing.as_micros().max(1))),
         };
 
+        self.is_contended = self.median(|it| Some(it.is_contended)) == Some(true);
         let is_short_of_cpu = self.median(|it| Some(it.is_short_of_cpu)) == Some(true);
         self.millicores = match is_short_of_cpu {
             true => self.median(|it| Some(it.millicores)).unwrap_or_default(),
@@ -146,6 +152,11 @@ impl Speedometer {
         };
         let (sync_us, millicores) = (self.median(|it| it.sync_us), self.millicores);
         self.speed = sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu });
+    }
+
+    /// Whether the node's thread waits for a core a tenth of the time.
+    pub fn is_contended(&self) -> bool {
+        self.is_contended
     }
 
     /// Nothing is known of a machine that has been idle for all of the windows.

@@ -20,6 +20,8 @@ pub struct Tally {
     pub batches: u64,
     /// The deliveries in them.
     pub deliveries: u64,
+    /// Packets for other kernels that went through carriers.
+    pub carried_packets: u64,
     /// Views that a replica here did not run, since an identical one had just been run.
     pub shared_views: u64,
     /// Reads of split actors that came in here and were answered with their branches.
@@ -37,6 +39,7 @@ impl Tally {
         self.gate.add(&other.gate);
         self.batches += other.batches;
         self.deliveries += other.deliveries;
+        self.carried_packets += other.carried_packets;
         self.shared_views += other.shared_views;
         self.combined_reads += other.combined_reads;
         self.passes += other.passes;

@@ -157,8 +157,10 @@ timeouts! {
 
     // Streams
 
-    /// An ack with nothing to ride on waits this long, which is well within its sender's patience.
+    /// An ack with nothing to ride on waits up to this long, or twice that if cores are contended. Its sender's patience is longer.
     pub(crate) ack_delay = heartbeat / 2;
+    /// Between trials of a way through carriers. Each may open a connection, which can take this long.
+    pub(crate) way_trial_pause = election / 2;
     /// A packet that waits for a batch counts as received for this long. After that the kernel may have turned it down.
     pub(crate) queued_believed_for = election * 2;
     /// A stream is reported once it has had no ack for this long. A change of leader takes less.

@@ -1,4 +1,5 @@
-//! The way from one node to another: direct, or through others where the link between the two is at fault.
+//! The way from one node to another: direct, or through others where the link between the two is at fault, or where
+//! followers carry a leader's streams.
 //!
 //! The sender names the whole way, and a relay only passes the message on. It keeps nothing and is trusted with
 //! nothing: what it loses is sent again. Replicas of one group never speak through one, since their leader is
@@ -54,6 +55,11 @@ impl Way {
 
     pub fn passes(self, node: NodeId) -> bool {
         self.relays().any(|relay| relay == node)
+    }
+
+    /// Whether the other way passes all of this one's relays.
+    pub fn is_part_of(self, other: Self) -> bool {
+        self.relays().all(|relay| other.passes(relay))
     }
 
     fn relays(self) -> impl Iterator<Item = NodeId> {

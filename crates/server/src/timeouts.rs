@@ -252,6 +252,16 @@ pub mod http_explain {
     pub const PATIENCE: Duration = Duration::from_secs(30);
 }
 
+/// For `http/gathering.rs`.
+pub mod http_gathering {
+    use super::Duration;
+
+    /// The longest that an answer waits for others, which is two of the longest beats.
+    pub const GAP_MAX: Duration = Duration::from_millis(16);
+    /// How late a timer may be.
+    pub const TIMER_LAG: Duration = Duration::from_millis(1);
+}
+
 /// For `http/guard/pass.rs`.
 pub mod http_guard_pass {
     use super::Duration;
@@ -446,6 +456,16 @@ pub mod peer {
     pub const IDLE_LIMIT: Duration = Duration::from_secs(15);
     /// Between log lines about callers that were turned away.
     pub const COMPLAINT_PAUSE: Duration = Duration::from_secs(1);
+}
+
+/// For `peer/warm.rs`.
+pub mod peer_warm {
+    use super::Duration;
+
+    /// Between looks at which connections are missing. A node that has just started first has this long for its own groups.
+    pub const ROUND_PAUSE: Duration = Duration::from_secs(3);
+    /// Between those dials, so that all nodes' handshakes together do not crowd a leader.
+    pub const DIAL_SPACING: Duration = Duration::from_millis(80);
 }
 
 /// For `pulse.rs`.

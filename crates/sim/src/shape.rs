@@ -32,6 +32,8 @@ pub struct Shape {
     pub archive_tick: Duration,
     /// Whether messages go through their encoding. That is slower, so some seeds skip it.
     pub encodes: bool,
+    /// Whether threads wait for cores, so that nodes save packets.
+    pub is_contended: bool,
 }
 
 /// How long a healthy machine usually takes over each kind of work.
@@ -71,6 +73,7 @@ impl Shape {
             },
             archive_tick: Duration::from_secs(3_600),
             encodes: true,
+            is_contended: false,
         }
     }
 
@@ -99,6 +102,8 @@ impl Shape {
                 queued_requests: chance.scale(2..=500) as usize,
                 batches_in_flight: chance.between(1..=12),
                 beat: std::time::Duration::from_micros(chance.between(0..=3000)),
+                packets_a_carrier: 0,
+                trial: 0,
                 batch_bytes: chance.scale(64..=65_535) as usize,
                 batch_fuel: chance.scale(100_000..=fuel_max),
                 checkpoint_bytes: chance.scale(512..=65_535),
@@ -125,6 +130,8 @@ impl Shape {
             },
             encodes: chance.one_in(3),
             shards: chance.pick(&[1, 1, 2, 3]).min(kernels as usize),
+            // No draw of its own, which would give the seeds that once failed other faults.
+            is_contended: heartbeat.as_millis().is_multiple_of(2),
             ..Self::new(nodes, kernels, replicas)
         }
     }

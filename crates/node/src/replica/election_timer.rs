@@ -15,6 +15,8 @@ pub struct ElectionTimer {
     me: NodeId,
     /// The voters, in order of preference.
     group: Vec<NodeId>,
+    /// This replica's place in another order, if the last leader has given one.
+    turn: Option<u8>,
     /// The last leader heard from, and when. Before any, when the replica started.
     last_leader: Option<NodeId>,
     heard: Instant,
@@ -31,6 +33,7 @@ impl ElectionTimer {
         let mut timer = Self {
             me,
             group,
+            turn: None,
             last_leader: None,
             heard: now,
             alone_for: Duration::ZERO,
@@ -43,6 +46,10 @@ impl ElectionTimer {
 
     pub fn seat(&mut self, members: &Members) {
         self.group = members.all().filter(|&node| members.is_voter(node)).collect();
+    }
+
+    pub fn set_turn(&mut self, turn: Option<u8>) {
+        self.turn = turn;
     }
 
     pub fn campaign_at(&self) -> Instant {
@@ -60,6 +67,7 @@ impl ElectionTimer {
 
     /// A leader has spoken, or this replica still leads.
     pub fn heard(&mut self, cx: &mut Context, leader: NodeId) {
+        self.turn.take_if(|_| self.last_leader != Some(leader));
         (self.last_leader, self.heard, self.campaigns) = (Some(leader), cx.now.steady, 0);
         self.alone_for = Duration::ZERO;
         self.wait(cx, cx.config.timing.election);
@@ -84,6 +92,7 @@ impl ElectionTimer {
     pub fn wait(&mut self, cx: &mut Context, pause: Duration) {
         let contenders = self.group.iter().filter(|&&node| Some(node) != self.last_leader);
         let turn = contenders.take_while(|&&node| node != self.me).count() as u32;
+        let turn = self.turn.map_or(turn, u32::from);
         let slot = cx.config.timing.campaign_turn();
         let jitter = slot / 4 * (cx.random.next_u32() % 256) / 256;
         self.campaign_at = cx.now.steady + pause + slot * turn + jitter;

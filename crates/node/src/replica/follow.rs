@@ -29,6 +29,7 @@ impl Replica {
         {
             following.is_called |= notice.roll_call;
             following.pace.set(notice.is_standby);
+            self.timer.set_turn(notice.turn);
             self.archived = notice.archived;
             self.blocked = notice.blocked;
             following.is_unheard = notice.is_unheard;

@@ -2,14 +2,14 @@
 
 use crank_kernel::BatchIndex;
 
-use super::Replica;
 use super::clock::Comparison;
+use super::{Replica, standby};
 use crate::consensus::{Ballot, RaftMessage, Verb};
 use crate::context::Context;
 use crate::id::era_of;
 use crate::message::{Body, Reading, Speech, Voter};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
-use crate::{NodeId, Position, Remark, Write, WriteId};
+use crate::{Message, NodeId, Position, Remark, Write, WriteId};
 
 /// How far the disk has got with a change to the label that something waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -157,6 +157,9 @@ impl Replica {
 
     pub fn peer_lost(&mut self, cx: &mut Context, peer: NodeId) {
         self.sources.lose(peer);
+        if let Some(lead) = self.role.lead_mut() {
+            lead.streams.node_lost(cx, peer);
+        }
         if self.consensus.leader() == Some(peer) && !self.consensus.leads() {
             cx.remark(self.id, Remark::LeaderLost(peer));
             self.consensus.forget_leader();
@@ -361,17 +364,39 @@ impl Replica {
         {
             return spoken_to;
         }
+        let is_running = self.executor.has_kernel() && !self.executor.is_idle();
         for (to, message) in self.consensus.take_outgoing() {
             if message.entries().iter().all(|entry| self.damage.passes(entry)) {
                 spoken_to.push(to);
-                self.say(cx, to, Speech::Raft(message));
+                match message.verb {
+                    Verb::Append { .. } => self.say_in_time(cx, to, Speech::Raft(message)),
+                    // The leader can release nothing on this word without the hashes, so they share a packet.
+                    Verb::Appended { .. } if is_running && !self.owes_report => {
+                        let ack = self.address(cx, to, Speech::Raft(message));
+                        cx.outbox.hold(to, ack, cx.now.steady + cx.config.limits.beat);
+                    }
+                    _ => self.say(cx, to, Speech::Raft(message)),
+                }
             }
         }
         spoken_to
     }
 
     pub(super) fn say(&self, cx: &mut Context, to: NodeId, speech: Speech) {
+        cx.post(to, self.address(cx, to, speech));
+    }
+
+    /// The same, but a follower on [standby](super::standby) may get it a few beats later.
+    pub(super) fn say_in_time(&self, cx: &mut Context, to: NodeId, speech: Speech) {
+        let is_standby = self.role.lead().is_some_and(|lead| lead.quorum.knows_of_standby(to));
+        match standby::packet_gap(cx).filter(|_| is_standby) {
+            Some(gap) => cx.post_paced(to, gap, self.address(cx, to, speech)),
+            None => self.say(cx, to, speech),
+        }
+    }
+
+    fn address(&self, cx: &Context, to: NodeId, speech: Speech) -> Message {
         let (stamp, reading) = (self.rejoin.stamp(to), self.clock.reading_for(to, cx.now));
-        cx.send(to, self.id, Body::Group { stamp, reading, speech });
+        Message { kernel: self.id, body: Body::Group { stamp, reading, speech }, detour: None }
     }
 }

@@ -6,12 +6,13 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `quorum`,
-//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
+//! `fences`, `streams`, `carriers`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `transfer`, `upkeep`
 //! (towards its archive), `damage`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
+mod carriers;
 mod clock;
 mod damage;
 mod election_timer;
@@ -50,6 +51,7 @@ use crank_kernel::{BatchIndex, Hash, KernelId};
 use rand_core::Rng;
 
 use self::attendance::Attendance;
+pub use self::carriers::Carriage;
 use self::clock::Clock;
 use self::damage::Damage;
 use self::election_timer::ElectionTimer;

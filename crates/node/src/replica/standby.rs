@@ -4,17 +4,24 @@
 //! still save each batch at once, but run several in a row and answer once for all of them. That saves them most of what a
 //! batch costs apart from its inputs, and the leader most of their messages.
 //!
+//! While the leader's threads contend for cores, it also sends them a few batches in each packet. Their logs are then
+//! shorter than the others', so they take the last turns in an election.
+//!
 //! If a release is late, the leader calls every follower back, and then keeps those that answer first. So a follower that
-//! stalls or dies costs one such delay. `journal/standby-followers.md` has the measurements.
+//! stalls or dies costs one such delay. `journal/cost-of-a-batch.md` has the measurements.
 
 use std::time::Duration;
 
 use crank_kernel::BatchIndex;
 
+use crate::context::Context;
 use crate::{Instant, Timing};
 
 /// A follower on standby lets so many batches gather. It is well below what a leader sends without an acknowledgement.
 const BATCHES_GATHERED: u64 = 8;
+
+/// A follower on standby may be sent a packet only every so many beats.
+const BEATS_A_PACKET: u32 = 4;
 
 /// No release is called late before this, since the threads that would have to hurry take about as long to wake.
 const PATIENCE_MIN: Duration = Duration::from_millis(1);
@@ -45,6 +52,12 @@ pub enum Release {
     Late,
     /// It is released, and nobody was called back for it.
     InTime,
+}
+
+/// The time between packets to a follower on standby, unless each batch has its own.
+pub fn packet_gap(cx: &Context) -> Option<Duration> {
+    let gap = || (cx.beat.period() * BEATS_A_PACKET).min(cx.config.timing.standby_delay() / 2);
+    (cx.is_contended() && cx.config.limits.trial & 2 == 0).then(gap)
 }
 
 impl Pace {

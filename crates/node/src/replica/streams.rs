@@ -16,14 +16,19 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
 use rustc_hash::FxHashMap;
 
+use super::carriers::{Carriage, Carriers, Path};
 use crate::context::Context;
 use crate::id::era_of;
 use crate::message::Body;
 use crate::way::Way;
-use crate::{Instant, Remark, StuckStream};
+use crate::{Instant, NodeId, Remark, StuckStream};
 
-/// A bare ack for this many messages does not wait, for the sender's window may depend on it.
+/// A bare ack for this many messages or bytes does not wait, for the sender's window may depend on it.
 const URGENT_ACK: u64 = 256;
+const URGENT_ACK_BYTES: usize = 256 << 10;
+
+/// So many ways are tried at each heartbeat, since each may cost a carrier a handshake.
+const TRIALS_A_TICK: usize = 16;
 
 /// With less than this unacknowledged, no window is anywhere near full.
 const TRICKLE_BYTES: usize = 8 << 10;
@@ -39,6 +44,7 @@ pub struct Streams {
     /// The number of the kernel's last cut, as of that batch or later.
     cut: u64,
     streams: FxHashMap<KernelId, Stream>,
+    carriers: Carriers,
     /// When the bare acks that wait are sent anyway.
     acks_due: Option<Instant>,
     /// Bare acks from peers, which wait for a batch to ride in.
@@ -63,6 +69,10 @@ struct Stream {
     /// The ack that the peer was last sent, and whether it is owed another.
     told: u64,
     owes_ack: bool,
+    /// What has come since, and whether the ack that is owed has been put off once.
+    untold_bytes: usize,
+    is_ack_put_off: bool,
+    path: Path,
     /// When to probe, if `acked` is still short of `sent` then.
     probe_at: Instant,
     probes: u32,
@@ -75,17 +85,9 @@ struct Stream {
 
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
-        let (batch, streams, idle_acks) = Default::default();
-        Self {
-            me,
-            term,
-            batch,
-            cut: 0,
-            streams,
-            acks_due: None,
-            idle_acks,
-            early: Some(BTreeMap::new()),
-        }
+        let (batch, cut, streams, carriers, acks_due, idle_acks) = Default::default();
+        let early = Some(BTreeMap::new());
+        Self { me, term, batch, cut, streams, carriers, acks_due, idle_acks, early }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
@@ -107,6 +109,11 @@ impl Streams {
             self.probe(cx, peer);
         }
         self.early.take().into_iter().flat_map(BTreeMap::into_values).collect()
+    }
+
+    pub fn send_batch(&mut self, cx: &mut Context, packets: Vec<Packet>) {
+        self.carriers.count_batch();
+        packets.into_iter().for_each(|packet| self.send(cx, packet));
     }
 
     pub fn send(&mut self, cx: &mut Context, mut packet: Packet) {
@@ -131,7 +138,9 @@ impl Streams {
         stream.sent = stream.sent.max(packet.first + u64::from(packet.count) - 1);
         stream.unlogged_bytes += packet.messages.len();
         let bare = packet.count == 0 && !packet.resend;
-        if bare && stream.received - stream.told < URGENT_ACK {
+        let is_urgent =
+            stream.received - stream.told >= URGENT_ACK || stream.untold_bytes >= URGENT_ACK_BYTES;
+        if bare && !is_urgent {
             stream.owes_ack = true;
             self.acks_due.get_or_insert(cx.now.steady + cx.config.timing.ack_delay());
         } else {
@@ -168,8 +177,10 @@ impl Streams {
         if packet.era < stream.era || packet.is_search() {
             return None;
         }
+        stream.untold_bytes += packet.messages.len();
         if packet.probe {
             // It may be our acks that are lost.
+            stream.path.doubt();
             cx.routes.want(packet.from, cx.now.steady);
         }
         // A peer that was reopened may have forgotten what it acknowledged.
@@ -228,9 +239,54 @@ impl Streams {
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
         if let Some(stream) = self.streams.get_mut(&peer) {
             (stream.resent, stream.probes) = (None, 0);
+            stream.path.doubt();
             if stream.acked < stream.sent || stream.owes_ack {
                 self.probe(cx, peer);
             }
+        }
+    }
+
+    /// Called once a heartbeat, with the followers that could be carriers.
+    pub fn choose_carriers(
+        &mut self,
+        cx: &mut Context,
+        most: usize,
+        able: impl Iterator<Item = NodeId>,
+    ) {
+        let (was_on, now) = (self.carriers.is_on(), cx.now.steady);
+        self.carriers.tick(cx, most, able);
+        if was_on {
+            self.withdraw_carriers(cx);
+        }
+        for peer in self.peers(|it| it.path.is_due_for_trial(now)).into_iter().take(TRIALS_A_TICK) {
+            let way = self.streams.entry(peer).or_default().path.begin_trial(cx);
+            if let Some((way, leader)) = way.zip(cx.routes.leader(peer)) {
+                let trial = Body::WayTrial { from: self.me, is_answer: false };
+                cx.send_by(way, leader.node, peer, trial);
+            }
+        }
+    }
+
+    pub fn node_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.carriers.lose(node);
+        self.withdraw_carriers(cx);
+    }
+
+    pub fn hear_of_carrier(&mut self, cx: &mut Context, peer: KernelId, carrier: Option<NodeId>) {
+        let carrier = carrier.filter(|&it| it != cx.config.me);
+        if self.streams.get_mut(&peer).is_some_and(|stream| stream.path.hear(carrier)) {
+            self.probe(cx, peer);
+        }
+    }
+
+    pub fn prove_way(&mut self, peer: KernelId, way: Way) {
+        self.streams.entry(peer).and_modify(|stream| stream.path.prove(way));
+    }
+
+    /// Tells peers that their carrier is one no longer, and finds out what was lost with it.
+    fn withdraw_carriers(&mut self, cx: &mut Context) {
+        for peer in self.peers(|stream| self.carriers.has_left(&stream.path)) {
+            self.probe(cx, peer);
         }
     }
 
@@ -241,7 +297,12 @@ impl Streams {
     pub fn poll(&mut self, cx: &mut Context) {
         if self.acks_due.take_if(|due| *due <= cx.now.steady).is_some() {
             for peer in self.peers(|stream| stream.owes_ack) {
-                self.transmit(cx, self.bare_packet(peer));
+                let stream = self.streams.entry(peer).or_default();
+                if cx.is_contended() && !std::mem::replace(&mut stream.is_ack_put_off, true) {
+                    self.acks_due = Some(cx.now.steady + cx.config.timing.ack_delay());
+                } else {
+                    self.transmit(cx, self.bare_packet(peer));
+                }
             }
         }
     }
@@ -285,6 +346,7 @@ impl Streams {
         let stream = self.streams.entry(peer).or_default();
         stream.probes = stream.probes.saturating_add(1);
         stream.probe_at = cx.now.steady + patience(cx, stream.probes);
+        stream.path.doubt();
         let probe = stream.acked < stream.sent;
         self.transmit(cx, Packet { probe, ..self.bare_packet(peer) });
     }
@@ -317,17 +379,40 @@ impl Streams {
             Some(receiver) => {
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
-                let body = Body::Stream { term: self.term, receiver_term: receiver.term, packet };
-                let way = cx.routes.way(peer);
+                (stream.untold_bytes, stream.is_ack_put_off) = (0, false);
+                // A node of this group gets a packet with each batch anyway.
+                let is_near = cx.config.placement.group(self.me).contains(&receiver.node);
+                let (way, carriage) = match cx.routes.way(peer) {
+                    Way::Direct if !is_near && receiver.node != cx.config.me => {
+                        self.carriers.count_packet();
+                        let carrier = self.carriers.between(self.me, peer);
+                        stream.path.take(carrier.filter(|&it| it != receiver.node))
+                    }
+                    way => {
+                        stream.path = Path::default();
+                        (way, Carriage::default())
+                    }
+                };
+                cx.tally.carried_packets += u64::from(carriage.is_carried);
+                let (term, receiver_term) = (self.term, receiver.term);
+                let body = Body::Stream { term, receiver_term, packet, carriage };
+                if cx.config.limits.trial & 8 != 0
+                    && self.carriers.is_on()
+                    && way == Way::Direct
+                    && !is_near
+                {
+                    let message = crate::Message { kernel: peer, body, detour: None };
+                    return cx.post_paced(receiver.node, cx.beat.period() * 4, message);
+                }
                 cx.send_by(way, receiver.node, peer, body);
-                if way != Way::Direct {
+                if cx.routes.way(peer) != Way::Direct {
                     // Or nobody would notice that the direct way works again.
                     cx.routes.want(peer, cx.now.steady);
                 }
             }
             // The kernel has the messages, and `peer_found` will take it from here.
             None => {
-                stream.owes_ack = true;
+                (stream.owes_ack, stream.path) = (true, Path::default());
                 cx.routes.want(peer, cx.now.steady);
             }
         }
@@ -359,7 +444,7 @@ mod tests {
     use crank_kernel::Time;
 
     use super::*;
-    use crate::{Config, Limits, NodeId, Now, Placement, Shard, Timing};
+    use crate::{Config, Limits, Now, Placement, Shard, Timing};
 
     fn acking(from: u32, ack: u64) -> Packet {
         let (era, batch, messages) = Default::default();

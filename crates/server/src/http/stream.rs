@@ -12,6 +12,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Extension;
 use axum::body::Body;
@@ -21,16 +22,18 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use crank_kernel::ActorId;
 use crank_trust::Need;
+use futures_util::future::OptionFuture;
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::actors::{Action, ActorRequest};
 use super::answer::{Success, interpret, request_of, result_of, withheld, write_line};
 use super::body::{JSON_BYTES_MAX, chunk_holding};
 use super::error::ApiError;
+use super::gathering::{ENOUGH_BYTES, Gathering};
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
 use super::lines::{Lines, TooLong};
@@ -96,6 +99,7 @@ struct Stream {
     unread: Vec<u8>,
     /// What the large answers among those hold.
     unread_places: Places,
+    gathering: Gathering,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -135,6 +139,7 @@ async fn open(
         reply_to,
         unread: Vec::new(),
         unread_places: Places::default(),
+        gathering: Gathering::new(Instant::now()),
     };
     tokio::spawn(stream.run(body, replies, chunks));
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
@@ -168,14 +173,19 @@ impl Stream {
             } else if let Some(since) = unread_since.take() {
                 visit.note_unread(since.elapsed(), &api.settings);
             }
+            let may_gather = self.unanswered > 0 && (1..ENOUGH_BYTES).contains(&self.unread.len());
+            let gathers_until =
+                self.gathering.due().filter(|&due| may_gather && due > Instant::now());
             tokio::select! {
                 // Finishing work comes before taking on more.
                 biased;
-                Ok(slot) = chunks.reserve(), if !self.unread.is_empty() => {
+                Ok(slot) = chunks.reserve(), if !self.unread.is_empty() && gathers_until.is_none() => {
+                    self.gathering.note_write(Instant::now());
                     let chunk = std::mem::take(&mut self.unread).into();
                     slot.send(Ok(chunk_holding(chunk, std::mem::take(&mut self.unread_places))));
                 }
                 _ = replies.recv_many(&mut ready, STRIDE) => self.answer_all(&mut ready),
+                Some(()) = OptionFuture::from(gathers_until.map(sleep_until)) => {}
                 () = chunks.closed() => break,
                 () = tokio::task::consume_budget(), if has_room && !self.lines.is_hungry() => {
                     self.submit().await;
@@ -184,6 +194,7 @@ impl Stream {
                 frame = body.frame(), if wants_more && reading => {
                     reading = matches!(frame, Some(Ok(_)));
                     (self.came, self.arrival) = (Instant::now(), visit.arrival());
+                    self.gathering.note_read();
                     match frame {
                         Some(Ok(frame)) => self.lines.feed(frame.into_data().unwrap_or_default()),
                         // The last line needs no newline, unless the body broke off.
@@ -208,8 +219,11 @@ impl Stream {
         for reply in &*replies {
             std::hint::black_box(result_of(&reply.reply).and_then(|it| it.first().copied()));
         }
-        let now = Instant::now();
+        let (now, gathers) = (Instant::now(), self.api.metrics.is_contended.load(Relaxed));
         for LineReply { index, came, kernel, reply } in replies.drain(..) {
+            if gathers && self.api.settings.limits.trial & 16 == 0 {
+                self.gathering.note_answer(came, now);
+            }
             self.api.metrics.reply(&reply, now - came);
             self.pass.allowance().charge_for_refusal(&reply);
             self.answer(index, &interpret(kernel, reply));

@@ -41,6 +41,8 @@ pub struct Metrics {
     pub pulse: Pulse,
     pub rounds: Counter,
     pub runs: Counter,
+    /// As the shard that last measured it has found.
+    pub is_contended: AtomicBool,
     /// From an operation being handed to the node until its thread takes it up.
     pub door: Timer,
     pub log_syncs: Timer,

@@ -66,6 +66,11 @@ impl Scrape<'_> {
         page.single("crank_batches_total", "Batches released by leaders here.", tally.batches);
         page.single("crank_deliveries_total", "Deliveries in those batches.", tally.deliveries);
         page.single(
+            "crank_carried_packets_total",
+            "Their packets for other kernels that went through followers.",
+            tally.carried_packets,
+        );
+        page.single(
             "crank_shared_views_total",
             "Reads that took the result of an identical view on a replica here.",
             tally.shared_views,
@@ -112,6 +117,11 @@ impl Scrape<'_> {
             ),
             ("crank_node_draining", "1 if it is to be emptied.", is_draining.into()),
             ("crank_node_disk_short", "1 if its disk is short of room.", is_short.into()),
+            (
+                "crank_node_contended",
+                "1 if its threads wait for cores, so that it saves packets.",
+                metrics.is_contended.load(Relaxed).into(),
+            ),
             (
                 "crank_node_memory_short",
                 "1 if it refuses growth, and 2 if all requests.",

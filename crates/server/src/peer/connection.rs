@@ -2,10 +2,16 @@
 //!
 //! Whoever has frames to send writes them to the socket itself, without blocking, so the usual send
 //! wakes no thread. Only what the socket will not take is left to the connection's own task.
+//!
+//! Each end pings when it has sent nothing for a beat. In a large cluster an idle connection *rests*: its ends say that
+//! they will leave out some pings. Any use ends the rest, so a dead peer is then found as soon as on any other.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU32,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
@@ -17,7 +23,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::frame::{self, PAYLOAD_BYTES_MAX};
 use super::socket::{Reading, Writing};
-use super::watchdog::{Promise, Watchdog, Word};
+use super::watchdog::{Promise, Watchdog, Word, next_shared};
 use super::{Frame, PeerError};
 use crate::cluster::control::Incarnations;
 use crate::timeouts::peer_connection::{BEAT, SLOW_FRAME};
@@ -31,6 +37,11 @@ const READ_BYTES: usize = 32 << 10;
 /// One that heard nothing for this many is dead, whatever TCP thinks. Counting beats and not time
 /// keeps a process that was paused from blaming its peers.
 const SILENT_BEATS_MAX: u32 = 4;
+
+/// A connection may rest once it has been idle for so many beats, and leaves out at most so many pings. Some networks
+/// forget the way to a peer in half a minute.
+const IDLE_BEATS_MIN: u32 = 2;
+const REST_BEATS_MAX: u32 = 15;
 
 /// Frames that wait for the socket.
 #[derive(Default)]
@@ -47,8 +58,18 @@ pub struct Connection {
     silent_beats: AtomicU32,
     /// Something other than a ping has passed, either way.
     was_used: AtomicBool,
+    rest: Rest,
     promise: Promise,
     watchdog: Watchdog,
+}
+
+/// All three count beats.
+#[derive(Default)]
+struct Rest {
+    idle_for: AtomicU32,
+    /// How many pings this end may leave out, and how many the other has said that it will.
+    ours: AtomicU32,
+    theirs: AtomicU32,
 }
 
 #[derive(Default)]
@@ -59,7 +80,7 @@ struct Outbox {
     /// The socket was full or broken, and the connection's task is seeing to it.
     stalled: bool,
     sent_this_beat: bool,
-    /// Something other than a ping has been queued since the last flush.
+    /// Something other than a ping or a stream's packet has been queued since the last flush.
     has_news: bool,
     retired: bool,
 }
@@ -95,15 +116,30 @@ impl Connection {
             outbox.queue.0.unsplit(queue.0);
         }
         let outbox = Mutex::new(outbox);
-        let (stall, silent_beats, was_used, promise, watchdog) = Default::default();
-        Self { socket, outbox, incarnations, stall, silent_beats, was_used, promise, watchdog }
+        let (stall, silent_beats, was_used, rest, promise, watchdog) = Default::default();
+        Self {
+            socket,
+            outbox,
+            incarnations,
+            stall,
+            silent_beats,
+            was_used,
+            rest,
+            promise,
+            watchdog,
+        }
+    }
+
+    /// Lets it leave out so many pings in a row while it is idle.
+    pub fn allow_rest(&self, beats: u32) {
+        self.rest.ours.store(beats.min(REST_BEATS_MAX), Relaxed);
     }
 
     /// Queues a frame until the next flush. Whether it was taken.
     pub fn push(&self, frame: &Frame) -> bool {
-        self.was_used.store(true, Relaxed);
+        self.note_use();
         let mut outbox = self.outbox.lock();
-        outbox.has_news = true;
+        outbox.has_news |= !matches!(frame, Frame::Message(message) if message.is_stream());
         outbox.tell(&self.incarnations) && outbox.queue.push(frame)
     }
 
@@ -170,6 +206,15 @@ impl Connection {
         }
     }
 
+    fn note_use(&self) {
+        self.was_used.store(true, Relaxed);
+        self.rest.idle_for.store(0, Relaxed);
+        if self.rest.theirs.load(Relaxed) > 0 {
+            self.silent_beats.store(0, Relaxed);
+            self.rest.theirs.store(0, Release);
+        }
+    }
+
     fn write(&self, outbox: &mut Outbox) -> io::Result<()> {
         let Queue(bytes) = &mut outbox.queue;
         let queued = bytes.len();
@@ -213,11 +258,17 @@ impl Connection {
             if taken > BUFFER_BYTES_KEPT {
                 input = BytesMut::from(&input[..]);
             }
+            if frames.is_empty() {
+                self.note_use();
+            }
             for frame in &frames {
                 match frame {
                     Frame::Ping | Frame::Incarnations(_) => {}
                     Frame::Promise(limit) => self.watchdog.hear_promise(*limit),
-                    _ => self.was_used.store(true, Relaxed),
+                    Frame::Rest(beats) => {
+                        self.rest.theirs.store(REST_BEATS_MAX.min(*beats), Relaxed)
+                    }
+                    _ => self.note_use(),
                 }
             }
             let is_last = matches!(frames.last(), Some(Frame::Goodbye));
@@ -239,16 +290,24 @@ impl Connection {
     }
 
     async fn beat(&self) -> Result<Never, PeerError> {
-        let mut beats = tokio::time::interval(BEAT);
+        let (mut beats, mut left_out) = (tokio::time::interval_at(next_shared(BEAT), BEAT), 0);
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             beats.tick().await;
-            if self.silent_beats.fetch_add(1, Relaxed) >= SILENT_BEATS_MAX {
+            let most = SILENT_BEATS_MAX + self.rest.theirs.load(Acquire);
+            if self.silent_beats.fetch_add(1, Relaxed) >= most {
                 return Err(PeerError::Silent);
             }
+            let is_idle = self.rest.idle_for.fetch_add(1, Relaxed) >= IDLE_BEATS_MIN;
+            if is_idle && left_out > 0 {
+                left_out -= 1;
+                continue;
+            }
+            left_out = 0;
             let mut outbox = self.outbox.lock();
             if !outbox.sent_this_beat && !outbox.retired && outbox.tell(&self.incarnations) {
-                outbox.queue.push(&Frame::Ping);
+                left_out = if is_idle { self.rest.ours.load(Relaxed) } else { 0 };
+                outbox.queue.push(&if left_out > 0 { Frame::Rest(left_out) } else { Frame::Ping });
             }
             drop(outbox);
             self.flush();

@@ -1,8 +1,8 @@
 //! The network between nodes.
 //!
 //! It promises as little as the node needs: a message arrives undamaged or not at all. There are two
-//! [`Channel`]s to each peer, each one TCP connection for all kernels, dialled only when there is
-//! something to send. Beside the node's messages, they carry [`Question`]s for a peer's [`Desk`].
+//! [`Channel`]s to each peer, each one TCP connection for all kernels, dialled when there is
+//! something to send or [may soon be](warm). Beside the node's messages, they carry [`Question`]s for a peer's [`Desk`].
 
 mod acquaintance;
 mod connection;
@@ -14,6 +14,7 @@ mod socket;
 mod table;
 #[cfg(test)]
 pub mod tests;
+mod warm;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -42,6 +43,7 @@ use crate::Settings;
 use crate::cluster::control::Latest;
 use crate::cluster::desk::{Desk, Question, Response};
 use crate::cluster::join::knock;
+use crate::cluster::survey::SQUAD;
 use crate::cluster::trust::{self, Trust};
 use crate::listen::{accept, open_files_max};
 use crate::metrics::Metrics;
@@ -53,9 +55,8 @@ use crate::timeouts::peer::{COMPLAINT_PAUSE, CONNECT_LIMIT, DIAL_GRACE, IDLE_LIM
 const HANDSHAKES_MAX: usize = 4096;
 /// Peers' questions that are being answered. One more is dropped.
 const QUESTIONS_MAX: usize = 256;
-/// Each connection costs a ping a second, so a node with more than this many closes those that are idle.
-/// Otherwise a burst of traffic between all kernels would leave all nodes pinging each other for ever.
-const CONNECTIONS_KEPT: u64 = 128;
+/// Each connection costs memory and pings, so a node with more than this many closes those that are idle.
+const CONNECTIONS_KEPT: u64 = 1024;
 /// Far above any number that is given out, and still exact in JSON.
 const NODE_MAX: NodeId = NodeId(1 << 53);
 
@@ -79,6 +80,8 @@ enum Frame {
     Incarnations(Latest),
     /// The longest that the sender will be [silent](watchdog) from now on, if it promises anything.
     Promise(Option<Duration>),
+    /// A ping, after which the sender leaves out so many, unless the connection is used meanwhile.
+    Rest(u32),
 }
 
 /// Every other node.
@@ -141,6 +144,7 @@ impl Peers {
             last_complaint: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&peers).listen(listener, greetings));
+        tokio::spawn(Arc::clone(&peers).keep_warm());
         peers
     }
 
@@ -338,6 +342,8 @@ impl Peers {
             false => tracing::debug!(peer = peer.0, "connected to node {peer} ({channel:?})"),
         }
         let connection = link.adopt(writing, origin, Arc::clone(incarnations));
+        // So a node that is connected to all others sends about as many pings in a cluster of any size.
+        connection.allow_rest((self.desk.control.map().nodes().count() / SQUAD) as u32);
         self.open.fetch_add(1, Relaxed);
         let receive = |frames, bytes| self.receive(&theirs, frames, bytes);
         let mut maps = self.desk.control.watch();
@@ -372,7 +378,7 @@ impl Peers {
         loop {
             sleep(IDLE_LIMIT).await;
             let is_idle = !connection.take_was_used();
-            if is_idle && self.open.load(Relaxed) > CONNECTIONS_KEPT && link.closed(connection) {
+            if is_idle && self.open.load(Relaxed) > connections_kept() && link.closed(connection) {
                 connection.push(&Frame::Goodbye);
                 connection.retire();
             }
@@ -398,7 +404,7 @@ impl Peers {
         for frame in frames {
             match frame {
                 Frame::Message(message) => messages.extend(self.screen(from, message)),
-                Frame::Ping | Frame::Promise(_) | Frame::Goodbye => {}
+                Frame::Ping | Frame::Rest(_) | Frame::Promise(_) | Frame::Goodbye => {}
                 Frame::Incarnations(news) => {
                     self.hear_news(from, news);
                     if !incarnations.may_hear(from, &sender.incarnation) {
@@ -439,6 +445,10 @@ impl Drop for Asked<'_> {
     fn drop(&mut self) {
         self.0.asked.lock().remove(&self.1);
     }
+}
+
+fn connections_kept() -> u64 {
+    CONNECTIONS_KEPT.min(open_files_max() as u64 / 8)
 }
 
 /// Opens a connection to a peer port.

@@ -372,6 +372,24 @@ async fn an_idle_connection_lasts() {
     assert!(timeout(PATIENCE, both).await.is_err());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_connection_at_rest_pings_seldom_and_lasts() {
+    let (near, far) = sockets().await;
+    let ((near, near_reading), (far, far_reading)) = (connection(near), connection(far));
+    near.allow_rest(9);
+    let pings = AtomicU64::new(0);
+    let count = |frames: Vec<Frame>, _| {
+        pings.fetch_add(frames.len() as u64, Relaxed);
+        async {}
+    };
+    tokio::select! {
+        error = near.serve(near_reading, |_, _| async {}) => panic!("{error}"),
+        error = far.serve(far_reading, count) => panic!("{error}"),
+        () = sleep(Duration::from_secs(100)) => {}
+    }
+    assert!((8..16).contains(&pings.load(Relaxed)), "{pings:?}");
+}
+
 #[tokio::test]
 async fn a_frame_that_arrives_slowly_is_reported_before_it_is_whole() {
     let (mut near, far) = sockets().await;

@@ -3,7 +3,8 @@
 //! A leader's heartbeats come from the node's thread, which may have much to do, so the election timeout must be long.
 //! The threads that serve sockets have little to do. While a connection is busy, each end therefore promises never to
 //! be silent for long, and pings when it has nothing else to send. A broken promise is reported like a closed connection.
-//! An idle connection has no promise, and costs nothing.
+//! An idle connection has no promise, and costs nothing. Nor has one that carries only streams, since a new leader
+//! announces itself on those.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
@@ -125,6 +126,11 @@ impl Watchdog {
             }
         }
     }
+}
+
+/// The next moment at which all connections do what has this period.
+pub fn next_shared(period: Duration) -> Instant {
+    *FIRST_TICK + period * (FIRST_TICK.elapsed().as_nanos() / period.as_nanos() + 1) as u32
 }
 
 /// The limit may be a peer's, so it is not trusted to be sensible.

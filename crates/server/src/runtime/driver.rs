@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -113,6 +114,7 @@ impl Driver {
             let now = now();
             if let Some(usage) = meter.read(*STARTED + now.steady.0) {
                 self.node.handle(now, Event::Usage(usage));
+                self.metrics.is_contended.store(self.node.is_contended(), Relaxed);
             }
             letters.drain(..).for_each(|letter| self.open(now, letter));
             self.begin_errands(now, ERRANDS_PER_ROUND);

@@ -19,9 +19,13 @@ const SETTLED: &str = r#"contract/t settle: {"status":"settled"}"#;
 impl Stage {
     /// Two kernels, with the buyer on kernel 1 and the seller on kernel 0.
     fn trading(app: &App, nodes: u64, shards: usize) -> Self {
+        Self::trading_in(app, Shape { shards, ..Shape::new(nodes, 2, 3) })
+    }
+
+    fn trading_in(app: &App, shape: Shape) -> Self {
         let world = world(app, Shape::new(1, 1, 1));
         let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
-        stage.found(Shape { shards, ..Shape::new(nodes, 2, 3) });
+        stage.found(shape);
         let openings = [
             call("firm/a", "open", json!({"cash": 1_000_000})),
             call("firm/c", "open", json!({"cash": 0, "holdings": {"ACME": 100_000}})),
@@ -37,6 +41,22 @@ impl Stage {
 
     fn trade(&mut self, door: u64) -> String {
         self.call(Node(NodeId(door)), settle(), None)
+    }
+
+    /// Settles trades for a second. Gives the longest that one took, and how many packets each leader has had carried.
+    fn trade_for_a_second(&mut self) -> (Duration, [u64; 2]) {
+        let carried = |stage: &Self| {
+            let process = |node| stage.world.machines[&NodeId(node)].process.as_ref().unwrap();
+            stage.leaders().map(|node| process(node).node.of(KernelId(0)).tally().carried_packets)
+        };
+        let (before, until, mut longest) = (carried(self), self.world.now() + ms(1_000), ms(0));
+        while self.world.now() < until {
+            let began = self.world.now();
+            assert_eq!(self.trade(1), SETTLED);
+            longest = longest.max(self.world.now() - began);
+        }
+        let after = carried(self);
+        (longest, [0, 1].map(|kernel| after[kernel] - before[kernel]))
     }
 
     fn leaders(&self) -> [u64; 2] {
@@ -180,6 +200,38 @@ fn another_relay_takes_over_from_one_that_is_cut_off_and_the_direct_way_from_bot
     let began = stage.world.now();
     assert_eq!(stage.trade(5), SETTLED);
     assert!(stage.world.now() - began < ms(100), "the trade has waited for a relay");
+}
+
+/// Nodes 3 and 6 are the carriers of the leaders 1 and 4.
+#[test]
+fn streams_go_through_followers_of_contended_leaders_and_outlast_them() {
+    let app = tidewater();
+    let faults: [(fn(&mut Stage), _); 4] = [
+        (|stage| stage.world.stop(NodeId(3), Death::Killed), 100),
+        (|stage| stage.world.pause(NodeId(6), false), 500),
+        (|stage| stage.world.cut(&between(&[3], &[6])), 500),
+        (|stage| stage.world.cut(&one_way(&[6], &[3])), 500),
+    ];
+    for (number, (fault, longest_ms)) in faults.into_iter().enumerate() {
+        let mut shape = Shape { is_contended: true, ..Shape::new(6, 2, 3) };
+        shape.limits.packets_a_carrier = 0;
+        let mut stage = Stage::trading_in(&app, shape);
+        stage.trade_for_a_second();
+        assert!(stage.trade_for_a_second().1.iter().all(|&carried| carried > 10));
+        fault(&mut stage);
+        let (longest, _) = stage.trade_for_a_second();
+        assert!(longest < ms(longest_ms), "fault {number}: {longest:?}");
+        assert!(stage.trade_for_a_second().0 < ms(100), "fault {number}");
+        stage.world.audit();
+    }
+}
+
+#[test]
+fn a_leader_with_cores_to_spare_sends_its_streams_itself() {
+    let mut shape = Shape::new(6, 2, 3);
+    shape.limits.packets_a_carrier = 0;
+    let mut stage = Stage::trading_in(&tidewater(), shape);
+    assert_eq!([(); 2].map(|()| stage.trade_for_a_second().1), [[0, 0]; 2]);
 }
 
 #[test]

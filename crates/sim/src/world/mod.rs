@@ -24,7 +24,9 @@ use std::time::Duration;
 use crank_kernel::{ActorId, KernelId, Time};
 use crank_node::archive::Order;
 use crank_node::sizes::{FRAME_BYTES_MAX, encoded_bytes};
-use crank_node::{Effect, Event, NodeId, Operation, Remark, ReplicaStatus, Reply, Run, Ticket};
+use crank_node::{
+    Effect, Event, NodeId, Operation, Remark, ReplicaStatus, Reply, Run, Ticket, Usage,
+};
 
 use crate::agenda::Agenda;
 use crate::judge::Judge;
@@ -215,8 +217,13 @@ impl World {
                 }
             }
             Step::Inspect => {
+                let is_contended = self.shape.is_contended;
                 for machine in self.machines.values() {
                     self.judge.inspect(self.now, machine, &mut self.probes);
+                }
+                let usage = Usage { cpu_wait: INSPECTION_INTERVAL / 4, ..Usage::default() };
+                for node in self.shape.node_ids().filter(|_| is_contended) {
+                    self.post(node, Event::Usage(usage));
                 }
                 self.agenda.add(self.now + INSPECTION_INTERVAL, Step::Inspect);
             }

@@ -23,7 +23,7 @@ use crate::replica::progress::Standstill;
 use crate::replica::reads::Reads;
 use crate::replica::role::Role;
 use crate::replica::serve::Register;
-use crate::replica::standby::{Patience, Release};
+use crate::replica::standby::{self, Patience, Release};
 use crate::replica::stopwatch::{Progress, Stopwatch};
 use crate::replica::streams::Streams;
 use crate::routes::Leader;
@@ -209,6 +209,18 @@ impl Replica {
         }
     }
 
+    pub fn hear_of_carrier(&mut self, cx: &mut Context, peer: KernelId, carrier: Option<NodeId>) {
+        if let Some(lead) = self.role.lead_mut() {
+            lead.streams.hear_of_carrier(cx, peer, carrier);
+        }
+    }
+
+    pub fn prove_way(&mut self, peer: KernelId, way: Way) {
+        if let Some(lead) = self.role.lead_mut() {
+            lead.streams.prove_way(peer, way);
+        }
+    }
+
     /// Opens the gate as far as a majority agrees, or finds that it is this replica that does not.
     pub(in crate::replica) fn count_votes(&mut self, cx: &mut Context) {
         let Some(lead) = self.role.lead_mut().filter(|_| self.executor.has_kernel()) else {
@@ -236,7 +248,9 @@ impl Replica {
         match lead.patience.note(ran, released, cx.now.steady) {
             _ if lead.transfer.is_under_way() => lead.quorum.recall(),
             Release::Late => lead.quorum.recall(),
-            Release::InTime if can_spare => lead.quorum.stand_by(),
+            Release::InTime if can_spare && cx.config.limits.trial & 1 == 0 => {
+                lead.quorum.stand_by()
+            }
             Release::InTime | Release::Pending => {}
         }
         let progress = Progress { saved: committed, ran, released };
@@ -252,9 +266,7 @@ impl Replica {
         cx.tally.deliveries += outputs.deliveries;
         lead.intake.credits().ran(&outputs);
         // Packets first: another kernel's work waits on them.
-        for packet in outputs.packets {
-            lead.streams.send(cx, packet);
-        }
+        lead.streams.send_batch(cx, outputs.packets);
         let mut replies = Vec::new();
         for notice in outputs.notices {
             // A repeat gets the first attempt's receipt, while that batch's hash is at hand.
@@ -415,6 +427,14 @@ impl Replica {
         if calls {
             self.consensus.heartbeat();
         }
+        let is_able = |&node: &NodeId| {
+            let follower = lead.quorum.follower(node);
+            let is_recent = |heard| now - heard < timing.successor_heard_within();
+            follower.said.fit && !follower.is_stopping() && follower.heard.is_some_and(is_recent)
+        };
+        let me = cx.config.me;
+        let able = self.members.all().filter(|&node| node != me).filter(is_able);
+        lead.streams.choose_carriers(cx, self.members.voters.len().saturating_sub(1) / 2, able);
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();
         lead.intake.tick(now, timing.waiter_kept_for());
@@ -504,12 +524,14 @@ impl Replica {
             {
                 continue;
             }
+            let is_urgent = roll_call || follower.said.eager;
             let silence = cx.since(follower.heard.unwrap_or(lead.elected));
             let notice = ReleaseNotice {
                 is_unheard: silence > cx.config.timing.out_of_touch_after(),
                 checkpoint: lead.quorum.agreed_among(&follower.said.sealed),
                 hashes: lead.quorum.hashes_for(peer, &self.gate, through),
                 is_standby: lead.quorum.tell_standby(peer),
+                turn: standby::packet_gap(cx).map(|_| lead.quorum.turn_of(peer)),
                 is_demoted: self.is_demoted(peer),
                 leading: self.leading(),
                 released: self.gate.released(),
@@ -520,7 +542,10 @@ impl Replica {
                 revocation: cx.revocations.demanded(cx.now.steady),
                 roll_call,
             };
-            self.say(cx, peer, Speech::ReleaseNotice(Box::new(notice)));
+            match is_urgent {
+                true => self.say(cx, peer, Speech::ReleaseNotice(Box::new(notice))),
+                false => self.say_in_time(cx, peer, Speech::ReleaseNotice(Box::new(notice))),
+            }
         }
     }
 

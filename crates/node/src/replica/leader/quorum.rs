@@ -125,6 +125,21 @@ impl HashQuorum {
         follower.is_standby
     }
 
+    /// Whether a node is on standby, and has been told so.
+    pub fn knows_of_standby(&self, node: NodeId) -> bool {
+        self.followers.get(&node).is_some_and(|it| it.is_standby && it.told_standby)
+    }
+
+    /// A follower's turn in an election, if those on standby come last.
+    pub fn turn_of(&self, node: NodeId) -> u8 {
+        let voters = |is_standby| {
+            let is_so = move |it: &Follower| it.is_standby == is_standby;
+            let voters = self.members.all().filter(|&it| self.members.is_voter(it));
+            voters.filter(move |it| self.followers.get(it).is_some_and(is_so))
+        };
+        voters(false).chain(voters(true)).take_while(|&it| it != node).count() as u8
+    }
+
     /// Forgets what a follower said before it restarted.
     pub fn dismiss(&mut self, node: NodeId) {
         self.followers.entry(node).and_modify(|follower| {
