@@ -1,5 +1,6 @@
 """Counts the packets that leaders and followers send and receive, from the counters of their TCP sockets."""
 
+import os
 import re
 import statistics
 import subprocess
@@ -30,7 +31,9 @@ class Socket(NamedTuple):
 def segments(listing: str) -> Iterator[tuple[Socket, Counter[str]]]:
     """What each socket has carried, from the output of `ss -HOtin state established`. An `ack` has no data."""
     for line in listing.splitlines():
-        found = Counter({name: int(count) for name, count in re.findall(r"(\w*segs_\w+):(\d+)", line)})
+        found = Counter(
+            {name: int(count) for name, count in re.findall(r"(\w*segs_\w+):(\d+)", line)}
+        )
         data_in, data_out = found["data_segs_in"], found["data_segs_out"]
         acks = found["segs_in"] + found["segs_out"] - data_in - data_out
         yield Socket(*line.split()[2:4]), Counter({"in": data_in, "out": data_out, "acks": acks})
@@ -78,6 +81,8 @@ def measure(small: Machines, settings: Record) -> Record:
     options = [*load_options(settings | {"rate": rate}), "--timeout-ms", settings["timeout_ms"]]
     # By default each link gets the share of a client's packets that it has among 64.
     options += ["--packets", settings["client_packets"] or 10_000 * settings["kernels"] // 64]
+    # The generators share their cores with the wire, which must not fall behind.
+    os.nice(5)
     jobs = [cluster.begin(*options, "--copies", copies, "--copy", it) for it in range(copies)]
     start = max(job.start_of_measuring() for job in jobs)
     time.sleep(max(0, start - time.time()))
