@@ -48,6 +48,8 @@ pub struct Beat {
     /// The last beat, and the earliest time of the next.
     last: Instant,
     next: Instant,
+    /// How many have taken the last beat.
+    takers: u32,
     /// How long an input took to be saved, on average over the last few windows that had any.
     saving: Duration,
     /// When this window began, the inputs that were saved in it, and how long they took together.
@@ -79,7 +81,9 @@ impl Beat {
             let (time, period) = (now.0.as_nanos(), self.period.as_nanos());
             let left = time.checked_rem(period).map_or(0, |past| period - past);
             (self.last, self.next) = (now, now + Duration::from_nanos(left as u64));
+            self.takers = 0;
         }
+        self.takers += u32::from(now == self.last);
         if now == self.last { Ok(()) } else { Err(self.next) }
     }
 
@@ -87,9 +91,11 @@ impl Beat {
         self.period
     }
 
-    /// How long the node's thread may leave events waiting, so that one wake-up serves several.
+    /// How long the node's thread may leave events waiting, so that one wake-up serves several. One leader's events
+    /// are so few that a rest would itself be a further wake-up.
     pub fn rest(&self, now: Instant) -> Duration {
-        self.deadline(now).map_or(Duration::ZERO, |_| self.period / ROUNDS_A_BEAT)
+        let is_shared = self.takers > 1 && self.deadline(now).is_some();
+        if is_shared { self.period / ROUNDS_A_BEAT } else { Duration::ZERO }
     }
 
     /// The next beat, unless an input that came now would wait for none.

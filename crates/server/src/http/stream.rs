@@ -139,7 +139,7 @@ async fn open(
         reply_to,
         unread: Vec::new(),
         unread_places: Places::default(),
-        gathering: Gathering::new(Instant::now()),
+        gathering: Gathering::default(),
     };
     tokio::spawn(stream.run(body, replies, chunks));
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
