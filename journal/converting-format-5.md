@@ -46,3 +46,5 @@ The real old kernel ran four stories, mostly with one crank in each batch, and i
 Rust and TypeScript. It drops all packets, repeats every call under its key, and demands the old receipts and exact books. Then it spends all that the actor has, and one more. The files take 1.4 MB, mostly for the old modules.
 
 A recall in transit is never converted in these stories, because the change that waits for it is an obstacle. Calls to the outside that wait for room, and requests in doubt after a vouch, are converted but are in no story.
+
+Tidewater's full population, with its keys, took 5 s to convert on 8 kernels. That was one run of `crank upgrade` in a debug build, on 32 busy cores.
