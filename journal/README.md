@@ -50,6 +50,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [The door](the-door.md): when a node may say `refused`.
 - [Combined reads](combined-reads.md): adding up a split actor without a snapshot, and sharing the work.
 - [Restarts and builds](restarts-and-builds.md): why no build can change a released result, and what a restart costs.
+- [Upgrading a cluster](upgrading-a-cluster.md): the old program on isolated copies, and old segments wrapped in new ones.
 - [Running ahead](running-ahead.md): whether to run a batch before it is committed.
 - [One rule of admission](admission.md): credits, fair turns and the time that a queue takes to drain.
 - [Overload](overload.md): refusing before the log, and finishing before starting.

@@ -6,6 +6,7 @@ mod demo;
 mod dependencies;
 mod fuzz;
 mod npm;
+mod old_program;
 mod package;
 mod planted;
 mod profile;
@@ -34,6 +35,8 @@ enum Task {
     Fuzz(fuzz::Options),
     /// Lint and type-check the Python, JavaScript and TypeScript
     LintScripts(scripts::Options),
+    /// Build the last crank of format 5 from this repository's history, and print its path
+    OldProgram(old_program::Options),
     /// Write a release's archive, Python wheel and npm package to target/package
     Package(package::Options),
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         Task::Dependencies(options) => options.run(),
         Task::Fuzz(options) => options.run(),
         Task::LintScripts(options) => options.run(),
+        Task::OldProgram(options) => options.run(),
         Task::Package(options) => options.run(),
         Task::Planted(options) => options.run(),
         Task::Profile(options) => options.run(),

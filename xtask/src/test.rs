@@ -8,7 +8,7 @@ use std::process::Command;
 use std::thread::{self, ScopedJoinHandle, available_parallelism};
 
 use anyhow::{Context, Result, ensure};
-use crank_forge::{APPS_ARE_BUILT, Toolchain};
+use crank_forge::{APPS_ARE_BUILT, OldRelease, Toolchain};
 
 use crate::shell::{cargo, command, install_from_debian, read, root, run};
 
@@ -39,7 +39,8 @@ impl Options {
             return side_by_side([lint_rust, lint_scripts]);
         }
         thread::scope(|scope| {
-            let steps = [build_apps, check_format, check_dependencies, install_programs];
+            let steps =
+                [build_apps, build_old_release, check_format, check_dependencies, install_programs];
             let others = scope.spawn(move || side_by_side(steps));
             crate::console::build()?;
             // It has the lowest priority, so it ends last, and no test needs it.
@@ -124,6 +125,14 @@ fn build_apps() -> Result<()> {
     }))
 }
 
+fn build_old_release() -> Result<()> {
+    if OldRelease::check_available().is_ok() {
+        OldRelease::find_or_build()?;
+        eprintln!("==> built the program of format 5");
+    }
+    Ok(())
+}
+
 fn install_programs() -> Result<()> {
     crank_forge::pypi_programs(crank_forge::MOTO)?;
     crank_forge::pypi_programs(crank_forge::DUCKDB)?;
@@ -179,7 +188,12 @@ fn cargo_on_spare_cores() -> Command {
 }
 
 fn run_suite(cargo: &mut Command) -> Result<()> {
-    run(cargo.args(EVERYTHING).args(["--target-dir", "target"]).env(APPS_ARE_BUILT, "true"))
+    cargo.args(EVERYTHING).args(["--target-dir", "target"]).env(APPS_ARE_BUILT, "true");
+    if let Err(why) = OldRelease::check_available() {
+        eprintln!("==> WARNING: `crank upgrade` is NOT tested, since {why}");
+        cargo.args(["--", "--skip", "format_upgrade::"]);
+    }
+    run(cargo)
 }
 
 /// The benchmarks' scripts, the independent check and the console, on the programs in `target/debug`.

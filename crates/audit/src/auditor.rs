@@ -45,6 +45,9 @@ pub enum AuditError {
     /// What was asked about is not in it.
     #[error("{0}")]
     Absent(String),
+    /// Only the earlier program can answer.
+    #[error("batch {1} of kernel {0} is from before an upgrade")]
+    Earlier(KernelId, BatchIndex),
     /// The answer could not be written.
     #[error("cannot write {0}: {1}")]
     Unwritable(String, String),

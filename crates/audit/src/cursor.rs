@@ -37,15 +37,13 @@ impl<'a> Auditor<'a> {
         at: BatchIndex,
     ) -> Result<Cursor<'a>, Finding> {
         let outline = self.history.outline(id)?;
+        let at = at.max(outline.seam);
         if outline.span(at).is_some_and(|span| span.last != at) {
             return Err(Finding::in_checkpoint(id, at, "no segment ends with it"));
         }
-        let (kernel, sum) = match at.0 {
-            0 => {
-                let settings = self.history.settings().clone();
-                (Kernel::new(id, settings, self.sandbox.clone()), RootSum::default())
-            }
-            _ => self.history.restore(id, at, self.sandbox, self.helpers())?,
+        let (kernel, sum) = match at == outline.seam && !outline.checkpoints.contains(&at) {
+            true => self.history.first_state(id, self.sandbox)?,
+            false => self.history.restore(id, at, self.sandbox, self.helpers())?,
         };
         let (ahead, next, root) = Default::default();
         Ok(Cursor { auditor: *self, id, kernel, outline, sum: Some(sum), ahead, next, root })
@@ -55,7 +53,7 @@ impl<'a> Auditor<'a> {
     pub(crate) fn cursor_after(&self, id: KernelId, at: BatchIndex) -> Result<Cursor<'a>, Finding> {
         let outline = self.history.outline(id)?;
         let (from, at) = (outline.checkpoint_by(at), at.min(outline.end()));
-        self.progress.expect(at.0 - from.0);
+        self.progress.expect(at.0.saturating_sub(from.0));
         let mut cursor = self.cursor(id, from)?;
         cursor.run_to(at, None)?;
         Ok(cursor)
@@ -79,7 +77,9 @@ impl Cursor<'_> {
             self.root = segment.root();
         }
         if self.next.is_none() {
-            let recorded = self.ahead.front().expect("a segment holds all of its span");
+            let misplaced =
+                || self.finding(index, "it is from before an upgrade, yet follows that");
+            let recorded = self.ahead.front().ok_or_else(misplaced)?;
             let decoded = Batch::decode(&recorded.batch);
             self.next = Some(decoded.map_err(|fault| self.finding(index, fault))?);
         }

@@ -193,7 +193,8 @@ impl Segments for Until<'_> {
 impl Prefix<'_> {
     /// Searches the segments by halves.
     fn last_batch_by(&self, time: Time) -> Result<BatchIndex, Finding> {
-        let (mut spans, mut last) = (&self.outline.spans[..], BatchIndex(0));
+        let Outline { spans, seam, .. } = &self.outline;
+        let (mut spans, mut last) = (&spans[spans.partition_point(|it| it.last <= *seam)..], *seam);
         while let Some(&span) = spans.get(spans.len() / 2) {
             let batches = self.segment(span.first)?.batches();
             let batches = batches.map_err(|_| self.missing(span.first))?;

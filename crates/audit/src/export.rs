@@ -159,13 +159,13 @@ pub fn export_until(
 
 /// An index of no files yet, with the signatures of all replicas that will sign its ends.
 fn endorsed(sources: &[Source<'_>], cut: &[Summary]) -> Index {
-    let listing =
-        |(source, end): (&Source<'_>, &Summary)| Listing::new(source.kernel, end.batch, end.digest);
+    let listing = |(source, end): (&Source<'_>, &Summary)| Listing::new(source.kernel, end);
     let mut index = Index {
         format: envelope::VERSION,
         settings: sources[0].settings().clone(),
         cut: Text::default(),
         kernels: sources.iter().zip(cut).map(listing).collect(),
+        control: None,
     };
     let hash = index.hash_of_cut();
     index.cut = Text(hash);
@@ -176,7 +176,7 @@ fn endorsed(sources: &[Source<'_>], cut: &[Summary]) -> Index {
 }
 
 /// Clears away the last segment of an earlier export, and nothing that is not ours.
-fn remove_unlisted(store: &dyn Store, listing: &Listing) -> Result<()> {
+pub(crate) fn remove_unlisted(store: &dyn Store, listing: &Listing) -> Result<()> {
     let prefix = listing.path("");
     for path in store.list(&listing.folder())? {
         let name = path.strip_prefix(&prefix).unwrap_or_default();

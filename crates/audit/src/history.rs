@@ -45,6 +45,11 @@ impl Export {
         self.listing(kernel).end()
     }
 
+    /// A kernel's last batch from before an upgrade, or 0. It is 0 too if there is no such kernel.
+    pub fn seam(&self, kernel: KernelId) -> BatchIndex {
+        self.index.kernels.get(kernel.0 as usize).map(|listing| listing.seam).unwrap_or_default()
+    }
+
     /// A kernel's segments: in order, and with no gap.
     pub fn spans(&self, kernel: KernelId) -> Vec<Span> {
         self.listing(kernel).spans().collect()
@@ -81,7 +86,8 @@ impl Export {
     }
 
     pub(crate) fn listing(&self, kernel: KernelId) -> &Listing {
-        &self.index.kernels[kernel.0 as usize]
+        let control = self.index.control.as_ref().filter(|_| kernel == self.settings().control());
+        control.unwrap_or_else(|| &self.index.kernels[kernel.0 as usize])
     }
 
     /// A file, once it is found to be what the index says. A failure is laid at the given batch.

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use crank_kernel::{BatchIndex, Hash, KernelId, Settings, Time};
 use crank_storage::checkpoint::landmark;
 use crank_storage::segment::Span;
-use crank_storage::{Damage, OtherFormat, Signature, Store, StoreError, envelope};
+use crank_storage::{Damage, OtherFormat, Signature, Store, StoreError, Summary, envelope};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{End, Finding};
@@ -23,6 +23,9 @@ pub(crate) struct Index {
     pub cut: Text<Hash>,
     /// Every kernel, in order.
     pub kernels: Vec<Listing>,
+    /// The control kernel, which only the export of a [conversion](crate::Conversion) has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub control: Option<Listing>,
 }
 
 /// One kernel's part of the index.
@@ -35,6 +38,9 @@ pub(crate) struct Listing {
     pub hash: Text<Hash>,
     /// The digest of the history up to it.
     pub digest: Text<Hash>,
+    /// The last batch from before an upgrade, or 0.
+    #[serde(default)]
+    pub seam: BatchIndex,
     /// Who has signed that the export ends there.
     pub endorsements: Vec<Endorsement>,
     /// The hash of each file, by its name in the kernel's folder.
@@ -87,7 +93,9 @@ impl Index {
         if !index.kernels.iter().map(|listing| listing.kernel.0).eq(0..index.settings.kernels) {
             return Err(Damage::new("it does not list every kernel once").into());
         }
-        index.kernels.iter().try_for_each(Listing::check).map_err(IndexError::Incomplete)?;
+        // A conversion may have accepted a gap, which a replay still reports.
+        let check = |listing: &Listing| listing.check(index.control.is_some());
+        index.kernels.iter().try_for_each(check).map_err(IndexError::Incomplete)?;
         Ok(index)
     }
 
@@ -99,9 +107,10 @@ impl Index {
 }
 
 impl Listing {
-    pub fn new(kernel: KernelId, batch: BatchIndex, digest: Hash) -> Self {
+    pub fn new(kernel: KernelId, end: &Summary) -> Self {
+        let Summary { batch, digest, seam, .. } = *end;
         let (hash, endorsements, files) = Default::default();
-        Self { kernel, batch, hash, digest: Text(digest), endorsements, files }
+        Self { kernel, batch, hash, digest: Text(digest), seam, endorsements, files }
     }
 
     pub fn end(&self) -> End {
@@ -135,8 +144,9 @@ impl Listing {
     }
 
     /// Its segments hold every batch once, and each of its checkpoints ends one.
-    fn check(&self) -> Result<(), Finding> {
-        let mut covered = BatchIndex(0);
+    fn check(&self, may_begin_late: bool) -> Result<(), Finding> {
+        let first = self.spans().next().filter(|_| may_begin_late);
+        let mut covered = BatchIndex(first.map_or(0, |span| span.first.0 - 1));
         let mut checkpoints = self.checkpoints().peekable();
         for span in self.spans() {
             if span.first != covered.next() {

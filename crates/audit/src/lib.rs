@@ -28,9 +28,11 @@
 
 mod actor;
 mod auditor;
+mod conversion;
 mod cursor;
 mod cut;
 mod divergence;
+mod earlier;
 mod escrow;
 mod excerpts;
 mod export;
@@ -61,6 +63,7 @@ mod what_if;
 
 pub use actor::{Part, Row, Snapshot};
 pub use auditor::{AuditError, Auditor, Budget, Period};
+pub use conversion::{Blockers, Conversion, ConversionError, OldKernel};
 pub use crank_storage::{ObjectStore, SharedStore};
 pub use divergence::{Divergence, FirstDifference, StepView};
 pub use escrow::{ESCROW_STATUS, count_branches};

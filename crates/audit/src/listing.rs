@@ -60,8 +60,13 @@ impl Auditor<'_> {
     }
 
     fn page(&self, kernel: KernelId, empty: Sieve<'_>) -> Result<Page, AuditError> {
-        let Paging { period, latest, .. } = empty.paging;
-        let end = self.outline_holding(kernel, BatchIndex(0))?.end();
+        let Paging { mut period, latest, .. } = empty.paging;
+        let outline = self.outline_holding(kernel, BatchIndex(0))?;
+        if let Some(until) = period.until.filter(|it| (BatchIndex(1)..=outline.seam).contains(it)) {
+            return Err(AuditError::Earlier(kernel, until));
+        }
+        let end = outline.end();
+        period.after = period.after.max(outline.seam);
         let legs = self.legs(kernel, period)?;
         let (mut all, mut left, mut wave) = (empty.clone(), &legs[..], 1);
         let mut legend = None;

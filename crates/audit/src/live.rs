@@ -45,7 +45,7 @@ impl<'a> Live<'a> {
 fn survey(origin: &dyn Origin, id: KernelId) -> Result<(Source<'_>, Outline), Finding> {
     let source = Source::survey(origin, id, BatchIndex(0))
         .map_err(|it| Finding::in_file(id, BatchIndex(0), "", it))?;
-    let mut outline = Outline::default();
+    let mut outline = Outline { seam: source.seam, ..Outline::default() };
     let mut last = source.end();
     while last > BatchIndex(0) {
         let span = source.span_to(last).map_err(|it| Finding::in_file(id, last, "", it))?;
@@ -101,9 +101,7 @@ impl History for Live<'_> {
         };
         let earlier = outline.checkpoints.iter().rev().filter(|&&it| it <= batch);
         let restored = earlier.flat_map(|&it| source.manifests(it)).flatten().find_map(restore);
-        let (mut kernel, mut sum) = restored.unwrap_or_else(|| {
-            (Kernel::new(id, self.settings.clone(), sandbox.clone()), RootSum::default())
-        });
+        let (mut kernel, mut sum) = restored.map_or_else(|| self.first_state(id, sandbox), Ok)?;
         while let Some(span) = outline.span(kernel.batch().next()).filter(|it| it.last <= batch) {
             let replayed = self.segment(id, span)?.replay(&mut kernel, &mut sum, span.last);
             replayed.map_err(|it| Finding::in_file(id, it.batch, &span.name(), it.reason))?;

@@ -26,6 +26,26 @@ pub trait History: Sync {
     /// A piece that one of its manifests names, unchecked.
     fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError>;
 
+    /// The kernel before the first batch that this build can run: a new one, or the one that an upgrade made.
+    fn first_state(
+        &self,
+        kernel: KernelId,
+        sandbox: &Sandbox,
+    ) -> Result<(Kernel, RootSum), Finding> {
+        let (outline, settings) = (self.outline(kernel)?, self.settings());
+        if outline.seam == BatchIndex(0) {
+            return Ok((
+                Kernel::new(kernel, settings.clone(), sandbox.clone()),
+                RootSum::default(),
+            ));
+        }
+        let span = outline.span(outline.seam).filter(|span| span.last == outline.seam);
+        let stray = || Finding::in_index(kernel, outline.seam, "no segment ends at the upgrade");
+        let span = span.ok_or_else(stray)?;
+        let converted = self.segment(kernel, span)?.convert_again(settings, sandbox);
+        converted.map_err(|damage| Finding::in_file(kernel, span.last, &span.name(), damage))
+    }
+
     /// The kernel at a checkpoint, once its records are found to match the manifest's root. So many
     /// other threads may help.
     fn restore(
@@ -52,6 +72,8 @@ pub struct Outline {
     pub spans: Vec<Span>,
     /// The batches that have a checkpoint, in order. Each ends a segment.
     pub checkpoints: Vec<BatchIndex>,
+    /// The last batch from before an upgrade, or 0. This build runs only those after it.
+    pub seam: BatchIndex,
 }
 
 impl Outline {
@@ -66,10 +88,10 @@ impl Outline {
         self.spans.get(place).copied().filter(|span| span.contains(batch))
     }
 
-    /// The last checkpoint at or before a batch. The kernel before its first batch counts as one.
+    /// The last checkpoint at or before a batch. The seam counts as one, and is also given for earlier batches.
     pub fn checkpoint_by(&self, batch: BatchIndex) -> BatchIndex {
         let count = self.checkpoints.partition_point(|&checkpoint| checkpoint <= batch);
-        self.checkpoints[..count].last().copied().unwrap_or_default()
+        self.checkpoints[..count].last().copied().unwrap_or_default().max(self.seam)
     }
 
     /// The last checkpoint from which a batch is still to be run.
@@ -92,7 +114,8 @@ impl History for Export {
                 format!("there are only {kernels} kernels"),
             ));
         }
-        Ok(Outline { spans: self.spans(kernel), checkpoints: self.checkpoints(kernel) })
+        let (spans, checkpoints) = (self.spans(kernel), self.checkpoints(kernel));
+        Ok(Outline { spans, checkpoints, seam: self.seam(kernel) })
     }
 
     fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {

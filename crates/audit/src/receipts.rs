@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use crank_kernel::{BatchIndex, Hash, KernelId, Notice, Outcome, Outputs, RequestId};
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::cursor::Cursor;
 use crate::index::Text;
 use crate::sweep::{Leg, Stint};
-use crate::{Auditor, Finding, Json};
+use crate::{Auditor, Export, Finding, Json};
 
 /// What an answer says of the history. So does each kernel's end in the report of an earlier export.
-#[derive(Debug, Clone, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Receipt {
     request: Option<Text<RequestId>>,
     /// The kernel that answered.
@@ -26,7 +26,7 @@ pub struct Receipt {
     /// From which batch.
     pub batch: BatchIndex,
     hash: Text<Hash>,
-    #[serde(default, deserialize_with = "even_if_null")]
+    #[serde(default, deserialize_with = "even_if_null", skip_serializing_if = "Option::is_none")]
     result: Option<Box<RawValue>>,
     /// The result's bytes in hex, if JSON cannot hold it. `result` is then `null`.
     result_cbor: Option<String>,
@@ -151,6 +151,11 @@ impl<'a> Checklist<'a> {
 }
 
 impl Receipt {
+    /// Whether it is of a batch from before an upgrade, which only the earlier program can check.
+    pub fn is_earlier(&self, export: &Export) -> bool {
+        (BatchIndex(1)..=export.seam(self.kernel)).contains(&self.batch)
+    }
+
     /// `outcome_of` says whether the batch saved or ended a request, and how it ended if it did.
     fn check<'a>(
         &self,

@@ -11,6 +11,7 @@ use crank_storage::Summary;
 use crank_storage::checkpoint::Manifest;
 use crank_storage::segment::Segment;
 
+use crate::cursor::Cursor;
 use crate::receipts::Checklist;
 use crate::streams::{Ledger, Page};
 use crate::sweep::{Leg, Stint, in_turns};
@@ -137,6 +138,13 @@ impl Auditor<'_> {
                 )?;
             }
         }
+        if summary.seam != outline.seam {
+            return Err(Finding::in_index(
+                kernel,
+                summary.seam,
+                "the upgrade was at another batch",
+            ));
+        }
         let mut seen = BTreeSet::new();
         for &batch in &outline.checkpoints {
             for id in self.history.manifest(kernel, batch)?.pieces().filter(|id| seen.insert(*id)) {
@@ -167,6 +175,9 @@ impl Replay<'_> {
                 return Err(foreign(kernel, from));
             }
         }
+        if stint.start.from == cursor.outline.seam {
+            self.check_seam(&cursor)?;
+        }
         let mut page = self.ledger.as_ref().map(Ledger::page);
         for leg in stint {
             while cursor.batch() < leg.until {
@@ -186,6 +197,19 @@ impl Replay<'_> {
         (self.inspect)(kernel, &cursor.kernel);
         let (hash, deliveries) = (cursor.kernel.hash(), cursor.kernel.deliveries());
         Ok(Some(Replayed { kernel, batch: until, hash, deliveries, from }))
+    }
+
+    /// Takes up a kernel that has yet to run its first batch of this format.
+    fn check_seam(&self, cursor: &Cursor<'_>) -> Result<(), Finding> {
+        let (Auditor { history, sandbox, .. }, seam) = (self.auditor, cursor.outline.seam);
+        // Without a checkpoint there, the cursor itself has converted again.
+        if cursor.outline.checkpoints.contains(&seam) {
+            let (_, sum) = history.first_state(cursor.id, sandbox)?;
+            if sum.root() != history.manifest(cursor.id, seam)?.checkpoint.root {
+                return Err(foreign(cursor.id, seam));
+            }
+        }
+        self.ledger.iter().try_for_each(|ledger| ledger.begin(cursor))
     }
 }
 

@@ -65,6 +65,10 @@ impl Export {
             let false_one = |damage| Finding::in_file(id, span.last, &span.name(), damage);
             segment.follow(summary).map_err(false_one).map(|()| segment)
         };
+        // Only a conversion that has accepted a gap begins late.
+        if let Some(&first) = copied.first().filter(|span| span.first > BatchIndex(1)) {
+            summary = self.segment(id, first)?.before().clone();
+        }
         store.delete(MANIFEST)?;
         for span in copied {
             let segment = read(span, &mut summary)?;

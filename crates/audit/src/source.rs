@@ -73,6 +73,8 @@ pub(crate) struct Source<'a> {
     pub has_lost_tail: bool,
     /// The first batch that the shared store lacks, if it has later ones. Those are left out.
     pub gap: Option<BatchIndex>,
+    /// The last batch from before an upgrade, or 0.
+    pub seam: BatchIndex,
     /// The history's digest at its end, and before each segment that has been seen to join it.
     digests: Mutex<BTreeMap<BatchIndex, Hash>>,
     end: BatchIndex,
@@ -85,9 +87,20 @@ impl<'a> Source<'a> {
         kernel: KernelId,
         known: BatchIndex,
     ) -> Result<Self, ExportError> {
-        let (inventories, segments, tails, has_lost_tail, gap, digests, end) = Default::default();
-        let mut source =
-            Self { origin, kernel, inventories, segments, tails, has_lost_tail, gap, digests, end };
+        let (inventories, segments, tails, has_lost_tail, gap, seam, digests, end) =
+            Default::default();
+        let mut source = Self {
+            origin,
+            kernel,
+            inventories,
+            segments,
+            tails,
+            has_lost_tail,
+            gap,
+            seam,
+            digests,
+            end,
+        };
         let (mut answers, mut reason) = (Vec::new(), "it has none".to_owned());
         for node in origin.replicas(kernel) {
             let bytes = origin.inventory(node, kernel);
@@ -110,7 +123,7 @@ impl<'a> Source<'a> {
             return Err(ExportError::Unreachable(kernel, reason));
         }
         let end = source.latest()?;
-        source.end = end.batch;
+        (source.end, source.seam) = (end.batch, end.seam);
         source.note_digest(&end);
         let latest = source.tails.iter().filter(|tail| tail.digest() == end.digest);
         latest.for_each(|tail| source.note_digest(tail.before()));

@@ -34,6 +34,8 @@ type Stream = (KernelId, KernelId);
 pub(crate) struct Ledger {
     key: [u8; 32],
     blocks: Mutex<BTreeMap<(Stream, u64), Block>>,
+    /// Where the history of the earlier format ended, if there is one.
+    beginnings: Mutex<BTreeMap<KernelId, Ending>>,
     endings: Mutex<BTreeMap<KernelId, Ending>>,
     reopenings: Mutex<Vec<Reopening>>,
 }
@@ -88,16 +90,29 @@ struct Ending {
 
 impl Ledger {
     pub fn new() -> Self {
-        let (blocks, endings, reopenings) = Default::default();
-        Self { key: rand::random(), blocks, endings, reopenings }
+        let (blocks, beginnings, endings, reopenings) = Default::default();
+        Self { key: rand::random(), blocks, beginnings, endings, reopenings }
     }
 
     pub fn page(&self) -> Page<'_> {
         Page { ledger: self, batch: BatchIndex(0), blocks: BTreeMap::new() }
     }
 
+    /// Notes a kernel that has yet to run a batch.
+    pub fn begin(&self, cursor: &Cursor<'_>) -> Result<(), Finding> {
+        let beginning = self.ending(cursor)?;
+        self.beginnings.lock().expect("nothing panics under it").insert(cursor.id, beginning);
+        Ok(())
+    }
+
     /// Notes a kernel that has run its last batch.
     pub fn end(&self, cursor: &Cursor<'_>) -> Result<(), Finding> {
+        let ending = self.ending(cursor)?;
+        self.endings.lock().expect("nothing panics under it").insert(cursor.id, ending);
+        Ok(())
+    }
+
+    fn ending(&self, cursor: &Cursor<'_>) -> Result<Ending, Finding> {
         let ask = |query| cursor.kernel.query(&query).map_err(|fault| cursor.fault(fault));
         let (positions, mut unacknowledged) = (cursor.kernel.streams(), Vec::new());
         for &StreamPosition { peer, acked, .. } in &positions {
@@ -110,9 +125,7 @@ impl Ledger {
         let Answer::Recoveries(recoveries) = ask(Query::Recoveries)? else {
             unreachable!("a query gets its own kind of answer")
         };
-        let ending = Ending { batch: cursor.batch(), positions, unacknowledged, recoveries };
-        self.endings.lock().expect("nothing panics under it").insert(cursor.id, ending);
-        Ok(())
+        Ok(Ending { batch: cursor.batch(), positions, unacknowledged, recoveries })
     }
 
     /// Once every kernel has ended: what was proved, and the first fault of each stream that has one.
@@ -122,6 +135,16 @@ impl Ledger {
         let (mut streams, mut findings) = (Streams::default(), BTreeMap::new());
         let lost_batches = |(from, to): Stream| endings[&from].lost(to) || endings[&to].lost(from);
 
+        // What was on its way at an upgrade counts as sent then.
+        let beginnings = &*self.beginnings.lock().expect("nothing panics under it");
+        for (&from, beginning) in beginnings {
+            for &(to, number, mark) in &beginning.unacknowledged {
+                if number > beginnings[&to].position(from).received {
+                    let block = blocks.entry(((from, to), number / BLOCK_MESSAGES)).or_default();
+                    block.sum = block.sum.wrapping_add(mark);
+                }
+            }
+        }
         for (&from, ending) in endings {
             for &(to, number, mark) in &ending.unacknowledged {
                 if number > endings[&to].position(from).received {

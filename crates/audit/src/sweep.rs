@@ -47,6 +47,7 @@ impl Auditor<'_> {
     pub(crate) fn legs(&self, kernel: KernelId, period: Period) -> Result<Vec<Leg>, Finding> {
         let outline = self.history.outline(kernel)?;
         let until = period.until.map_or(outline.end(), |until| until.min(outline.end()));
+        let until = until.max(outline.seam);
         let mut from = outline.checkpoint_by(period.after.min(until));
         let inner = from.0 + 1..until.0;
         let ends =

@@ -2,7 +2,7 @@
 
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_storage::checkpoint::{PieceId, landmark};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::index::INDEX;
 use crate::view::text;
@@ -23,14 +23,14 @@ pub struct Verdict {
 }
 
 /// Where one kernel's replay ended.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replayed {
     /// The kernel.
     pub kernel: KernelId,
     /// Its last batch.
     pub batch: BatchIndex,
     /// That batch's chain hash.
-    #[serde(serialize_with = "text")]
+    #[serde(with = "crate::index::text")]
     pub hash: Hash,
     /// How many cranks it has run since its first batch.
     pub deliveries: u64,
@@ -39,7 +39,7 @@ pub struct Replayed {
 }
 
 /// What went from kernel to kernel.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Streams {
     /// How many messages were taken in. Each is what its sender produced under that number.
     pub messages: u64,
@@ -50,7 +50,7 @@ pub struct Streams {
 }
 
 /// Some of the messages from one kernel to another, by their numbers.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the usual meanings")]
 pub struct Unproved {
     pub from: KernelId,
@@ -72,7 +72,7 @@ pub struct End {
 }
 
 /// Something that is wrong with a history.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("kernel {kernel}, batch {batch}, {file}: {error}")]
 pub struct Finding {
     /// In which kernel.

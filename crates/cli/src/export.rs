@@ -58,13 +58,7 @@ impl Options {
         };
         let find = |id: &String| runtime.block_on(crate::snapshot::find(&self.remote, id));
         let snapshot = self.snapshot.as_ref().map(find).transpose()?;
-        let folder = Path::new(&self.destination);
-        let is_new = folder.is_absolute() && !folder.exists();
-        let store = ObjectStore::create(&self.destination)?;
-        if is_new {
-            // It holds all that an auditor's token guards.
-            fs::set_permissions(folder, Permissions::from_mode(0o700))?;
-        }
+        let store = create_privately(&self.destination)?;
         let exported = showing_progress("exporting", |progress| {
             crank_audit::export_until(&*origin, &store, snapshot.as_ref(), progress)
         })?;
@@ -116,13 +110,29 @@ pub fn location(text: &str) -> Result<String, Usage> {
     }
 }
 
+/// The store at a [`location`]. A new folder is closed to other users, since a history holds all that an auditor's token guards.
+pub fn create_privately(location: &str) -> Result<ObjectStore> {
+    let folder = Path::new(location);
+    let is_new = folder.is_absolute() && !folder.exists();
+    let store = ObjectStore::create(location)?;
+    if is_new {
+        fs::set_permissions(folder, Permissions::from_mode(0o700))?;
+    }
+    Ok(store)
+}
+
 impl Nodes {
+    /// A cluster whose nodes are not at the addresses that it names.
+    pub fn at(cluster: Cluster, endpoints: BTreeMap<NodeId, Endpoint>, runtime: &Runtime) -> Self {
+        Self { cluster, endpoints, runtime: runtime.handle().clone() }
+    }
+
     /// Some kernels may have no replica to ask.
     pub fn reachable(remote: &Remote, runtime: &Runtime) -> Result<Self> {
         let cluster: Cluster = runtime.block_on(remote.ask(Method::GET, "/v1/cluster"))?;
         let endpoints = runtime.block_on(remote.nodes(&cluster))?;
         let endpoints = endpoints.into_iter().map(|(id, it)| (NodeId(id), it)).collect();
-        Ok(Self { endpoints, cluster, runtime: runtime.handle().clone() })
+        Ok(Self::at(cluster, endpoints, runtime))
     }
 
     pub fn of(remote: &Remote, runtime: &Runtime) -> Result<Self> {

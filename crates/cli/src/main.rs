@@ -14,6 +14,7 @@ mod intervene;
 mod lists;
 mod logging;
 mod node;
+mod old_program;
 mod operate;
 mod paths;
 mod progress;
@@ -26,6 +27,7 @@ mod status;
 mod test;
 mod token;
 mod tuning;
+mod upgrade;
 mod vouch;
 
 use std::process::ExitCode;
@@ -70,6 +72,8 @@ enum Command {
     Node(Box<node::Options>),
     /// Found a new cluster on nodes that wait for one. It changes nothing where one exists
     Init(remote::Remote),
+    /// Convert a stopped cluster, or an export, from the earlier format. (`deploy` upgrades an app)
+    Upgrade(upgrade::Options),
     /// Make the keys of a secure cluster
     #[command(subcommand)]
     Authority(authority::Command),
@@ -137,6 +141,8 @@ enum History {
     Keys(audit::Keys),
     /// Check an export against keys and receipts, offline, without running it all
     Verify(audit::Verify),
+    /// Write the history from before `crank upgrade` as an export that the old program reads
+    Earlier(audit::Unpack),
 }
 
 #[derive(Subcommand)]
@@ -171,6 +177,7 @@ impl Command {
             Self::Dev(options) => block_on(options.run(report)),
             Self::Node(options) => options.run(),
             Self::Init(remote) => block_on(init::run(remote, report)),
+            Self::Upgrade(options) => options.run(report),
             Self::Authority(command) => command.run(report),
             Self::Token(command) => block_on(command.run(report)),
             Self::Deploy(options) => block_on(options.run(report)),
@@ -195,6 +202,7 @@ impl Command {
             Self::History(History::Parquet(parquet)) => parquet.run(report),
             Self::History(History::Keys(keys)) => block_on(keys.run(report)),
             Self::History(History::Verify(verify)) => verify.run(report),
+            Self::History(History::Earlier(unpack)) => unpack.run(report),
             Self::Audit(audit) => audit.run(report),
             Self::Repair(replica) => block_on(replica.repair(report)),
             Self::Vouch(vouch) => block_on(vouch.run(report)),

@@ -102,6 +102,7 @@ impl Options {
     pub fn run(self) -> Result<()> {
         self.logging.start()?;
         let settings = self.settings()?;
+        crate::upgrade::refuse_unfinished(&settings.data_dir)?;
 
         // The usual soft limit of 1,024 descriptors is a few hundred clients.
         let descriptors = getrlimit(Resource::Nofile);

@@ -22,6 +22,12 @@ pub enum Error {
         /// What the system said.
         source: io::Error,
     },
+    /// This checkout lacks a commit.
+    #[error(
+        "the program of format 5 is built from commit {0}, which this checkout lacks; run \
+         `git fetch --unshallow`, or use a full clone"
+    )]
+    NoHistory(&'static str),
     /// Every way to get a compiler was tried.
     #[error(
         "no Rust compiler for wasm32-unknown-unknown could be installed; add that target to your \

@@ -54,7 +54,7 @@ fn module_path(name: &str) -> PathBuf {
     workspace().join(format!("target/apps/{name}.wasm"))
 }
 
-fn workspace() -> &'static Path {
+pub(crate) fn workspace() -> &'static Path {
     let forge = Path::new(env!("CARGO_MANIFEST_DIR"));
     forge.ancestors().nth(2).expect("this crate lies at crates/forge")
 }

@@ -61,8 +61,9 @@ enum State {
 }
 
 impl Cluster {
-    pub(crate) fn start(setup: Setup) -> Result<Self> {
+    pub(crate) fn start(setup: Setup, prepare: impl FnOnce(&Path)) -> Result<Self> {
         let mut pen = Pen::new(&setup.parent)?;
+        prepare(pen.folder());
         pen.environment.clone_from(&setup.environment);
         let (dev, nodes, flags) = run_dev(&mut pen, &setup, &["--port", "0"])?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
@@ -233,14 +234,26 @@ impl Cluster {
         Ok(fs::remove_dir_all(&self.node(id).data_dir)?)
     }
 
-    /// Shuts every node down, and has a new `crank dev` resume the folder.
-    pub fn reopen(&mut self) -> Result<()> {
+    /// Shuts every node down, and `crank dev` too.
+    pub fn close(&mut self) -> Result<()> {
         self.terminate(&self.running())?;
-        self.pen.signal(self.dev, Signal::TERM)?;
-        poll("crank dev to end", || Ok((!self.pen.holds(self.dev)).then_some(())))?;
+        if self.pen.holds(self.dev) {
+            self.pen.signal(self.dev, Signal::TERM)?;
+        }
+        poll("crank dev to end", || Ok((!self.pen.holds(self.dev)).then_some(())))
+    }
+
+    /// Closes it, and has a new `crank dev` resume the folder.
+    pub fn reopen(&mut self) -> Result<()> {
+        self.close()?;
         (self.dev, self.nodes, self.flags) = run_dev(&mut self.pen, &self.setup, &[])?;
         self.credentials = self.flags.load()?;
         Ok(())
+    }
+
+    /// Changes the program that [`crank`](Self::crank) runs.
+    pub fn set_command(&mut self, program: &Path) {
+        self.setup.crank = program.to_owned();
     }
 
     /// A `crank` command that talks to this cluster and cannot outlive it.

@@ -1,7 +1,7 @@
 //! What cluster to start.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
@@ -74,7 +74,12 @@ impl Setup {
 
     /// Starts the cluster on free ports, and waits until it serves.
     pub fn start(self) -> Result<Cluster> {
-        Cluster::start(self)
+        self.start_after(|_| {})
+    }
+
+    /// The same, once `prepare` has filled the cluster's empty folder.
+    pub fn start_after(self, prepare: impl FnOnce(&Path)) -> Result<Cluster> {
+        Cluster::start(self, prepare)
     }
 
     pub(crate) fn arguments(&self) -> Vec<OsString> {

@@ -114,7 +114,7 @@ fn note_store(id: &str) -> Fact {
     Fact::Note(STORE_NOTE.into(), Some(id.to_owned().into()))
 }
 
-fn store_id(map: &Map) -> Option<&str> {
+pub fn store_id(map: &Map) -> Option<&str> {
     str::from_utf8(map.note(STORE_NOTE)?).ok()
 }
 

@@ -46,6 +46,7 @@ mod settings;
 mod stderr;
 mod timeouts;
 mod trial;
+mod upgrading;
 
 pub use cluster::trust::Security;
 pub use custody::Archiving;
@@ -58,3 +59,4 @@ pub use server::{StartError, serve};
 pub use settings::{Explaining, Settings, Shape, Threads};
 pub use stderr::Stderr;
 pub use trial::Trial;
+pub use upgrading::{OldFolder, has_shared_store};

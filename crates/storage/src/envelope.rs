@@ -25,12 +25,17 @@ pub struct Damage(pub String);
 /// Bytes are as they were written, but by a build with another format. This is not damage, and nothing may
 /// mend it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "is in format {0}, and this build reads only format {VERSION}; use a build of format {0} for it"
-)]
+#[error("is in format {0}, and this build reads only format {VERSION}; {advice}", advice = self.advice())]
 pub struct OtherFormat(pub u16);
 
 impl OtherFormat {
+    fn advice(self) -> String {
+        match self.0 {
+            crate::format5::FORMAT => "`crank upgrade` converts a cluster or an export".into(),
+            other => format!("use a build of format {other} for it"),
+        }
+    }
+
     fn unless_ours(version: u16) -> Result<(), Self> {
         if version == VERSION { Ok(()) } else { Err(Self(version)) }
     }
@@ -61,9 +66,20 @@ pub(crate) fn wrap(kind: Kind, value: &impl Serialize) -> Bytes {
 
 /// The reverse of [`wrap`].
 pub(crate) fn unwrap<'a, T: Deserialize<'a>>(kind: Kind, bytes: &'a [u8]) -> Result<T, Damage> {
+    unwrap_version(kind, VERSION, bytes)
+}
+
+/// The same, for a file of the given format.
+pub(crate) fn unwrap_version<'a, T: Deserialize<'a>>(
+    kind: Kind,
+    wanted: u16,
+    bytes: &'a [u8],
+) -> Result<T, Damage> {
     let (found, version, content) = open(bytes)?;
     Damage::unless(found == kind, "it is another kind of file")?;
-    OtherFormat::unless_ours(version).map_err(|other| Damage(format!("it {other}")))?;
+    if version != wanted {
+        return Err(Damage(format!("it is in format {version}, and not in format {wanted}")));
+    }
     postcard::from_bytes(content).map_err(Damage::new)
 }
 

@@ -16,9 +16,11 @@
 
 mod archive;
 pub mod checkpoint;
+mod earlier;
 pub mod envelope;
 pub mod evidence;
 mod folder;
+pub mod format5;
 mod key_file;
 mod log;
 mod memo;
@@ -37,6 +39,7 @@ mod tail;
 mod uploader;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, HALT, Handled, Remark, Tuning};
+pub use earlier::{Earlier, EarlierCheckpoint, SeamRecord, first_checkpoint};
 pub use envelope::{Damage, OtherFormat};
 pub use folder::{Claim, Folder, FolderError, Identity};
 pub use key_file::KEY_FILE;

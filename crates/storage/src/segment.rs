@@ -4,14 +4,16 @@
 //! Their copies differ at most in the [`Attestation`] at the end.
 
 use bytes::Bytes;
-use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum};
+use crank_kernel::{
+    Batch, BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum, Sandbox, Settings,
+};
 use crank_node::archive::Recorded;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{self, Damage, Kind};
 use crate::packing::{self, Effort, Packer};
-use crate::{Signature, Statement, Summary};
+use crate::{Earlier, Signature, Statement, Summary, format5};
 
 /// The folder that holds a kernel's segments.
 pub const FOLDER: &str = "history";
@@ -40,6 +42,8 @@ pub struct Segment {
     /// Of the history up to its end.
     digest: Hash,
     packed: Bytes,
+    /// In the place of `packed`, if it is from before an upgrade.
+    earlier: Option<Box<Earlier>>,
     attestation: Option<Attestation>,
 }
 
@@ -124,7 +128,31 @@ impl Segment {
             summary.advance(recorded);
         }
         let packed = packer.finish();
-        Some(Self { kernel, span, before, digest: summary.digest, packed, attestation: None })
+        let digest = summary.digest;
+        Some(Self { kernel, span, before, digest, packed, earlier: None, attestation: None })
+    }
+
+    /// The segment that holds one of the earlier format.
+    pub fn wrapping(kernel: KernelId, earlier: Earlier) -> Result<Self, Damage> {
+        let old = format5::Segment::decode(kernel, &earlier.segment)?;
+        let (span, before, digest) = (old.span(), old.before(), earlier.digest());
+        let (packed, earlier) = (Bytes::new(), Some(Box::new(earlier)));
+        Ok(Self { kernel, span, before, digest, packed, earlier, attestation: None })
+    }
+
+    /// What it holds, if it is from before an upgrade.
+    pub fn earlier(&self) -> Result<&Earlier, Damage> {
+        self.earlier.as_deref().ok_or(Damage::new("it is not from before an upgrade"))
+    }
+
+    /// The kernel that goes on from it, if it ends at an upgrade, and the sum of that kernel's records.
+    pub fn convert_again(
+        &self,
+        settings: &Settings,
+        sandbox: &Sandbox,
+    ) -> Result<(Kernel, RootSum), Damage> {
+        let converted = self.earlier()?.convert_again(self.kernel, settings, sandbox)?;
+        Ok((converted.kernel, converted.sum))
     }
 
     /// The same, with the root of the state after its last batch, and who has signed for that.
@@ -196,8 +224,14 @@ impl Segment {
         self.digest
     }
 
-    /// The summary up to one of its batches, worked out from [`before`](Self::before).
+    /// The summary up to one of its batches, worked out from [`before`](Self::before). One from before an
+    /// upgrade has a summary only at its end.
     pub fn summary(&self, through: BatchIndex) -> Result<Summary, Damage> {
+        if let Some(earlier) = &self.earlier {
+            let is_end = through == self.span.last && through == earlier.after.batch;
+            Damage::unless(is_end, "it is from before an upgrade, and cannot be cut")?;
+            return earlier.summary(self.kernel, &self.before);
+        }
         let mut summary = self.before.clone();
         self.batches()?
             .iter()
@@ -213,13 +247,16 @@ impl Segment {
         Damage::unless(summary.digest == self.digest, "its digest is not that of its batches")
     }
 
-    /// Its batches.
+    /// Its batches that this build can run: all, or none if it is from before an upgrade.
     pub fn batches(&self) -> Result<Vec<Recorded>, Damage> {
         self.batches_within(BYTES_MAX)
     }
 
     /// Its batches, as read under a lower limit than [`BYTES_MAX`].
     pub fn batches_within(&self, bytes_max: usize) -> Result<Vec<Recorded>, Damage> {
+        if self.earlier.is_some() {
+            return Ok(Vec::new());
+        }
         let mut bytes = Vec::new();
         packing::unpack(&self.packed, bytes_max.min(BYTES_MAX), &mut bytes)?;
         let bytes = Bytes::from(bytes);
@@ -235,8 +272,11 @@ impl Segment {
         Ok(indexes.zip(rows).map(recorded).collect())
     }
 
-    /// The chain hash of one of its batches.
+    /// The chain hash of one of its batches. At an upgrade, that is the hash after the conversion.
     pub fn hash(&self, batch: BatchIndex) -> Result<Option<Hash>, Damage> {
+        if let Some(earlier) = &self.earlier {
+            return earlier.hash(self.kernel, batch);
+        }
         Ok(self.batches()?.iter().find(|found| found.index == batch).map(|found| found.hash))
     }
 

@@ -84,6 +84,14 @@ impl SharedStore {
         self.found_id()?.ok_or(StoreError::Failed(format!("its {ID} is gone")))
     }
 
+    /// Makes the place the successor of the cluster's store, which had this id.
+    pub fn adopt(&self, id: &str) -> Result<(), StoreError> {
+        self.name_owner()?;
+        self.store.put_new(ID, format!("{id}\n").into())?;
+        self.expect(id);
+        self.check()
+    }
+
     /// From now on, takes only the store with this id for the cluster's. A second call changes nothing.
     pub fn expect(&self, id: &str) {
         self.id.get_or_init(|| id.into());

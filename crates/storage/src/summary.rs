@@ -26,6 +26,8 @@ pub struct Summary {
     pub members: Members,
     /// The latest moment of each other kernel from which a packet was taken in.
     pub heard: BTreeMap<KernelId, Moment>,
+    /// The last batch that is [in the earlier format](crate::Earlier), or 0.
+    pub seam: BatchIndex,
 }
 
 impl Summary {

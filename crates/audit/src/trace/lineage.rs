@@ -23,7 +23,7 @@ impl Auditor<'_> {
         let (mut sources, mut causes) = (BTreeMap::new(), Vec::new());
         for _ in 0..REPLAYS_MAX {
             let outline = match self.outline_holding(id.kernel, id.batch) {
-                Err(AuditError::Absent(_)) if !causes.is_empty() => break,
+                Err(AuditError::Absent(_) | AuditError::Earlier(..)) if !causes.is_empty() => break,
                 outline => outline?,
             };
             let mut recent = Recent::default();
@@ -56,6 +56,9 @@ impl Auditor<'_> {
             return Err(AuditError::Absent(format!("there are only {kernels} kernels")));
         }
         let outline = self.history.outline(kernel)?;
+        if (BatchIndex(1)..=outline.seam).contains(&batch) {
+            return Err(AuditError::Earlier(kernel, batch));
+        }
         let end = outline.end();
         let words =
             || format!("the history of kernel {kernel} ends at batch {end}, before {batch}");

@@ -9,6 +9,7 @@ mod key;
 mod lead;
 mod lineage;
 mod scout;
+mod sequel;
 
 use std::collections::BTreeMap;
 use std::panic::resume_unwind;
@@ -95,11 +96,11 @@ impl FromStr for Subject {
 impl Auditor<'_> {
     /// Finds up to `limit` of the deliveries that a request caused.
     pub fn trace(&self, subject: Subject, limit: usize) -> Result<Trace, AuditError> {
-        let Subject::Delivery(id) = subject else { return self.trace_from(subject, limit) };
+        let Subject::Delivery(id) = subject else { return self.trace_from(subject, None, limit) };
         let mut causes = self.causes(id)?;
         loop {
             let first = causes.pop().expect("a delivery is among its own causes");
-            let trace = self.trace_from(Subject::Delivery(first), limit)?;
+            let trace = self.trace_from(Subject::Delivery(first), None, limit)?;
             // The name of a lost delivery goes to another, which has not caused what that one did. And a
             // repair may name a delivery that knew nothing of its incident, which a forced recovery opened.
             let is_found =
@@ -112,7 +113,13 @@ impl Auditor<'_> {
         }
     }
 
-    fn trace_from(&self, first: Subject, limit: usize) -> Result<Trace, AuditError> {
+    /// `request` is the one that led to the first delivery, if that did not admit it.
+    fn trace_from(
+        &self,
+        first: Subject,
+        request: Option<RequestId>,
+        limit: usize,
+    ) -> Result<Trace, AuditError> {
         let (kernel, batch) = match first {
             Subject::Request(id) => (id.kernel, id.batch),
             Subject::Delivery(id) => (id.kernel, id.batch),
@@ -157,7 +164,7 @@ impl Auditor<'_> {
         for learned in side_by_side(scouts.into_values(), Scout::into_legend) {
             legend.add(learned);
         }
-        Ok(search.into_trace(&legend))
+        Ok(search.into_trace(request, &legend))
     }
 }
 
@@ -209,9 +216,9 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn into_trace(mut self, legend: &Legend) -> Trace {
+    fn into_trace(mut self, request: Option<RequestId>, legend: &Legend) -> Trace {
         let first = self.found.remove(0);
-        let request = first.admitted;
+        let request = request.or(first.admitted);
         let mut children = BTreeMap::<_, Vec<_>>::new();
         self.found.sort_by_key(|delivery| std::cmp::Reverse((delivery.time, delivery.id)));
         for delivery in self.found {

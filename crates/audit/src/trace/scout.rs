@@ -221,7 +221,8 @@ impl<'a> Scout<'a> {
         }
         while self.cursor.is_none() {
             let cursor = self.auditor.cursor(self.kernel, checkpoint)?;
-            self.cursor = Some(cursor).filter(|cursor| way.lies_after(&Place::of(&cursor.kernel)));
+            let is_early = checkpoint <= outline.seam || way.lies_after(&Place::of(&cursor.kernel));
+            self.cursor = is_early.then_some(cursor);
             checkpoint = outline.checkpoint_before(checkpoint);
         }
         let cursor = self.cursor.as_mut().expect("every lead lies after batch 0");

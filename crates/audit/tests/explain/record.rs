@@ -92,7 +92,11 @@ impl History for Record {
     fn outline(&self, kernel: KernelId) -> Result<Outline, Finding> {
         let Kept { segments, checkpoints } = &self.kernels[kernel.0 as usize];
         let (spans, checkpoints) = (segments.keys().copied(), checkpoints.keys().copied());
-        Ok(Outline { spans: spans.collect(), checkpoints: checkpoints.collect() })
+        Ok(Outline {
+            seam: BatchIndex(0),
+            spans: spans.collect(),
+            checkpoints: checkpoints.collect(),
+        })
     }
 
     fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {

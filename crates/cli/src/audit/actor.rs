@@ -1,7 +1,7 @@
 //! `crank state`, `crank changes` and `crank deliveries`: an actor or a kernel, through time.
 
 use anyhow::Result;
-use crank_audit::{Json, Page, Paging, Part, Row, Snapshot};
+use crank_audit::{Auditor, Json, Page, Paging, Part, Row, Snapshot};
 use crank_kernel::{ActorId, BatchIndex, KernelId};
 
 use super::source::{Batches, Source};
@@ -60,8 +60,12 @@ struct Pages {
 impl State {
     pub fn run(self, report: Report) -> Result<()> {
         let batch = self.batch.map(BatchIndex);
-        let snapshot =
-            self.source.ask("replaying", |it| it.state(&self.actor, batch, self.limit))??;
+        let mut arguments = vec![self.actor.to_string(), format!("--limit={}", self.limit)];
+        arguments.extend(batch.map(|batch| format!("--batch={batch}")));
+        let state = |it: Auditor<'_>| it.state(&self.actor, batch, self.limit);
+        let Some(snapshot) = self.source.ask_or_relay(("state", &arguments), report, state)? else {
+            return Ok(());
+        };
         let Snapshot { home, branches, totals } = &snapshot;
         let mut text = describe(home, home.state.as_ref().map_or("does not exist", Json::text));
         for branch in branches {
@@ -80,9 +84,11 @@ impl State {
 
 impl Changes {
     pub fn run(self, report: Report) -> Result<()> {
-        let page =
-            self.source.ask("searching", |it| it.changes(&self.actor, self.pages.paging()))??;
-        report.result(&page, self.pages.list(&page));
+        let arguments = self.pages.after_argument(self.actor.to_string());
+        let changes = |it: Auditor<'_>| it.changes(&self.actor, self.pages.paging());
+        if let Some(page) = self.source.ask_or_relay(("changes", &arguments), report, changes)? {
+            report.result(&page, self.pages.list(&page));
+        }
         Ok(())
     }
 }
@@ -90,9 +96,11 @@ impl Changes {
 impl Deliveries {
     pub fn run(self, report: Report) -> Result<()> {
         let kernel = KernelId(self.kernel);
-        let page =
-            self.source.ask("replaying", |it| it.deliveries(kernel, self.pages.paging()))??;
-        report.result(&page, self.pages.list(&page));
+        let arguments = self.pages.after_argument(format!("--kernel={kernel}"));
+        let list = |it: Auditor<'_>| it.deliveries(kernel, self.pages.paging());
+        if let Some(page) = self.source.ask_or_relay(("deliveries", &arguments), report, list)? {
+            report.result(&page, self.pages.list(&page));
+        }
         Ok(())
     }
 }
@@ -100,6 +108,16 @@ impl Deliveries {
 impl Pages {
     fn paging(&self) -> Paging {
         Paging { period: self.batches.period(), limit: self.limit, latest: self.latest }
+    }
+
+    /// An argument and then these flags, for the old program.
+    fn after_argument(&self, first: String) -> Vec<String> {
+        let period = self.batches.period();
+        let mut words =
+            vec![first, format!("--after={}", period.after), format!("--limit={}", self.limit)];
+        words.extend(period.until.map(|until| format!("--until={until}")));
+        words.extend(self.latest.then(|| "--latest".to_owned()));
+        words
     }
 
     fn list(&self, Page { kernel, after, until, end, deliveries }: &Page) -> String {

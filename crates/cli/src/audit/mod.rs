@@ -3,6 +3,8 @@
 mod actor;
 mod console;
 mod divergence;
+mod earlier;
+mod earlier_trace;
 mod proof;
 mod receipts_file;
 mod replay;
@@ -14,6 +16,7 @@ mod words;
 
 use anyhow::Result;
 
+pub use self::earlier::Unpack;
 pub use self::tables::Parquet;
 use crate::report::Report;
 pub use proof::{Against, Keys, Verify};

@@ -13,6 +13,7 @@ use crank_kernel::{KernelId, NodeId, Time};
 use serde::Serialize;
 use serde_json::json;
 
+use super::earlier::EarlierVerdict;
 use super::receipts_file::Receipts;
 use super::source::Source;
 use crate::progress::showing_progress;
@@ -105,8 +106,13 @@ impl Keys {
 impl Verify {
     pub fn run(self, report: Report) -> Result<()> {
         let export = self.source.open()?;
-        let (mut proof, receipts) = (self.against.check_keys(&export)?, self.against.receipts()?);
-        let machine = &self.source.machine;
+        let (mut proof, mut receipts) =
+            (self.against.check_keys(&export)?, self.against.receipts()?);
+        let (machine, old_receipts) = (&self.source.machine, receipts.take_earlier(&export));
+        if !old_receipts.is_empty() {
+            let earlier = machine.ask(&export, "unpacking", |it| self.source.earlier(it))??;
+            proof.add_earlier(&mut earlier.check(&["history", "verify"], &[], &old_receipts)?);
+        }
         let checked = machine
             .ask(&export, "checking receipts", |it| it.check_receipts(receipts.as_slice()))?;
         proof.add(&receipts, checked);
@@ -153,6 +159,11 @@ impl Proof {
                 Err(finding) => self.errors.push(finding),
             }
         }
+    }
+
+    pub fn add_earlier(&mut self, earlier: &mut EarlierVerdict) {
+        self.receipts += earlier.receipts;
+        self.errors.append(&mut earlier.errors);
     }
 
     pub fn words(&self) -> String {

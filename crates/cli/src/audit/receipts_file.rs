@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use crank_audit::Receipt;
+use crank_audit::{Export, Receipt};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -36,6 +36,11 @@ impl Receipts {
 
     pub fn as_slice(&self) -> &[Receipt] {
         &self.receipts
+    }
+
+    /// Takes out those from before an upgrade.
+    pub fn take_earlier(&mut self, export: &Export) -> Vec<Receipt> {
+        self.receipts.extract_if(.., |receipt| receipt.is_earlier(export)).collect()
     }
 
     /// How many lines and answers were no receipts.

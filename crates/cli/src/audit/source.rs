@@ -3,16 +3,18 @@
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, bail};
-use crank_audit::{Auditor, Budget, Export, History, Live, Period};
+use crank_audit::{AuditError, Auditor, Budget, Export, History, Live, Period};
 use crank_client::{Config, CredentialFlags};
-use crank_kernel::{BatchIndex, Optimize};
+use crank_kernel::{BatchIndex, KernelId, Optimize};
 use rustix::process::{Resource, Rlimit, nice, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 
+use super::earlier::Earlier;
 use crate::export::{Nodes, location};
+use crate::old_program::OldFlag;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
-use crate::report::Usage;
+use crate::report::{Report, Usage};
 
 #[derive(clap::Args)]
 pub struct Source {
@@ -21,6 +23,8 @@ pub struct Source {
     source: Place,
     #[command(flatten)]
     pub machine: Machine,
+    #[command(flatten)]
+    old: OldFlag,
     #[command(flatten)]
     credentials: CredentialFlags,
 }
@@ -76,6 +80,31 @@ impl Source {
         Some(Remote::at(url.clone(), self.credentials.clone()))
     }
 
+    /// The part of an auditor's history from before an upgrade.
+    pub fn earlier(&self, auditor: Auditor<'_>) -> Result<Earlier> {
+        if self.machine.gently.is_some() {
+            let words = "that is from before an upgrade, and takes a copy of the history until \
+                then; ask with the `crank` command, and without --gently";
+            bail!(AuditError::Absent(words.into()));
+        }
+        Earlier::unpack(self.old.find()?, auditor)
+    }
+
+    /// Like [`ask`](Self::ask). But if only the old program can answer, prints what it says to the given
+    /// subcommand and arguments, and gives nothing.
+    pub fn ask_or_relay<T>(
+        &self,
+        (subcommand, arguments): (&str, &[String]),
+        report: Report,
+        question: impl FnOnce(Auditor<'_>) -> Result<T, AuditError>,
+    ) -> Result<Option<T>> {
+        let answer = self.ask("replaying", |auditor| match question(auditor) {
+            Err(AuditError::Earlier(..)) => self.earlier(auditor).map(Err),
+            answer => Ok(Ok(answer?)),
+        })??;
+        answer.map(Some).or_else(|it| it.relay(subcommand, arguments, report).map(|()| None))
+    }
+
     /// For what needs every kernel cut at one instant.
     pub fn open(&self) -> Result<Export> {
         let Place::Export(location) = &self.source else {
@@ -83,6 +112,16 @@ impl Source {
         };
         self.machine.yield_if_asked()?;
         Export::at(location).with_context(|| format!("cannot read {location}"))
+    }
+}
+
+/// Says so if a command is about to leave out the history from before an upgrade.
+pub fn warn_of_earlier(auditor: Auditor<'_>) {
+    if auditor.history.outline(KernelId(0)).is_ok_and(|it| it.seam > BatchIndex(0)) {
+        eprintln!(
+            "This covers the history since `crank upgrade`. For what came before, run \
+             `crank history earlier`, and give its export to the old program."
+        );
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use crank_audit::Tabulated;
 use crank_kernel::KernelId;
 
-use super::source::Source;
+use super::source::{Source, warn_of_earlier};
 use crate::report::Report;
 
 #[derive(clap::Args)]
@@ -24,7 +24,10 @@ pub struct Parquet {
 impl Parquet {
     pub fn run(self, report: Report) -> Result<()> {
         let kernel = self.kernel.map(KernelId);
-        let rows = self.source.ask("tabulating", |it| it.tabulate(kernel, &self.destination))??;
+        let rows = self.source.ask("tabulating", |auditor| {
+            warn_of_earlier(auditor);
+            auditor.tabulate(kernel, &self.destination)
+        })??;
         let (Tabulated { deliveries, writes, events }, folder) = (rows, self.destination.display());
         let words = format!(
             "wrote {deliveries} deliveries, {writes} writes and {events} events to {folder}"

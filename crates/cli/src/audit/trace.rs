@@ -1,9 +1,11 @@
 //! `crank trace`: a request's causal tree.
 
 use anyhow::{Result, bail};
-use crank_audit::{Branch, Pending, Subject, Trace};
+use crank_audit::{AuditError, Auditor, Branch, Pending, Subject, Trace};
 use crank_kernel::ActorId;
+use serde_json::value::{RawValue, to_raw_value};
 
+use super::earlier_trace::JoinedTrace;
 use super::source::{Source, runtime};
 use super::words;
 use crate::remote::Remote;
@@ -40,17 +42,46 @@ impl Options {
             Some((call, remote)) => runtime()?.block_on(in_index(&remote, call, principal))?,
             None => self.subject,
         };
-        let trace = self.source.ask("tracing", |auditor| {
+        let (json, words) = self.source.ask("tracing", |auditor| {
             let subject = match (subject, call) {
                 (None, Some((actor, key))) => {
                     Subject::Request(auditor.request_with_key(actor, &key.into(), principal)?)
                 }
                 _ => subject.expect("the parser requires a request or a key"),
             };
-            auditor.trace(subject, self.limit)
+            match auditor.trace(subject, self.limit) {
+                Err(AuditError::Earlier(..)) => self.trace_across_upgrade(auditor, subject, report),
+                Err(error) => Err(error.into()),
+                Ok(trace) => Ok((to_raw_value(&trace)?, heading(&trace) + &tree(&trace))),
+            }
         })??;
-        report.result(&trace, tree(&trace));
+        report.result(&json, words);
         Ok(())
+    }
+
+    /// The trace as JSON and, unless that is what is wanted, in words.
+    fn trace_across_upgrade(
+        &self,
+        auditor: Auditor<'_>,
+        subject: Subject,
+        report: Report,
+    ) -> Result<(Box<RawValue>, String)> {
+        let subject = match subject {
+            Subject::Request(request) => request.to_string(),
+            Subject::Delivery(delivery) => delivery.to_string(),
+        };
+        let arguments = [subject, format!("--limit={}", self.limit)];
+        let earlier = self.source.earlier(auditor)?;
+        let mut joined: JoinedTrace = serde_json::from_str(&earlier.json("trace", &arguments)?)?;
+        let mut text =
+            if report.json { String::new() } else { earlier.words("trace", &arguments)? };
+        for (cause, sequel) in joined.extend(auditor, self.limit)? {
+            text += &format!("\nAfter the upgrade, from {cause}:\n{}", tree(&sequel));
+            text.extend(
+                sequel.outcome.map(|it| format!("\nThe request {}\n", words::outcome(&it))),
+            );
+        }
+        Ok((to_raw_value(&joined)?, text))
     }
 }
 
@@ -71,14 +102,17 @@ async fn in_index(
     Ok(request.and_then(|request| request.parse().ok()))
 }
 
-fn tree(trace: &Trace) -> String {
-    let start = trace.deliveries[0].delivery.time_ms;
-    let mut text = format!(
+fn heading(trace: &Trace) -> String {
+    format!(
         "request {} at {}\n{}\n",
         trace.request.as_deref().unwrap_or("unknown"),
-        words::time(start),
+        words::time(trace.deliveries[0].delivery.time_ms),
         trace.outcome.as_ref().map_or("has no outcome here".into(), words::outcome),
-    );
+    )
+}
+
+fn tree(trace: &Trace) -> String {
+    let (start, mut text) = (trace.deliveries[0].delivery.time_ms, String::new());
     // A chain of only children is drawn straight down, or a long task would drift off the page.
     let mut stems: Vec<String> = Vec::new();
     let (has_later_sibling, mut has_children) = relatives(&trace.deliveries);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use crank_audit::{ConductView, Difference, TimerView, WhatIf};
 use crank_kernel::{Candidate, KernelId};
 
-use super::source::{Batches, Source};
+use super::source::{Batches, Source, warn_of_earlier};
 use super::words;
 use crate::report::{CheckFailed, Report};
 
@@ -38,6 +38,7 @@ impl Options {
         let cannot = || format!("cannot try {}", self.module.display());
         let wasm = std::fs::read(&self.module).with_context(cannot)?;
         let tried = self.source.ask("trying", |auditor| {
+            warn_of_earlier(auditor);
             let candidate = Candidate::load(auditor.sandbox, &wasm);
             let candidate = candidate.map_err(|why| anyhow!(why)).with_context(cannot)?;
             let (kernel, period) = (self.kernel.map(KernelId), self.batches.period());

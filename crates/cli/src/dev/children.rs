@@ -47,7 +47,7 @@ impl Children {
             format!(
                 "node {id} has ended ({status}). {} ends:{}",
                 log_path.display(),
-                tail(&log_path)
+                log_tail(&log_path)
             )
         });
         Ok(pid)
@@ -79,7 +79,8 @@ async fn stop(child: &mut Child) {
     }
 }
 
-fn tail(log: &Path) -> String {
+/// The last lines of a log, each on a new and indented line.
+pub fn log_tail(log: &Path) -> String {
     let text = fs::read_to_string(log).unwrap_or_default();
     let last: Vec<&str> = text.lines().rev().take(3).collect();
     last.iter().rev().map(|line| format!("\n  {line}")).collect()

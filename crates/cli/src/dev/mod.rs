@@ -11,7 +11,7 @@
 //! It is no supervisor: a node that dies stays down, since killing nodes is what it is for.
 
 mod children;
-mod keys;
+pub mod keys;
 mod plan;
 mod reload;
 
@@ -28,6 +28,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::children::Children;
+pub use self::children::log_tail;
 use self::plan::{Launch, Plan};
 use self::reload::Reload;
 use crate::deploy::read_module;
@@ -84,6 +85,7 @@ impl Options {
         self.tuning.timing()?;
         let reload = if self.app.is_none() { Reload::here()? } else { None };
         let module = self.app.as_deref().map(read_module).transpose()?;
+        crate::upgrade::refuse_unfinished(&self.dir)?;
         let (dir, _lock) = claim(&self.dir)?;
         let description = dir.join("cluster.json");
         let _ = fs::remove_file(&description);
@@ -212,7 +214,7 @@ fn claim(dir: &Path) -> Result<(PathBuf, File)> {
 }
 
 /// Whoever sees the file sees all of it. Only we do, since it may hold a token.
-fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let text = serde_json::to_string_pretty(value)? + "\n";
     crank_trust::write_secret(path, text.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))

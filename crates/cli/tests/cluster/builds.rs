@@ -7,7 +7,7 @@ use std::path::Path;
 use crank_client::api::{Outcome, ReplicaState};
 use crank_harness::Cluster;
 
-use crate::stage::{body, post, problem, replica, setup};
+use crate::stage::{Trading, body, post, problem, replica, setup, start};
 
 const OLD: &str = env!("CARGO_BIN_EXE_crank");
 const OLD_ANSWER: &str = "method or argument; use a new key for a new request";
@@ -68,4 +68,24 @@ fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
         let hash = cluster.hash_at(node, 0, receipt["batch"].as_u64().unwrap()).unwrap();
         assert_eq!(hash, receipt["hash"]);
     }
+}
+
+/// No request of this load gets the answer in which the builds differ.
+#[test]
+fn nodes_change_to_another_build_one_at_a_time_under_load_and_no_request_fails() {
+    let mut cluster = start(3, 3);
+    let new = cluster.folder().join("crank-new");
+    write_new_build(&new);
+    let trading = Trading::begin(&mut cluster);
+    for node in cluster.all() {
+        cluster.terminate(&[node]).and_then(|()| cluster.set_program(node, &new)).unwrap();
+        cluster.restart(&[node]).unwrap();
+        let is_ready =
+            |cluster: &Cluster| cluster.get(node, "/readyz").ok().filter(|it| it.status == 200);
+        cluster.wait_for("the node to be ready", is_ready).unwrap();
+        trading.goes_on(&mut cluster);
+    }
+    let report = trading.finish();
+    assert_eq!((report.refused, report.unknown), (0, 0), "{report}");
+    cluster.audit(&cluster.folder().join("export")).unwrap();
 }

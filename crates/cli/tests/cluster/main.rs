@@ -26,6 +26,7 @@ mod events;
 mod examples;
 mod failing_disks;
 mod feeds;
+mod format_upgrade;
 mod formats;
 mod founding;
 mod full_size;

@@ -21,12 +21,12 @@ use crate::stage::{CALM, setup};
 const PATIENT_MS: u64 = 600_000;
 
 /// A server whose every answer the test gives by hand.
-struct Server {
-    url: String,
-    attempts: mpsc::Receiver<Attempt>,
+pub struct Server {
+    pub url: String,
+    pub attempts: mpsc::Receiver<Attempt>,
 }
 
-struct Attempt {
+pub struct Attempt {
     /// Such as `POST /pay`.
     line: String,
     key: String,
@@ -34,7 +34,7 @@ struct Attempt {
 }
 
 impl Server {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let (came, attempts) = mpsc::channel();
@@ -50,18 +50,18 @@ impl Server {
         Self { url, attempts }
     }
 
-    fn next(&self) -> Attempt {
+    pub fn next(&self) -> Attempt {
         self.attempts.recv_timeout(PATIENCE).unwrap()
     }
 
-    fn fetch(&self, method: &str, path: &str) -> Value {
+    pub fn fetch(&self, method: &str, path: &str) -> Value {
         json!({"Fetch": [method, format!("{}{path}", self.url), PATIENT_MS]})
     }
 }
 
 impl Attempt {
     /// `status` may go on with headers. Returns the key.
-    fn answer(mut self, status: &str, body: &str) -> String {
+    pub fn answer(mut self, status: &str, body: &str) -> String {
         let head =
             format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}", body.len());
         // Its node may have been killed.

@@ -33,14 +33,14 @@ pub struct Label {
 impl SavedLog {
     /// The log of a founder whose archive has been restored up to a batch, as have the other founders'.
     pub fn beginning_after(era: Era, batch: BatchIndex, founders: &[NodeId]) -> Self {
-        let base = Position { term: first_term_of(era) + 1, index: batch };
-        let label = Label {
-            raft: Memory { term: base.term, vote: None, base, committed: batch },
-            members: Arc::new(Members::founders(founders)),
-            disk: Disk::Whole,
-            ..Label::default()
-        };
+        let label = Label::after((era, batch), Members::founders(founders));
         Self { label: Some(label.encode()), ..Self::default() }
+    }
+
+    /// Begins the log of a member whose archive has been converted up to a batch, as have the other members'.
+    pub fn first_write(kernel: KernelId, after: (Era, BatchIndex), members: Members) -> Write {
+        let label = Label::after(after, members).encode();
+        Write { id: WriteId(0), kernel, clear: false, cut: None, entries: Vec::new(), label }
     }
 
     /// Forgets which results a build has released, so that they may change. Says whether they were that build's.
@@ -62,6 +62,17 @@ impl SavedLog {
 }
 
 impl Label {
+    /// That of an empty log that follows a committed batch.
+    fn after((era, batch): (Era, BatchIndex), members: Members) -> Self {
+        let base = Position { term: first_term_of(era) + 1, index: batch };
+        Self {
+            raft: Memory { term: base.term, vote: None, base, committed: batch },
+            members: Arc::new(members),
+            disk: Disk::Whole,
+            ..Self::default()
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         postcard::to_extend(self, vec![FORMAT]).expect("a label always encodes").into()
     }

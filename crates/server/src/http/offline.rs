@@ -148,6 +148,9 @@ impl Turns {
                 (&*turn, &Progress::default());
             match question(Auditor { history: export, sandbox, progress, budget: *budget }) {
                 Ok(answer) => Ok(Json(answer).into_response()),
+                Err(error @ AuditError::Earlier(..)) => {
+                    Err(ApiError::not_found(format!("{error}; ask with the `crank` command")))
+                }
                 Err(AuditError::Absent(words)) => Err(ApiError::not_found(words)),
                 Err(unsound) => Err(ApiError::unavailable(unsound.to_string())),
             }

@@ -225,13 +225,24 @@ impl Archive {
         let mut records = BTreeMap::new();
         let shared = self.shared_spans();
         while kernel.batch() < end {
-            let next = kernel.batch().next();
+            let next = kernel.batch().next().max(summary.seam);
             let here =
                 self.history.holding(next).map(|span| self.read_segment(span)).transpose()?;
             let pruned = || self.shared_segment(*shared.iter().find(|span| span.contains(next))?);
             let Some(segment) = here.flatten().map(|(_, it)| it).or_else(pruned) else {
                 return Ok(());
             };
+            if next == summary.seam {
+                match segment.convert_again(&self.config.settings, &self.config.sandbox) {
+                    Ok(converted) => (kernel, sum) = converted,
+                    Err(damage) => {
+                        self.remark(Remark::Unloadable(format!("batch {next}: {damage}")));
+                        return Ok(());
+                    }
+                }
+                records = kernel.records();
+                continue;
+            }
             match segment.replay(&mut kernel, &mut sum, end) {
                 Ok(changes) => changes.into_iter().for_each(|Record { key, value }| match value {
                     Some(value) => drop(records.insert(key, value)),

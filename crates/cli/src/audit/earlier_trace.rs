@@ -1,0 +1,94 @@
+//! The trace of a request from before an upgrade: the old program's part, and what followed from it.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, anyhow};
+use crank_audit::{Auditor, Trace};
+use crank_kernel::{DeliveryId, KernelId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+
+/// A [`Trace`] as JSON. Its values stay as they were written, so that no large number is rounded.
+#[derive(Serialize, Deserialize)]
+pub struct JoinedTrace {
+    request: Option<String>,
+    outcome: Option<Box<RawValue>>,
+    deliveries: Vec<Box<RawValue>>,
+    pending: Vec<Box<RawValue>>,
+    truncated: bool,
+}
+
+#[derive(Deserialize)]
+struct Delivery {
+    id: String,
+    depth: usize,
+}
+
+#[derive(Deserialize)]
+struct Pending {
+    cause: String,
+    kernel: KernelId,
+    #[serde(flatten)]
+    message: serde_json::Value,
+}
+
+impl JoinedTrace {
+    /// Adds what its pending messages have caused after the upgrade, and returns those traces, each with its cause.
+    pub fn extend(
+        &mut self,
+        auditor: Auditor<'_>,
+        limit: usize,
+    ) -> Result<Vec<(DeliveryId, Trace)>> {
+        let request = self.request.as_ref().and_then(|request| request.parse().ok());
+        let mut causes = BTreeMap::<_, Vec<_>>::new();
+        for Pending { cause, kernel, .. } in parse(&self.pending)? {
+            causes.entry(kernel).or_default().push(cause.parse().map_err(|it| anyhow!("{it}"))?);
+        }
+        let mut sequels = Vec::new();
+        for causes in causes {
+            let room = limit.saturating_sub(self.deliveries.len());
+            self.truncated |= room == 0;
+            if room > 0 {
+                let found = auditor.traces_after_upgrade(request, causes, room)?;
+                found.iter().try_for_each(|(cause, sequel)| self.attach(*cause, sequel.clone()))?;
+                sequels.extend(found);
+            }
+        }
+        Ok(sequels)
+    }
+
+    /// Puts a trace in the place of the pending message that began it: after all else that its cause has caused.
+    fn attach(&mut self, cause: DeliveryId, sequel: Trace) -> Result<()> {
+        let (cause, first) = (cause.to_string(), &sequel.deliveries[0].delivery);
+        let message: serde_json::Value = serde_json::from_str(to_raw_value(&first.message)?.get())?;
+        let pending = parse::<Pending>(&self.pending)?.into_iter().enumerate();
+        let candidates =
+            pending.filter(|(_, it)| it.cause == cause && it.kernel == first.id.kernel);
+        if let Some((place, _)) = candidates.min_by_key(|(_, it)| it.message != message) {
+            self.pending.remove(place);
+        }
+
+        let known = parse::<Delivery>(&self.deliveries)?;
+        let parent = known.iter().position(|it| it.id == cause);
+        let parent = parent.context("the old program's trace lacks a cause")?;
+        let depth = known[parent].depth;
+        let end = parent + 1 + known[parent + 1..].iter().take_while(|it| it.depth > depth).count();
+        for (place, mut branch) in (end..).zip(sequel.deliveries) {
+            branch.depth += depth + 1;
+            self.deliveries.insert(place, to_raw_value(&branch)?);
+        }
+        for pending in &sequel.pending {
+            self.pending.push(to_raw_value(pending)?);
+        }
+        if let Some(outcome) = &sequel.outcome {
+            self.outcome = Some(to_raw_value(outcome)?);
+        }
+        self.truncated |= sequel.truncated;
+        Ok(())
+    }
+}
+
+fn parse<T: DeserializeOwned>(values: &[Box<RawValue>]) -> Result<Vec<T>> {
+    Ok(values.iter().map(|it| serde_json::from_str(it.get())).collect::<Result<_, _>>()?)
+}

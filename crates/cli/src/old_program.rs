@@ -1,0 +1,60 @@
+//! The `crank` of the earlier format, which does all work in that format.
+
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail};
+use crank_storage::format5::FORMAT;
+
+use crate::report::Usage;
+
+/// Its name in an installed release, where it lies beside `crank`.
+const INSTALLED_AS: &str = "crank-format-5";
+
+#[derive(Clone, clap::Args)]
+pub struct OldFlag {
+    /// The `crank` of format 5 [default: crank-format-5, which a release installs beside this program]
+    #[arg(long, value_name = "PROGRAM")]
+    old: Option<PathBuf>,
+}
+
+/// A program that the user has named or installed. No history or data folder has a say in that.
+pub struct OldProgram(PathBuf);
+
+impl OldFlag {
+    pub fn find(&self) -> Result<OldProgram> {
+        let installed = std::env::current_exe()?.with_file_name(INSTALLED_AS);
+        let Some(path) = self.old.clone().or(installed.exists().then_some(installed)) else {
+            bail!(Usage(format!(
+                "this needs the `crank` of format {FORMAT}, and no {INSTALLED_AS} is installed \
+                 beside this program; name it with --old PROGRAM"
+            )));
+        };
+        let (name, program) = (path.display().to_string(), OldProgram(path));
+        let version = program.command().arg("--version").output();
+        let version = version.with_context(|| format!("cannot run {name}"))?.stdout;
+        let version = String::from_utf8_lossy(&version);
+        // Only builds of later formats name theirs.
+        if !version.starts_with("crank ") || version.contains("format") {
+            bail!(Usage(format!(
+                "{name} is not a `crank` of format {FORMAT}: its version is {:?}",
+                version.lines().next().unwrap_or_default()
+            )));
+        }
+        Ok(program)
+    }
+}
+
+impl OldProgram {
+    /// A command that takes none of its flags from the environment.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.0);
+        for (name, _) in std::env::vars_os() {
+            if name.as_encoded_bytes().starts_with(b"CRANK_") {
+                command.env_remove(name);
+            }
+        }
+        command.stdin(Stdio::null());
+        command
+    }
+}

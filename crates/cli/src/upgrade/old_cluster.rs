@@ -1,0 +1,226 @@
+//! Brings a running cluster of the old program to checkpoints that can be converted, and converts them.
+//!
+//! The checkpoints must hold every batch from which a client had an answer, and be a consistent cut. The cluster need
+//! not fall silent: nobody sees the batches that follow, and the new cluster does their work again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail};
+use crank_audit::{Blockers, Conversion, ConversionError, ExportError, ObjectStore, OldKernel};
+use crank_client::api::{Cluster, Kernel, ReplicaState};
+use crank_client::{CredentialFlags, Endpoint, Method};
+use crank_kernel::{BatchIndex, KernelId, NodeId, Optimize, Time};
+use crank_storage::Store;
+use rayon::prelude::*;
+use tokio::runtime::Runtime;
+
+use super::Job;
+use super::waiting::{Poll, Watchdog, wait};
+use crate::export::Nodes;
+
+const REQUEST_LIMIT: Duration = Duration::from_secs(15);
+/// Between conversions that find work still under way. It doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+/// So many obstacles are named, and the others counted.
+const NAMED_MAX: usize = 30;
+
+pub struct OldCluster<'a> {
+    endpoints: BTreeMap<NodeId, Endpoint>,
+    runtime: Runtime,
+    isolated_since: Time,
+    watchdog: Watchdog<'a>,
+}
+
+pub fn now() -> Time {
+    Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+}
+
+impl<'a> OldCluster<'a> {
+    pub fn new<'u>(
+        urls: impl Iterator<Item = (NodeId, &'u str)>,
+        admin: &CredentialFlags,
+        isolated_since: Time,
+        watchdog: Watchdog<'a>,
+    ) -> Result<Self> {
+        let endpoint = |(node, url)| Ok((node, admin.config(url)?.nodes.remove(0)));
+        let endpoints = urls.map(endpoint).collect::<Result<_>>()?;
+        Ok(Self { endpoints, runtime: Runtime::new()?, isolated_since, watchdog })
+    }
+
+    /// Writes the converted export to a store.
+    pub fn convert(&self, job: &Job, store: &dyn Store) -> Result<()> {
+        let open = |at: &String| ObjectStore::open(at).with_context(|| format!("cannot read {at}"));
+        let old_store = job.old_archive.as_ref().map(open).transpose()?;
+        let (sandbox, isolated_since) =
+            (&crank_code_cache::sandbox(Optimize::Speed)?, self.isolated_since);
+        let conversion = Conversion {
+            apps: &job.apps,
+            sandbox,
+            isolated_since,
+            accepts_gaps: job.accept_gaps,
+            store,
+        };
+
+        eprintln!("The old program is running on copies, without clients.");
+        let nodes = wait(job.timeout, self.watchdog, || self.serving()).context(
+            "the old cluster does not serve; start it as usual, mend what `crank status` shows, \
+             stop it, and upgrade again",
+        )?;
+        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        let old_apps = loop {
+            let mut kernels = self.cut(&nodes, job.timeout)?;
+            if let Some(old_store) = &old_store {
+                kernels.par_iter_mut().try_for_each(|kernel| kernel.add_store(old_store))?;
+            }
+            eprintln!("Converting {} kernels.", kernels.len() - 1);
+            let blockers = match conversion.run(&kernels) {
+                Ok(old_apps) => break old_apps,
+                Err(ConversionError::Blocked(blockers)) => blockers,
+                Err(error @ ConversionError::Export(ExportError::Missing(..))) => {
+                    bail!(
+                        "{error}; if it is in a shared store, name that with --old-archive URL; \
+                         if it is lost for good, see --accept-gaps"
+                    )
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let may_pass = blockers.refused_calls.is_empty()
+                && blockers.obstacles.iter().all(|obstacle| obstacle.passes_by_itself());
+            if !may_pass || began.elapsed() + pause > job.timeout {
+                bail!("nothing was changed, since this stands in the way:{}", describe(&blockers));
+            }
+            eprintln!("waiting: {}", blockers.obstacles[0]);
+            std::thread::sleep(pause);
+            pause *= 2;
+        };
+        for app in old_apps {
+            eprintln!(
+                "The app {app} stays on its old module, whose undos are only listed and never \
+                 sent. Build it with this release, and deploy it."
+            );
+        }
+        Ok(())
+    }
+
+    /// It is ready once every replica that has not halted has caught up. The control kernel is then the last kernel.
+    fn serving(&self) -> Result<Poll<Nodes>> {
+        let response = match self.send(Method::GET, "/v1/cluster", "") {
+            Ok(response) => response,
+            Err(error) => return Ok(Poll::Waiting(format!("{error:#}"))),
+        };
+        let mut cluster: Cluster = match response.json() {
+            Ok(cluster) => cluster,
+            Err(problem) if matches!(problem.status, 401 | 403) => {
+                bail!("{}; give an admin's --token", problem.detail)
+            }
+            Err(problem) => return Ok(Poll::Waiting(problem.detail)),
+        };
+        cluster.kernels.extend(cluster.control.take());
+        let down = cluster.nodes.iter().find(|node| !node.up);
+        let down = down.map(|node| format!("node {} does not answer", node.id));
+        Ok(match down.or_else(|| cluster.kernels.iter().find_map(unsettled)) {
+            Some(why) => Poll::Waiting(why),
+            None => Poll::Ready(Nodes::at(cluster, self.endpoints.clone(), &self.runtime)),
+        })
+    }
+
+    /// Waits for a consistent cut of checkpoints that leaves out no batch from before this call.
+    fn cut<'n>(&self, nodes: &'n Nodes, limit: Duration) -> Result<Vec<OldKernel<'n>>> {
+        let count = nodes.cluster.kernels.len();
+        let (mut floors, mut prompted) = (Vec::new(), vec![BatchIndex(0); count]);
+        let look = || {
+            let surveys = (0..count as u32).into_par_iter().map(KernelId);
+            let kernels: Vec<_> = match surveys.map(|id| OldKernel::survey(nodes, id)).collect() {
+                Ok(kernels) => kernels,
+                Err(error) => return Ok(Poll::Waiting(error.to_string())),
+            };
+            if floors.is_empty() {
+                floors = kernels.iter().map(OldKernel::end).collect();
+            }
+            // Whatever one checkpoint has received, the sender's must have sent.
+            for (sender, &heard) in kernels.iter().flat_map(|it| &it.checkpoint().heard) {
+                let sender = sender.0 as usize;
+                if heard > kernels[sender].checkpoint().moment() {
+                    floors[sender] = heard.1.max(floors[sender]);
+                }
+            }
+            let is_behind = |(kernel, &floor, prompted): (&OldKernel<'_>, _, &mut BatchIndex)| {
+                let is_behind = kernel.checkpoint().batch < floor;
+                if is_behind && *prompted < floor && self.prompt_checkpoint(kernel.id(), count) {
+                    *prompted = floor;
+                }
+                is_behind.then_some(kernel.id())
+            };
+            let behind = (&kernels, &floors, &mut prompted).into_par_iter().filter_map(is_behind);
+            Ok(match behind.min() {
+                Some(kernel) => Poll::Waiting(format!("kernel {kernel} has no recent checkpoint")),
+                None => Poll::Ready(kernels),
+            })
+        };
+        wait(limit, self.watchdog, look).context(
+            "the kernels do not come to rest; if actors keep each other busy, pause them in the \
+             old cluster with `crank vat pause`",
+        )
+    }
+
+    /// Logs two commands that change nothing, since one of any two batches ends in a checkpoint. Says whether it did.
+    fn prompt_checkpoint(&self, kernel: KernelId, kernels: usize) -> bool {
+        let (path, body) = match kernel.0 as usize + 1 == kernels {
+            true => ("/v1/policy".to_owned(), "{}"),
+            false => (format!("/v1/kernels/{kernel}/quotas"), r#"{"note": "crank upgrade"}"#),
+        };
+        (0..2).all(|_| self.send(Method::POST, &path, body).is_ok_and(|it| it.status == 200))
+    }
+
+    fn send(&self, method: Method, path: &str, body: &str) -> Result<crank_client::Response> {
+        let (node, endpoint) = self.endpoints.first_key_value().expect("a cluster has a node");
+        let exchange = async {
+            let response = endpoint.exchange(method, path, &[], body.to_owned());
+            anyhow::Ok(tokio::time::timeout(REQUEST_LIMIT, response).await??)
+        };
+        self.runtime.block_on(exchange).with_context(|| format!("node {node} does not answer"))
+    }
+}
+
+/// What a kernel still lacks. A halted replica is no obstacle, and is as good as the others afterwards.
+fn unsettled(Kernel { id, leader, replicas, joining, leaving, .. }: &Kernel) -> Option<String> {
+    let is_awaited = |state| match state {
+        ReplicaState::Serving => false,
+        ReplicaState::Halted => leader.is_none(),
+        ReplicaState::CatchingUp | ReplicaState::Unreachable => true,
+    };
+    if let Some(replica) = replicas.iter().find(|replica| is_awaited(replica.state)) {
+        let reason = replica.reason.as_deref().unwrap_or("it gives no reason");
+        return Some(format!(
+            "kernel {id} on node {} is {}: {reason}",
+            replica.node, replica.state
+        ));
+    }
+    let is_moving = !joining.is_empty() || !leaving.is_empty();
+    (leader.is_none().then(|| format!("kernel {id} has no leader")))
+        .or_else(|| is_moving.then(|| format!("kernel {id} is moving to other nodes")))
+}
+
+fn describe(Blockers { obstacles, refused_calls }: &Blockers) -> String {
+    let call = |call: &String| {
+        let (app, origin) = call.split_once('=').unwrap_or_default();
+        format!(
+            "the app {app} has a call to {origin} open or due, and an upgrade calls nobody. Start \
+             the old cluster as usual, without clients, until the call has its answer. If a timer \
+             keeps making calls, `crank vat pause` its actor there, and resume it after the upgrade"
+        )
+    };
+    // What lasts comes first. Every kernel names the same apps.
+    let (passing, lasting): (Vec<_>, Vec<_>) =
+        obstacles.iter().partition(|it| it.passes_by_itself());
+    let mut seen = BTreeSet::new();
+    let mut lines: Vec<_> = refused_calls.iter().map(call).collect();
+    lines.extend(lasting.into_iter().chain(passing).map(ToString::to_string));
+    lines.retain(|line| seen.insert(line.clone()));
+    if lines.len() > NAMED_MAX {
+        let others = lines.split_off(NAMED_MAX).len();
+        lines.push(format!("and {others} more"));
+    }
+    lines.iter().map(|line| format!("\n  - {line}")).collect()
+}
