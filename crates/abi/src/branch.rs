@@ -10,13 +10,18 @@ const MARK: &str = "@branch-";
 
 /// The id of an actor's branch on a kernel.
 pub fn branch_id(id: &str, kernel: u32) -> String {
-    let digits = kernel.checked_ilog10().unwrap_or(0);
     let mut branch = String::with_capacity(id.len() + BRANCH_SUFFIX_BYTES_MAX);
     branch.push_str(id);
     branch.push_str(MARK);
-    let digit = |place| char::from(b'0' + (kernel / 10_u32.pow(place) % 10) as u8);
-    branch.extend((0..=digits).rev().map(digit));
+    push_number(&mut branch, kernel);
     branch
+}
+
+fn push_number(text: &mut String, number: u32) {
+    if number >= 10 {
+        push_number(text, number / 10);
+    }
+    text.push(char::from(b'0' + (number % 10) as u8));
 }
 
 /// How much longer a branch's id can be than its actor's.
@@ -37,11 +42,15 @@ pub fn parse_branch_id(id: &str) -> Option<(&str, u32)> {
 
 #[inline(never)]
 fn split_branch_id(id: &str) -> Option<(&str, u32)> {
-    let digits = id.bytes().rev().take_while(u8::is_ascii_digit).count();
-    let (rest, number) = id.split_at(id.len() - digits);
-    let home = rest.strip_suffix(MARK)?;
-    let kernel: u16 = number.parse().ok()?;
-    (digits == 1 || !number.starts_with('0')).then_some((home, kernel.into()))
+    let (mut rest, mut kernel, mut unit, mut first) = (id.as_bytes(), 0, 1, 0);
+    while let [before @ .., digit @ b'0'..=b'9'] = rest
+        && unit <= 10_000
+    {
+        first = u32::from(digit - b'0');
+        (rest, kernel, unit) = (before, kernel + unit * first, 10 * unit);
+    }
+    let home = id.get(..rest.strip_suffix(MARK.as_bytes())?.len())?;
+    ((unit == 10 || first != 0) && kernel <= u16::MAX.into()).then_some((home, kernel))
 }
 
 /// The id of the actor that an id belongs to: the id itself, unless it is a branch's.
@@ -68,7 +77,16 @@ fn a_branch_has_exactly_one_id() {
     for kernel in [0, 7, 10, 999, 65_535] {
         assert_eq!(parse_branch_id(&branch_id("a1", kernel)), Some(("a1", kernel)));
     }
-    for id in ["", "7", "a@7", "a@branch-", "a@branch-07", "a@branch-65536", "a@branch-+1"] {
+    for id in [
+        "",
+        "7",
+        "a@7",
+        "a@branch-",
+        "a@branch-07",
+        "a@branch-65536",
+        "a@branch-+1",
+        "a@branch-100001",
+    ] {
         assert_eq!(parse_branch_id(id), None, "{id}");
     }
 }

@@ -116,14 +116,23 @@ pub fn write_amount(list: &mut Vec<u8>, asset: &str, amount: i64) {
 
 /// The amounts of a list that [`write_amount`] has made. Where it is malformed, the last item is `None`.
 #[inline]
-pub fn read_amounts(mut list: &[u8]) -> impl Iterator<Item = Option<(&str, i64)>> {
+pub fn read_amounts(list: &[u8]) -> impl Iterator<Item = Option<(&str, i64)>> {
+    read_amounts_with(list, |name| str::from_utf8(name).ok())
+}
+
+/// The same, with another way to check that a name is text.
+#[inline]
+pub fn read_amounts_with(
+    mut list: &[u8],
+    text: impl Fn(&[u8]) -> Option<&str>,
+) -> impl Iterator<Item = Option<(&str, i64)>> {
     std::iter::from_fn(move || {
         let rest = Some(std::mem::take(&mut list)).filter(|rest| !rest.is_empty())?;
         let mut read = || {
             let (length, rest) = rest.split_first_chunk()?;
             let (amount, rest) = rest.split_first_chunk()?;
             let (asset, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            let asset = str::from_utf8(asset).ok()?;
+            let asset = text(asset)?;
             list = rest;
             Some((asset, i64::from_le_bytes(*amount)))
         };

@@ -35,12 +35,12 @@ pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_br
 pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
 pub use escrow::{
     ChangeKind, EscrowAsk, HoldEnd, HoldId, Progress, Splitting, Standing, Totals, read_amounts,
-    write_amount,
+    read_amounts_with, write_amount,
 };
 pub use failure::{Failure, FailureKind};
 pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
 pub use manifest::{Access, ActorType, Manifest, Map, Method, MethodKind, Migration};
-pub use placement::{SLOTS, Slot, VatId, VatRule, Vats};
+pub use placement::{SLOTS, Slot, VatId, VatRule, Vats, prefix_of};
 pub use version::{VERSION, VERSION_MARK, split_version};
 
 /// The only module that a guest may import from.

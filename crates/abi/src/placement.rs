@@ -101,8 +101,14 @@ impl VatRule {
 
     fn neighbor(self, id: &str) -> Option<(&str, Hashing)> {
         let other = self.beside?;
-        Some((id.split_once(':')?.0, other))
+        Some((prefix_of(id)?, other))
     }
+}
+
+/// The `PREFIX` of an id `PREFIX:NAME`.
+#[inline]
+pub fn prefix_of(id: &str) -> Option<&str> {
+    id.get(..id.bytes().position(|byte| byte == b':')?)
 }
 
 impl Hashing {
@@ -121,6 +127,7 @@ impl Hashing {
 
 impl VatId {
     /// The slot that this vat belongs to.
+    #[inline]
     pub fn slot(self) -> Slot {
         Slot((self.0 % u64::from(SLOTS)) as u16)
     }
@@ -128,6 +135,7 @@ impl VatId {
 
 impl Slot {
     /// The number of the kernel that owns this slot in a cluster where none has moved.
+    #[inline]
     pub fn home(self, kernels: u32) -> u32 {
         u32::from(self.0) % kernels
     }

@@ -3,6 +3,7 @@
 pub mod batch;
 pub mod fault;
 pub mod fetch;
+pub mod guest;
 pub mod id;
 pub mod members;
 pub mod memory;

@@ -15,6 +15,7 @@ mod fit;
 pub mod old_writes;
 mod pending;
 mod program;
+mod recent;
 mod resolve;
 mod route;
 mod schema;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 use self::file::ModuleFile;
 pub(crate) use self::program::Program;
+use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
@@ -109,6 +111,7 @@ pub(crate) struct Apps {
     has_migrations: bool,
     /// Whether some module lacks a map that another has.
     has_new_maps: bool,
+    recent: RecentRoutes,
 }
 
 impl Apps {
@@ -136,6 +139,7 @@ impl Apps {
             types,
             has_migrations,
             has_new_maps,
+            recent: RecentRoutes::default(),
         };
         apps.derive();
         Ok(apps)
@@ -318,6 +322,7 @@ impl Apps {
         });
         self.has_migrations = self.kept.iter().any(|kept| kept.program.has_migrations());
         self.types.clear();
+        self.recent = RecentRoutes::default();
         let mut releases = BTreeMap::<String, usize>::new();
         for kept in &mut self.kept {
             let is_released = kept.career.release > 0;
@@ -383,7 +388,7 @@ impl Part for Apps {
     }
 
     fn list(&self, listing: &mut Listing) {
-        // The sandbox keeps only compiled code, and a program follows from its module.
+        // The sandbox and the recent routes are only caches, and a program follows from its module.
         let Self {
             sandbox: _,
             modules,
@@ -394,6 +399,7 @@ impl Part for Apps {
             types,
             has_migrations,
             has_new_maps,
+            recent: _,
         } = self;
         modules.list(listing);
         careers.list(listing);

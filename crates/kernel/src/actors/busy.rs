@@ -36,22 +36,24 @@ impl Busy {
         self.pages.retain(|page| self.batch.wrapping_sub(page.written) <= GAP_BATCHES);
     }
 
-    /// Notes a write to a page, given the last batch that wrote it. Calls `describe` if the page becomes busy.
+    /// Whether a page that this batch wrote last is probably in the cache.
+    pub fn is_recent(&self, written: u16) -> bool {
+        self.batch.wrapping_sub(written) <= GAP_BATCHES
+    }
+
+    /// Notes a write to a page, given the last batch that wrote it. If the page is to be [added](Self::add), returns this batch.
     #[inline]
-    pub fn note_write(
-        &mut self,
-        page: u32,
-        written: &mut u16,
-        describe: impl FnOnce(u16) -> BusyPage,
-    ) {
+    pub fn note_write(&mut self, page: u32, written: &mut u16) -> Option<u16> {
         let gap = self.batch.wrapping_sub(std::mem::replace(written, self.batch));
-        if !(1..=GAP_BATCHES).contains(&gap) {
-            return;
-        }
-        if let Some(busy) = self.pages.iter_mut().find(|busy| busy.page == page) {
-            busy.written = self.batch;
-        } else if self.pages.len() < PAGES_MAX {
-            self.pages.push(describe(self.batch));
-        }
+        (1..=GAP_BATCHES).contains(&gap).then_some(())?;
+        let Some(busy) = self.pages.iter_mut().find(|busy| busy.page == page) else {
+            return (self.pages.len() < PAGES_MAX).then_some(self.batch);
+        };
+        busy.written = self.batch;
+        None
+    }
+
+    pub fn add(&mut self, page: BusyPage) {
+        self.pages.push(page);
     }
 }

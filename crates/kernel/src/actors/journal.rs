@@ -5,14 +5,13 @@
 
 use std::ops::Range;
 
-use serde_bytes::Bytes;
-
 use super::page::Value;
-use super::place::{ActorName, Place, Sought, are_equal};
+use super::place::{ActorName, Path, Place};
 use super::store::Held;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{append, take};
+use crate::collections::encoding::{NUMBER_BYTES_MAX, take, write_within};
+use crate::collections::name::are_equal;
 
 /// One write of the crank under way.
 pub(crate) struct Written<'a> {
@@ -23,12 +22,13 @@ pub(crate) struct Written<'a> {
 }
 
 #[derive(Default)]
-pub(super) struct Journal {
+pub(crate) struct Journal {
     /// For each write: its link; its actor, unless that is the same as before; its place; its value.
     steps: Vec<u8>,
     changes: Vec<Change>,
-    /// The small values that were overwritten, end to end.
+    /// The values that were overwritten: the small ones end to end, and the large ones.
     copies: Vec<u8>,
+    large: Vec<Stored>,
     /// Where the last actor's name is in `steps`.
     actor: Range<usize>,
 }
@@ -37,28 +37,36 @@ struct Change {
     /// Where its step begins, and the last step that names an actor.
     at: usize,
     actor: Range<usize>,
-    before: Option<Before>,
+    before: Before,
 }
 
 enum Before {
+    Nothing,
     Copied { checksum: u32, at: Range<usize> },
-    Large(Stored),
+    Large(usize),
 }
 
 impl Journal {
-    pub fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.changes.len()
     }
 
-    pub fn steps(&self) -> &[u8] {
+    pub(super) fn steps(&self) -> &[u8] {
         &self.steps
     }
 
-    #[inline]
-    pub fn note(
+    /// About how much memory it keeps for later cranks.
+    pub fn room_bytes(&self) -> usize {
+        self.steps.capacity()
+            + self.copies.capacity()
+            + self.changes.capacity() * size_of::<Change>()
+    }
+
+    #[inline(always)]
+    pub(super) fn note(
         &mut self,
         actor: &ActorName,
-        place: Sought<'_>,
+        path: Path<'_>,
         before: Option<Held<'_>>,
         after: Option<&[u8]>,
     ) {
@@ -66,43 +74,47 @@ impl Journal {
         if at > 0 && are_equal(&self.steps[self.actor.clone()], actor.bytes()) {
             self.steps.extend_from_slice(&[Link::Write as u8, 0]);
         } else {
-            self.name(actor);
+            self.name(actor.bytes());
         }
-        place.spell(&mut self.steps);
-        append(&mut self.steps, &after.map(Bytes::new));
-        let before = before.map(|held| match held {
-            Held::Paged(Value { checksum, bytes }) => {
+        let bytes = path.name.len() + after.map_or(0, <[u8]>::len);
+        write_within(&mut self.steps, 2 + 2 * NUMBER_BYTES_MAX + bytes, |pen| {
+            path.spell(pen).optional(after)
+        });
+        let before = match before {
+            None => Before::Nothing,
+            Some(Held::Paged(Value { checksum, bytes })) => {
                 let from = self.copies.len();
                 self.copies.extend_from_slice(bytes);
                 Before::Copied { checksum, at: from..self.copies.len() }
             }
-            Held::Large(stored) => Before::Large(stored.clone()),
-        });
+            Some(Held::Large(stored)) => {
+                self.large.push(stored.clone());
+                Before::Large(self.large.len() - 1)
+            }
+        };
         self.changes.push(Change { at, actor: self.actor.clone(), before });
     }
 
-    fn name(&mut self, actor: &ActorName) {
-        if self.changes.capacity() == 0 {
-            self.changes.reserve(8);
-            self.steps.reserve(1024);
-            self.copies.reserve(512);
-        }
-        append(&mut self.steps, &(Link::Write as u8, Some(actor)));
-        self.actor = self.steps.len() - actor.bytes().len()..self.steps.len();
+    #[inline(never)]
+    fn name(&mut self, actor: &[u8]) {
+        write_within(&mut self.steps, 2 + NUMBER_BYTES_MAX + actor.len(), |pen| {
+            pen.byte(Link::Write as u8).optional(Some(actor))
+        });
+        self.actor = self.steps.len() - actor.len()..self.steps.len();
     }
 
     /// What the nth write has replaced.
-    #[inline]
-    pub fn before(&self, nth: usize) -> Option<Held<'_>> {
-        Some(match self.changes[nth].before.as_ref()? {
+    pub(super) fn before(&self, nth: usize) -> Option<Held<'_>> {
+        match &self.changes[nth].before {
+            Before::Nothing => None,
             Before::Copied { checksum, at } => {
-                Held::Paged(Value { checksum: *checksum, bytes: &self.copies[at.clone()] })
+                Some(Held::Paged(Value { checksum: *checksum, bytes: &self.copies[at.clone()] }))
             }
-            Before::Large(stored) => Held::Large(stored),
-        })
+            Before::Large(place) => Some(Held::Large(&self.large[*place])),
+        }
     }
 
-    pub fn written(&self, nth: usize) -> Written<'_> {
+    pub(super) fn written(&self, nth: usize) -> Written<'_> {
         type Step<'a> = (u8, Option<&'a [u8]>, Place, Option<&'a [u8]>);
         let Change { at, actor, .. } = &self.changes[nth];
         let ((_, _, place, after), _) = take::<Step<'_>>(&self.steps[*at..]).expect("we wrote it");
@@ -115,9 +127,10 @@ impl Journal {
     }
 
     /// Forgets all, but keeps the buffers.
-    pub fn clear(&mut self) {
+    pub(super) fn clear(&mut self) {
         self.steps.clear();
         self.changes.clear();
         self.copies.clear();
+        self.large.clear();
     }
 }

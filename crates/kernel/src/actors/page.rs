@@ -1,7 +1,7 @@
 //! Some of one actor's values, in order, in one piece of memory.
 //!
 //! ```text
-//! page  = count, the length of the actor's name, that name, the table, the entries
+//! page  = count, the length of the actor's name, that name, the table, the entries, spare room
 //! table = for each entry, where it ends and 16 bits of its path's hash
 //! entry = kind, flag and length of the path; checksum of the value; path; value
 //! ```
@@ -10,13 +10,14 @@
 //! without knowing what it will ask for. There is no slack inside: a write moves what lies after it.
 
 use std::cmp::Ordering;
+use std::mem;
+use std::ops::Range;
 
 use serde::{Serialize, Serializer};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::place::{Path, Sought};
 use crate::Fault;
-use crate::checkpoint::stored::Stored;
+use crate::checkpoint::stored::{Stored, checksum, mismatch};
 
 /// The longest name or path that a page can spell. Those that pass the rules are far shorter.
 pub(super) const SPELLING_BYTES_MAX: usize = (1 << LENGTH_BITS) - 1;
@@ -58,7 +59,7 @@ impl<'a> Value<'a> {
 
     #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { checksum: xxh3_64(bytes) as u32, bytes }
+        Self { checksum: checksum(bytes) as u32, bytes }
     }
 
     pub(super) fn of(stored: &'a Stored) -> Self {
@@ -69,7 +70,7 @@ impl<'a> Value<'a> {
     #[inline]
     pub fn read(self) -> Result<&'a [u8], Fault> {
         if Self::new(self.bytes).checksum != self.checksum {
-            return Err(Fault::Damaged("a stored value does not match its checksum".into()));
+            return Err(mismatch());
         }
         Ok(self.bytes)
     }
@@ -82,15 +83,32 @@ impl Serialize for Value<'_> {
 }
 
 impl<'a> Page<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn open(bytes: &'a [u8]) -> Self {
-        let (actor, rest) = bytes[HEAD_BYTES..].split_at(number(&bytes[2..]));
-        let (table, entries) = rest.split_at(TABLE_ITEM_BYTES * number(bytes));
+        let (head, rest) = bytes.split_first_chunk::<HEAD_BYTES>().expect("a page has a head");
+        let (actor, rest) = rest.split_at(number(&head[2..]));
+        let (table, entries) = rest.split_at(TABLE_ITEM_BYTES * number(head));
         Self { actor, table: table.as_chunks().0, entries }
     }
 
     pub fn len(self) -> usize {
         self.table.len()
+    }
+
+    /// Its size, without the spare room.
+    pub fn bytes(self) -> usize {
+        self.entries_at() + self.start(self.len())
+    }
+
+    /// Where an entry lies, for [`overwrite`].
+    #[inline(always)]
+    pub fn bounds(self, at: usize) -> Range<usize> {
+        self.entries_at() + self.start(at)..self.entries_at() + number(&self.table[at])
+    }
+
+    #[inline(always)]
+    fn entries_at(self) -> usize {
+        HEAD_BYTES + self.actor.len() + TABLE_ITEM_BYTES * self.len()
     }
 
     #[inline(always)]
@@ -111,21 +129,17 @@ impl<'a> Page<'a> {
         (0..self.len()).map(move |at| self.entry(at))
     }
 
-    /// Where a place with this hash is. It reads no other entry, unless two hashes are the same.
+    /// The entry of a place with this hash, and its position. It reads no other, unless two hashes are the same.
     #[inline(always)]
-    pub fn get(self, sought: Sought<'_>, hash: u16) -> Option<usize> {
+    pub fn get(self, sought: Sought<'_>, hash: u16) -> Option<(usize, Entry<'a>)> {
         // The root comes first, if it is there.
         let table = if sought.kind == 0 { self.table.get(..1)? } else { self.table };
-        let matches =
-            |item: &[u8; TABLE_ITEM_BYTES]| u32::from_le_bytes(*item) >> 16 == u32::from(hash);
-        // A test of eight at once, without a branch for each, is a few vector instructions.
-        let misses = |eight: &&[_; 8]| !eight.iter().fold(false, |any, item| any | matches(item));
         let mut at = 0;
         loop {
-            at += 8 * table[at..].as_chunks().0.iter().take_while(misses).count();
-            at += table[at..].iter().position(matches)?;
-            if sought.is(self.entry(at).path) {
-                return Some(at);
+            at = next_with_hash(table, at, hash)?;
+            let entry = self.entry(at);
+            if sought.is(entry.path) {
+                return Some((at, entry));
             }
             at += 1;
         }
@@ -151,6 +165,19 @@ impl<'a> Page<'a> {
     }
 }
 
+#[inline(always)]
+fn next_with_hash(table: &[[u8; TABLE_ITEM_BYTES]], from: usize, hash: u16) -> Option<usize> {
+    let matches = |item: &[u8; TABLE_ITEM_BYTES]| item[2..] == hash.to_le_bytes();
+    let mut rest = table.get(from..)?;
+    // Eight at a time need no check for the end between them.
+    while let Some((eight, later)) = rest.split_first_chunk::<8>()
+        && !eight.iter().any(matches)
+    {
+        rest = later;
+    }
+    Some(table.len() - rest.len() + rest.iter().position(matches)?)
+}
+
 /// The order of paths, eight bytes at a time. They are too short to be worth a call of `memcmp`.
 #[inline(always)]
 fn compare(left: Path<'_>, right: Path<'_>) -> Ordering {
@@ -171,11 +198,16 @@ fn compare(left: Path<'_>, right: Path<'_>) -> Ordering {
 }
 
 /// A page of these entries, which are in order.
-pub(super) fn write<'a>(actor: &[u8], entries: impl Iterator<Item = Entry<'a>> + Clone) -> Vec<u8> {
+pub(super) fn write<'a>(
+    actor: &[u8],
+    entries: impl Iterator<Item = Entry<'a>> + Clone,
+) -> Box<[u8]> {
     let (count, bytes) =
         entries.clone().fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.bytes()));
-    let mut page =
-        Vec::with_capacity(with_slack(HEAD_BYTES + actor.len() + TABLE_ITEM_BYTES * count + bytes));
+    let used = HEAD_BYTES + actor.len() + TABLE_ITEM_BYTES * count + bytes;
+    // Millions of actors have only their root value, and are never written again.
+    let room = if count == 1 { used.next_multiple_of(16) } else { with_slack(used) };
+    let mut page = Vec::with_capacity(room);
     page.extend([count, actor.len()].map(spelt).as_flattened());
     page.extend(actor);
     let mut end = 0;
@@ -184,30 +216,29 @@ pub(super) fn write<'a>(actor: &[u8], entries: impl Iterator<Item = Entry<'a>> +
         page.extend([spelt(end), entry.hash.to_le_bytes()].as_flattened());
     }
     let mut at = page.len();
-    page.resize(at + bytes, 0);
+    page.resize(room, 0);
     for entry in entries {
         entry.write(&mut page[at..][..entry.bytes()]);
         at += entry.bytes();
     }
-    page
+    page.into()
 }
 
 /// Replaces or removes the entry at an `Ok` position, or adds one at an `Err`, as [`Page::find`] gives them.
-pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Option<Entry<'_>>) {
+pub(super) fn edit(page: &mut Box<[u8]>, found: Result<usize, usize>, entry: Option<Entry<'_>>) {
     let (old, Ok(at) | Err(at)) = (Page::open(page), found);
     let (table_at, count) = (HEAD_BYTES + old.actor.len(), old.len());
     let (start, end) = (old.start(at), old.start(at + usize::from(found.is_ok())));
     let (entries_at, bytes) = (table_at + TABLE_ITEM_BYTES * count, entry.map_or(0, Entry::bytes));
     let (was, is) = (usize::from(found.is_ok()), usize::from(entry.is_some()));
-    let (new_count, old_bytes) = (count + is - was, page.len());
+    let (new_count, old_bytes) = (count + is - was, old.bytes());
     let new_entries_at = table_at + TABLE_ITEM_BYTES * new_count;
     let new_bytes = new_entries_at + (old_bytes - entries_at) + bytes - (end - start);
 
     if (new_count, new_bytes) != (count, old_bytes) {
-        if new_bytes > page.capacity() {
-            page.reserve_exact(with_slack(new_bytes) - old_bytes);
+        if new_bytes > page.len() {
+            resize(page, with_slack(new_bytes));
         }
-        page.resize(new_bytes.max(old_bytes), 0);
         // The rest of the table and the earlier entries lie together, and move if the count changes.
         let middle = (
             table_at + TABLE_ITEM_BYTES * (at + was)..entries_at + start,
@@ -219,7 +250,6 @@ pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Optio
                 page.copy_within(from, to);
             }
         }
-        page.truncate(new_bytes);
         page[..2].copy_from_slice(&spelt(new_count));
         let table = &mut page[table_at + TABLE_ITEM_BYTES * at..new_entries_at];
         let (own, later) = table.as_chunks_mut::<TABLE_ITEM_BYTES>().0.split_at_mut(is);
@@ -231,8 +261,8 @@ pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Optio
         for item in later {
             *item = u32::from_le_bytes(*item).wrapping_add(shift).to_le_bytes();
         }
-        if 4 * new_bytes < page.capacity() {
-            page.shrink_to(with_slack(new_bytes));
+        if 4 * new_bytes < page.len() {
+            resize(page, with_slack(new_bytes));
         }
     }
     if let Some(entry) = entry {
@@ -240,20 +270,25 @@ pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Optio
     }
 }
 
-/// Replaces a value by one of the same length.
-#[inline]
-pub(super) fn overwrite(page: &mut [u8], at: usize, Value { checksum, bytes }: Value<'_>) {
-    let old = Page::open(page);
-    let entries_at = page.len() - old.entries.len();
-    let (start, end) = (entries_at + old.start(at), entries_at + number(&old.table[at]));
-    page[start + 2..start + ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
-    page[end - bytes.len()..end].copy_from_slice(bytes);
+fn resize(page: &mut Box<[u8]>, bytes: usize) {
+    let mut resized = mem::take(page).into_vec();
+    resized.reserve_exact(bytes.saturating_sub(resized.len()));
+    resized.resize(bytes, 0);
+    *page = resized.into();
+}
+
+/// Replaces the value of an entry by one of the same length.
+#[inline(always)]
+pub(super) fn overwrite(entry: &mut [u8], Value { checksum, bytes }: Value<'_>) {
+    let (head, value) = entry.split_at_mut(entry.len() - bytes.len());
+    head[2..ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    value.copy_from_slice(bytes);
 }
 
 /// Takes the upper half, by size, out of a page of two entries or more.
-pub(super) fn split(page: &mut Vec<u8>) -> Vec<u8> {
+pub(super) fn split(page: &mut Box<[u8]>) -> Box<[u8]> {
     let whole = Page::open(page);
-    let lower = whole.table.partition_point(|end| number(end) <= whole.entries.len() / 2);
+    let lower = whole.table.partition_point(|end| number(end) <= whole.start(whole.len()) / 2);
     let lower = lower.clamp(1, whole.len() - 1);
     let [lower, upper] = [0..lower, lower..whole.len()]
         .map(|half| write(whole.actor, half.map(|at| whole.entry(at))));

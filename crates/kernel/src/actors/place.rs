@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::id::{from_slot_first, slot_first};
-use crate::collections::encoding::{append, text};
-use crate::collections::name::Name;
+use crate::collections::encoding::{Pen, text};
+use crate::collections::name::{Name, are_equal};
 
 /// An actor's vat, with the slot first; its type after its length; its id.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -155,20 +155,6 @@ impl<'a> Sought<'a> {
         Self { kind: 1, map, key }
     }
 
-    /// Appends what its [`Place`] encodes to.
-    #[inline(always)]
-    pub fn spell(self, bytes: &mut Vec<u8>) {
-        match self.kind {
-            0 => bytes.push(0),
-            1 => {
-                append(bytes, &(1_u8, 1 + self.map.len() + self.key.len(), self.map.len() as u8));
-                bytes.extend_from_slice(self.map);
-                bytes.extend_from_slice(self.key);
-            }
-            _ => append(bytes, &self.place()),
-        }
-    }
-
     pub fn place(self) -> Place {
         match self.kind {
             1 => Place::Row(RowName::of(self.map, self.key)),
@@ -179,27 +165,8 @@ impl<'a> Sought<'a> {
     #[inline(always)]
     pub fn is(self, path: Path<'_>) -> bool {
         let other = path.sought();
-        self.kind == other.kind && are_equal(self.key, other.key) && are_equal(self.map, other.map)
-    }
-}
-
-/// Compares a word at a time. Names are too short to be worth a call of `memcmp`.
-#[inline(always)]
-pub(super) fn are_equal(left: &[u8], right: &[u8]) -> bool {
-    if left.len() != right.len() {
-        return false;
-    }
-    match left.len() {
-        0 => true,
-        length @ 1..4 => [0, length / 2, length - 1].iter().all(|&at| left[at] == right[at]),
-        4..8 => {
-            left.first_chunk::<4>() == right.first_chunk()
-                && left.last_chunk::<4>() == right.last_chunk()
-        }
-        _ => {
-            left.last_chunk::<8>() == right.last_chunk()
-                && left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0).all(|(a, b)| a == b)
-        }
+        self.kind == other.kind
+            && (self.kind == 0 || are_equal(self.key, other.key) && are_equal(self.map, other.map))
     }
 }
 
@@ -210,14 +177,26 @@ impl<'a> Path<'a> {
         Sought { kind: self.kind, map, key }
     }
 
+    /// Writes what its [`Place`] encodes to.
+    #[inline(always)]
+    pub fn spell(self, pen: Pen<'_>) -> Pen<'_> {
+        let pen = pen.byte(self.kind);
+        match self.kind {
+            0 => pen,
+            1 => pen.bytes(self.name),
+            _ => pen.number(self.timer().0),
+        }
+    }
+
+    fn timer(self) -> TimerId {
+        TimerId(u64::from_be_bytes(self.name.try_into().expect("a timer's number has eight bytes")))
+    }
+
     pub fn place(self) -> Place {
         match self.kind {
             0 => Place::Root,
             1 => Place::Row(RowName(Name::of([self.name]))),
-            _ => {
-                let number = self.name.try_into().expect("a timer's number has eight bytes");
-                Place::Timer(TimerId(u64::from_be_bytes(number)))
-            }
+            _ => Place::Timer(self.timer()),
         }
     }
 }

@@ -13,6 +13,7 @@ use super::page::{Entry, Page};
 use super::place::{ActorName, Place};
 use super::record::RecordKey;
 use crate::checkpoint::{Delta, Listing, Sealer, Section};
+use crate::collections::lookup::Lookup;
 use crate::collections::prefetch::prefetch;
 
 /// Slots and copies grow by so much at a time. Doubling them would stop the kernel for long.
@@ -25,22 +26,23 @@ const AHEAD: usize = 12;
 #[derive(Default)]
 pub(super) struct Slot {
     /// Empty if the slot is vacant.
-    page: Vec<u8>,
+    page: Box<[u8]>,
     /// Whether the slot is in `Shelf::changed`.
     changed: bool,
     /// The number of its actor's first page.
     pub first: u32,
     /// For [`Busy`](super::busy::Busy).
     pub written: u16,
-    /// With an actor's first page: its others, each under the first place that belongs in it.
-    #[allow(clippy::box_collection, reason = "few actors have any, and there are millions")]
-    pub others: Option<Box<BTreeMap<Place, u32>>>,
+    /// Whether it is the first page of an actor that has more.
+    has_others: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Shelf {
     /// All but the last are full.
     chunks: Vec<Vec<Slot>>,
+    /// By an actor's first page: its others, each under the first place that belongs in it. Few actors have any.
+    others: Lookup<u32, BTreeMap<Place, u32>>,
     vacant: Vec<u32>,
     changed: Vec<u32>,
     /// What those slots held at the last checkpoint.
@@ -54,7 +56,15 @@ pub(super) struct Shelf {
 struct Copies(Vec<Vec<u8>>);
 
 impl Slot {
-    #[inline]
+    pub fn is_vacant(&self) -> bool {
+        self.page.is_empty()
+    }
+
+    pub fn has_others(&self) -> bool {
+        self.has_others
+    }
+
+    #[inline(always)]
     pub fn page(&self) -> Page<'_> {
         Page::open(&self.page)
     }
@@ -75,6 +85,26 @@ impl Shelf {
         &mut self.chunks[number as usize / CHUNK_SLOTS][number as usize % CHUNK_SLOTS]
     }
 
+    /// The same for a number that may never have been given out.
+    #[inline(always)]
+    pub fn find_slot(&self, number: u32) -> Option<&Slot> {
+        self.chunks.get(number as usize / CHUNK_SLOTS)?.get(number as usize % CHUNK_SLOTS)
+    }
+
+    /// An actor's further pages, given its first.
+    pub fn others(&self, first: u32) -> Option<&BTreeMap<Place, u32>> {
+        self.slot(first).has_others.then(|| self.others.get(&first))?
+    }
+
+    pub fn change_others(&mut self, first: u32, change: impl FnOnce(&mut BTreeMap<Place, u32>)) {
+        let mut others = self.others.remove(&first).unwrap_or_default();
+        change(&mut others);
+        self.slot_mut(first).has_others = !others.is_empty();
+        if !others.is_empty() {
+            self.others.add(first, others);
+        }
+    }
+
     /// The pages, with their numbers, from the given one on.
     pub fn pages(&self, from: u32) -> impl Iterator<Item = (u32, Page<'_>)> {
         let slots = (from..self.slots()).map(|number| (number, self.slot(number)));
@@ -82,7 +112,7 @@ impl Shelf {
     }
 
     /// Adds an actor's first page or, given that, another.
-    pub fn add(&mut self, page: Vec<u8>, first: Option<u32>) -> u32 {
+    pub fn add(&mut self, page: Box<[u8]>, first: Option<u32>) -> u32 {
         let number = self.vacant.pop().unwrap_or_else(|| {
             if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_SLOTS) {
                 self.chunks.push(Vec::new());
@@ -97,19 +127,25 @@ impl Shelf {
     }
 
     /// The only way to change a page.
-    pub fn change(&mut self, number: u32) -> &mut Vec<u8> {
-        let slot = &mut self.chunks[number as usize / CHUNK_SLOTS][number as usize % CHUNK_SLOTS];
-        if !mem::replace(&mut slot.changed, true) {
-            self.changed.push(number);
-            self.before.push(&slot.page);
-            self.changed_bytes += slot.page.len() as u64;
+    #[inline(always)]
+    pub fn change(&mut self, number: u32) -> &mut Box<[u8]> {
+        if !self.slot(number).changed {
+            self.note_first_change(number);
         }
-        &mut slot.page
+        &mut self.slot_mut(number).page
+    }
+
+    #[inline(never)]
+    fn note_first_change(&mut self, number: u32) {
+        let slot = &mut self.chunks[number as usize / CHUNK_SLOTS][number as usize % CHUNK_SLOTS];
+        slot.changed = true;
+        self.changed.push(number);
+        self.before.push(&slot.page);
+        self.changed_bytes += slot.page.len() as u64;
     }
 
     pub fn remove(&mut self, number: u32) {
-        *self.change(number) = Vec::new();
-        self.slot_mut(number).others = None;
+        *self.change(number) = Box::default();
         self.vacant.push(number);
     }
 
@@ -174,6 +210,7 @@ impl Copies {
         if page.is_empty() {
             return;
         }
+        let page = &page[..Page::open(page).bytes()];
         if self.0.last().is_none_or(|chunk| chunk.len() + 4 + page.len() > CHUNK_BYTES) {
             // A kernel that changes little should not pay for a whole chunk.
             self.0.push(Vec::with_capacity(if self.0.is_empty() { 0 } else { CHUNK_BYTES }));

@@ -82,7 +82,7 @@ fn writing_what_is_there_is_no_effect() {
 fn damage(actors: &mut Actors, id: &str, place: &Place, large: bool) {
     let stored = Stored::new(vec![1; if large { 5000 } else { 1 }]).damaged();
     let held = if large { Held::Large(&stored) } else { Held::Paged(Value::of(&stored)) };
-    actors.store.set(&actor(id), place.path(&mut [0; 8]).sought(), Some(held), |_| true);
+    actors.store.set(&actor(id), place, Some(held), |_| true);
 }
 
 #[test]
@@ -224,4 +224,33 @@ fn an_actor_may_have_a_branch_for_as_long_as_that_has_anything_stored() {
     assert!(!actors.may_have_branch(home) && !actors.exists(&branch));
     actors.roll_back();
     assert!(actors.may_have_branch(home));
+}
+
+/// Two actors have rows of the same names and lengths, which come and go, so most hints lead to some other value.
+#[test]
+fn a_write_after_a_read_reaches_its_own_row_whatever_was_read_or_moved_between() {
+    let (mut random, mut actors) = (SmallRng::seed_from_u64(2), Actors::default());
+    let (mut model, mut committed) = (BTreeMap::new(), BTreeMap::new());
+    for _ in 0..50_000 {
+        let [id, map] = [["a", "b"], ["m", "n"]].map(|names| names[random.random_range(0..2)]);
+        let (name, key) = (actor(id), [random.random_range(0..12_u8)]);
+        if random.random() {
+            let expected = model.get(&(id, map, key)).cloned().flatten();
+            assert_eq!(actors.row(&name, map, &key).unwrap().map(<[u8]>::to_vec), expected);
+        }
+        let value = random.random_ratio(3, 4).then(|| vec![random.random(); 300]);
+        actors.write_row(&name, (map, &key), value.as_deref());
+        model.insert((id, map, key), value);
+        match random.random_range(0..8) {
+            0 => {
+                actors.roll_back();
+                model.clone_from(&committed);
+            }
+            1 | 2 => {
+                actors.commit();
+                committed.clone_from(&model);
+            }
+            _ => {}
+        }
+    }
 }

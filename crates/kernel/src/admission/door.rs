@@ -77,7 +77,7 @@ impl State {
         let origin = Origin { trail, mark, ..Account::new(client, envelope, claim.digest).into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
-        work.needs.note(vat, &body);
+        work.needs.note_actor(vat, to);
         self.mail.post(Message::new(
             lane,
             &Letter { source: Source::Request(attempt), body },

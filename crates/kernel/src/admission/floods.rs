@@ -7,14 +7,16 @@ const FLOODED_MAX: usize = 8;
 
 /// A flood is only recognised at its height. So a vat that is found in one counts for the whole batch: the
 /// tail of the last burst would otherwise pass for other traffic, and shorten batches for nobody's sake.
+#[derive(Default)]
 pub(crate) struct Floods {
     cranks: Vec<(VatId, u64)>,
     flooded: Vec<VatId>,
 }
 
 impl Floods {
-    pub fn new() -> Self {
-        Self { cranks: Vec::with_capacity(128), flooded: Vec::new() }
+    pub fn clear(&mut self) {
+        self.cranks.clear();
+        self.flooded.clear();
     }
 
     pub fn spent(&mut self, vat: VatId, fuel: u64) {
@@ -32,6 +34,9 @@ impl Floods {
     }
 
     pub fn fuel(&self) -> u64 {
+        if self.flooded.is_empty() {
+            return 0;
+        }
         self.cranks.iter().filter(|(vat, _)| self.flooded.contains(vat)).map(|(_, fuel)| fuel).sum()
     }
 }

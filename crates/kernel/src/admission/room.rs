@@ -24,7 +24,7 @@ use crate::crank::commit::Run;
 use crate::crank::effects::Effects;
 use crate::crank::task::Task;
 use crate::queue::message::Body;
-use crate::{Alarm, Fault, Time};
+use crate::{Alarm, Fault, Memory, Time};
 
 /// Why there is no room for what a run would leave behind.
 pub(crate) struct Shortage {
@@ -79,6 +79,14 @@ impl Task {
 }
 
 impl Crank<'_> {
+    /// False only if the run that has just ended can meet no [shortage](Self::shortage).
+    #[inline(always)]
+    pub fn may_lack_room(&self) -> bool {
+        let Effects { alarms, fetches, has_fallible_send, .. } = &self.work.effects;
+        let leaves_more = alarms.len() | fetches.len() != 0 || *has_fallible_send;
+        leaves_more || self.work.memory == Memory::Full || !self.state.holds_little(0)
+    }
+
     /// Why a run that has ended well, and leaves its task so, cannot be kept.
     pub fn shortage(&mut self, task: &Task, paused: Option<&Paused>) -> Option<Shortage> {
         let effects = &self.work.effects;

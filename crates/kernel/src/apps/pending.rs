@@ -31,6 +31,7 @@ impl Apps {
 
     /// One that a message between these actors may depend on. A type that is unknown here may be any app's.
     pub fn pending_for(&self, actors: [Address<'_>; 2]) -> Option<(&String, &Release)> {
+        (self.pending.len() > 0).then_some(())?;
         self.pending.range(..).find(|(app, _)| {
             actors.iter().any(|it| self.types.get(it.actor_type).is_none_or(|it| it.app == **app))
         })

@@ -13,6 +13,7 @@ use crank_abi::{
 };
 
 use super::program::places;
+use super::recent::{Call, Resolved};
 use super::route::Detours;
 use super::{Apps, Program};
 use crate::api::id::ModuleTag;
@@ -89,12 +90,13 @@ impl TypeEntry {
 impl Apps {
     /// An actor's vat, if any installed module has its type.
     pub fn vat_of(&self, actor: Address<'_>) -> Option<VatId> {
-        self.types.get(actor.actor_type).map(|entry| entry.vats.vat_of(actor.id))
+        self.vat_rule(actor.actor_type).map(|vats| vats.vat_of(actor.id))
     }
 
     /// How a type is placed, if any installed module has it.
     pub fn vat_rule(&self, actor_type: &str) -> Option<VatRule> {
-        self.types.get(actor_type).map(|entry| entry.vats)
+        let recent = self.recent_type(actor_type).map(|(_, vats)| vats);
+        recent.or_else(|| self.types.get(actor_type).map(|entry| entry.vats))
     }
 
     /// A vat's name, if it is in a pool or `actor` is its own.
@@ -145,43 +147,77 @@ impl Apps {
     }
 
     /// The same for a message that may have been written for another module than the active one.
+    #[inline]
     pub fn resolve_for(
         &self,
         written_for: ModuleTag,
         caller: Option<Caller<'_>>,
         actor: Address<'_>,
-        name: &str,
+        method: &str,
     ) -> Result<Target<'_>, Failure> {
-        let actor_type = actor.actor_type;
-        if [actor_type, actor.id, name].iter().any(|name| name.len() > NAME_BYTES_MAX) {
+        self.resolve_call(
+            &Call { written_for, caller, actor_type: actor.actor_type, method },
+            actor.id,
+        )
+    }
+
+    fn resolve_call(&self, call: &Call<'_>, id: &str) -> Result<Target<'_>, Failure> {
+        let suits_id = |it: &Resolved<'_>| {
+            id.len() <= NAME_BYTES_MAX
+                && (it.actor_type.escrow.is_some() || parse_branch_id(id).is_none())
+        };
+        let Resolved { program, method, vats, .. } = match self.recent_route(call).filter(suits_id)
+        {
+            Some(resolved) => resolved,
+            None => self.resolve_anew(call, id)?,
+        };
+        Ok(Target { program, kind: method.kind, vat: vats.vat_of(id) })
+    }
+
+    #[inline(never)]
+    fn resolve_anew(&self, call: &Call<'_>, id: &str) -> Result<Resolved<'_>, Failure> {
+        let Call { written_for, caller, actor_type: type_name, method: name } = *call;
+        if [type_name, id, name].iter().any(|name| name.len() > NAME_BYTES_MAX) {
             let message = format!("a type, id or method may have at most {NAME_BYTES_MAX} bytes");
             return Err(Failure::new(FailureKind::Violation, message));
         }
-        let entry = self.types.get(actor_type).ok_or_else(|| unknown_type(actor_type))?;
+        let entry = self.types.get(type_name).ok_or_else(|| unknown_type(type_name))?;
         let others = if let Some(Caller::Client(_)) = caller { &[] } else { &entry.others[..] };
         let detour = self.detour(&entry.detours, written_for, name);
         let mut programs = detour.into_iter().chain(&entry.active).chain(others).peekable();
-        programs.peek().ok_or_else(|| unknown_type(actor_type))?;
-        let (program, method) = programs
+        programs.peek().ok_or_else(|| unknown_type(type_name))?;
+        let resolved = programs
             .find_map(|program| {
-                Some((program, program.manifest.actor_type(actor_type)?.method(name)?))
+                let actor_type = program.manifest.actor_type(type_name)?;
+                Some(Resolved {
+                    program,
+                    actor_type,
+                    method: actor_type.method(name)?,
+                    vats: entry.vats,
+                })
             })
             .ok_or_else(|| {
-                let message = format!("`{actor_type}` has no method or view `{name}`");
+                let message = format!("`{type_name}` has no method or view `{name}`");
                 Failure::new(FailureKind::UnknownMethod, message)
             })?;
         // Another app's task may have found the branch before a rollback, and an operator may name it in a repair.
-        if parse_branch_id(actor.id).is_some() && !program.has_escrow(actor_type) {
+        if parse_branch_id(id).is_some() && resolved.actor_type.escrow.is_none() {
             let message = format!(
-                "{actor_type}/{} is a branch, but this version of `{actor_type}.{name}` has no escrow; \
-                 address the actor itself",
-                actor.id
+                "{type_name}/{id} is a branch, but this version of `{type_name}.{name}` has no escrow; \
+                 address the actor itself"
             );
             return Err(Failure::new(FailureKind::UnknownMethod, message));
         }
-
-        caller.map_or(Ok(()), |caller| self.check_access(caller, &entry.app, actor, method))?;
-        Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor.id) })
+        if let Some(caller) = caller {
+            self.check_access(
+                caller,
+                &entry.app,
+                Address { actor_type: type_name, id },
+                resolved.method,
+            )?;
+        }
+        self.remember(call, &resolved);
+        Ok(resolved)
     }
 
     /// Fails unless a caller may run a method of one of an app's actors.

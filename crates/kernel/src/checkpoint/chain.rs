@@ -1,15 +1,17 @@
 //! The chain hash: one hash over everything that a kernel has ever taken in and done.
 
+use crank_abi::VatId;
 use serde::Serialize;
 
-use crate::collections::encoding::append;
-use crate::collections::prefetch::prefetch;
+use crate::collections::encoding::{NUMBER_BYTES_MAX, append, write_within};
+use crate::collections::prefetch::prefetch_lines;
 use crate::{Batch, BatchIndex, Hash, KernelId, Transcript};
 
 /// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
 const BYTES_AN_INPUT: usize = 1024;
 
 /// Writes one batch's [`Transcript`], starting from the hash of the one before.
+#[derive(Default)]
 pub(crate) struct Chain(Vec<u8>);
 
 /// What the next piece is, so that no two histories spell the same bytes.
@@ -36,7 +38,7 @@ impl Chain {
         batch: &Batch,
     ) -> Self {
         let mut chain = Self(Vec::with_capacity(BYTES_AN_INPUT * batch.inputs.len().clamp(2, 128)));
-        prefetch(chain.0.spare_capacity_mut());
+        chain.prefetch();
         let Batch { members, time, fuel, seed, memory, inputs, checkpoint: _ } = batch;
         chain.add(
             Link::Inputs,
@@ -50,6 +52,19 @@ impl Chain {
         append(&mut self.0, value);
     }
 
+    /// Adds a vat and the checksum of a message for it, and then any fuel.
+    #[inline]
+    pub fn add_message(&mut self, link: Link, vat: VatId, checksum: u64, fuel: Option<u64>) {
+        write_within(&mut self.0, 17 + NUMBER_BYTES_MAX, |pen| {
+            let pen =
+                pen.byte(link as u8).raw([vat.0, checksum].map(u64::to_le_bytes).as_flattened());
+            match fuel {
+                Some(fuel) => pen.number(fuel),
+                None => pen,
+            }
+        });
+    }
+
     /// Adds pieces that are spelt already, each after its link.
     pub fn add_steps(&mut self, steps: &[u8]) {
         self.0.extend_from_slice(steps);
@@ -58,7 +73,7 @@ impl Chain {
     /// Fetches the room that the next crank will write to. A transcript outlives its batch, so it is cold.
     pub fn prefetch(&mut self) {
         let room = self.0.spare_capacity_mut();
-        prefetch(&room[..room.len().min(640)]);
+        room.first_chunk::<512>().inspect(|room| prefetch_lines(*room));
     }
 
     pub fn len(&self) -> usize {

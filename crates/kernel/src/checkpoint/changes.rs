@@ -57,6 +57,11 @@ pub(crate) struct Changes<K, V> {
     section: Section,
     /// Counts checkpoints from 1. Moving it on marks every value as saved at once.
     era: u32,
+    /// They lie apart, since a kernel has dozens, and every batch fetches all of its own fields.
+    lists: Box<Lists<K, V>>,
+}
+
+struct Lists<K, V> {
     /// All but the last are full.
     chunks: Vec<Vec<Change<K, V>>>,
     /// Entries that have neither value, and can be used again.
@@ -65,7 +70,7 @@ pub(crate) struct Changes<K, V> {
 
 impl<K: Field, V: Field> Changes<K, V> {
     pub fn new(section: Section) -> Self {
-        Self { section, era: 1, chunks: Vec::new(), free: Vec::new() }
+        Self { section, era: 1, lists: Box::new(Lists { chunks: Vec::new(), free: Vec::new() }) }
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Tracked<V> {
@@ -98,7 +103,7 @@ impl<K: Field, V: Field> Changes<K, V> {
             let change = self.entry(tracked.change);
             change.after = None;
             if change.before.is_none() {
-                self.free.push(tracked.change);
+                self.lists.free.push(tracked.change);
             }
         } else if !tracked.is_young() {
             self.record(key.clone(), Some(tracked.value.clone()), None);
@@ -107,10 +112,10 @@ impl<K: Field, V: Field> Changes<K, V> {
     }
 
     pub fn checkpoint(&mut self, delta: &mut Delta) {
-        if !self.chunks.is_empty() {
+        if !self.lists.chunks.is_empty() {
             self.era += 1;
-            self.free.clear();
-            delta.push(self.section, mem::take(&mut self.chunks).into_iter().flatten());
+            self.lists.free.clear();
+            delta.push(self.section, mem::take(&mut self.lists.chunks).into_iter().flatten());
         }
     }
 
@@ -120,21 +125,21 @@ impl<K: Field, V: Field> Changes<K, V> {
 
     fn record(&mut self, key: K, before: Option<V>, after: Option<V>) -> u32 {
         let change = Change { key, before, after };
-        if let Some(place) = self.free.pop() {
+        if let Some(place) = self.lists.free.pop() {
             *self.entry(place) = change;
             return place;
         }
-        if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK) {
-            self.chunks.push(Vec::new());
+        if self.lists.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK) {
+            self.lists.chunks.push(Vec::new());
         }
-        let last = self.chunks.len() - 1;
-        let place = last * CHUNK + self.chunks[last].len();
-        self.chunks[last].push(change);
+        let last = self.lists.chunks.len() - 1;
+        let place = last * CHUNK + self.lists.chunks[last].len();
+        self.lists.chunks[last].push(change);
         u32::try_from(place).expect("four billion changes do not fit in memory")
     }
 
     fn entry(&mut self, place: u32) -> &mut Change<K, V> {
-        &mut self.chunks[place as usize / CHUNK][place as usize % CHUNK]
+        &mut self.lists.chunks[place as usize / CHUNK][place as usize % CHUNK]
     }
 }
 
@@ -144,20 +149,20 @@ pub(crate) struct Register<K, V> {
     section: Section,
     key: K,
     now: V,
-    saved: V,
+    /// Nothing for the default.
+    saved: Option<Box<V>>,
 }
 
 impl<K: Field, V: Field + Default + PartialEq> Register<K, V> {
     pub fn new(section: Section, key: K, saved: Option<V>) -> Self {
-        let saved = saved.unwrap_or_default();
-        Self { section, key, now: saved.clone(), saved }
+        Self { section, key, now: saved.clone().unwrap_or_default(), saved: saved.map(Box::new) }
     }
 
     pub fn checkpoint(&mut self, delta: &mut Delta) {
-        if self.now != self.saved {
-            let present = |value: V| (value != V::default()).then_some(value);
-            let before = present(mem::replace(&mut self.saved, self.now.clone()));
-            let change = Change { key: self.key.clone(), before, after: present(self.now.clone()) };
+        let now = Some(&self.now).filter(|now| **now != V::default());
+        if now != self.saved.as_deref() {
+            let before = mem::replace(&mut self.saved, now.cloned().map(Box::new)).map(|it| *it);
+            let change = Change { key: self.key.clone(), before, after: now.cloned() };
             delta.push(self.section, std::iter::once(change));
         }
     }

@@ -22,13 +22,14 @@ impl Stored {
     #[inline]
     pub fn new(bytes: impl AsRef<[u8]> + Into<Arc<[u8]>>) -> Self {
         // The copy may still be on its way to the cache, and the original is there.
-        Self { checksum: xxh3_64(bytes.as_ref()), bytes: bytes.into() }
+        Self { checksum: checksum(bytes.as_ref()), bytes: bytes.into() }
     }
 
     /// The bytes, if they are still what was written.
+    #[inline]
     pub fn read(&self) -> Result<&Arc<[u8]>, Fault> {
-        if xxh3_64(&self.bytes) != self.checksum {
-            return Err(Fault::Damaged("a stored value does not match its checksum".into()));
+        if checksum(&self.bytes) != self.checksum {
+            return Err(mismatch());
         }
         Ok(&self.bytes)
     }
@@ -61,6 +62,17 @@ impl Stored {
         bytes[0] ^= 1;
         Self { checksum: self.checksum, bytes: bytes.into() }
     }
+}
+
+/// One copy of this code serves all callers, and so stays in the cache.
+#[inline(never)]
+pub(crate) fn checksum(bytes: &[u8]) -> u64 {
+    xxh3_64(bytes)
+}
+
+#[cold]
+pub(crate) fn mismatch() -> Fault {
+    Fault::Damaged("a stored value does not match its checksum".into())
 }
 
 impl Serialize for Stored {

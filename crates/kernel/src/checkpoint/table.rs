@@ -16,7 +16,7 @@ pub(crate) struct Table<K, V> {
     entries: BTreeMap<K, Tracked<V>>,
     changes: Changes<K, V>,
     /// Where the scrub goes on. It affects no result, so it is not saved.
-    scrubbed: Bound<K>,
+    scrubbed: Box<Bound<K>>,
 }
 
 impl<K: Field + Ord, V: Field> Table<K, V> {
@@ -27,7 +27,7 @@ impl<K: Field + Ord, V: Field> Table<K, V> {
     /// A table of entries that the last checkpoint holds already.
     pub fn of(section: Section, saved: impl IntoIterator<Item = (K, V)>) -> Self {
         let entries = saved.into_iter().map(|(key, value)| (key, Tracked::saved(value))).collect();
-        Self { entries, changes: Changes::new(section), scrubbed: Bound::Unbounded }
+        Self { entries, changes: Changes::new(section), scrubbed: Box::new(Bound::Unbounded) }
     }
 
     /// Adds an entry that the last checkpoint holds already.

@@ -3,6 +3,7 @@
 //! The format is the library's, and a test holds the two to the same bytes. The code is ours because a
 //! delivery encodes and decodes some twenty small values, and the library calls `memcpy` for every number.
 
+mod pen;
 mod read;
 mod write;
 
@@ -10,6 +11,7 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::pen::{NUMBER_BYTES_MAX, Pen, write_within};
 pub(crate) use self::read::{Reader, text};
 use self::write::Writer;
 

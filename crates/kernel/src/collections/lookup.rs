@@ -37,10 +37,12 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
         self.len
     }
 
+    #[inline(always)]
     pub fn get(&self, key: &K) -> Option<&V> {
-        if self.len == 0 {
-            return None;
-        }
+        if self.len == 0 { None } else { self.find(key) }
+    }
+
+    fn find(&self, key: &K) -> Option<&V> {
         let (shard, hash) = self.locate(key);
         self.shards[shard].find(hash, |entry| entry.0 == *key).map(|entry| &entry.1)
     }
@@ -86,8 +88,12 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
     }
 
     /// A key's shard and hash. The shard takes bits that its own table does not use.
+    #[inline(always)]
     fn locate(&self, key: &K) -> (usize, u64) {
         let (hash, shards) = (self.hasher.hash_one(key), self.shards.len());
+        if shards == 1 {
+            return (0, hash);
+        }
         let mask = shards.next_power_of_two() - 1;
         let shard = (hash >> 32) as usize & mask;
         // A shard that is not there yet is still part of the one that it will split from.

@@ -37,6 +37,7 @@ impl Name {
         Self::Short(padded)
     }
 
+    #[inline(always)]
     pub fn bytes(&self) -> &[u8] {
         match self {
             Self::Short(padded) => &padded[..padded[SHORT_BYTES].into()],
@@ -45,24 +46,55 @@ impl Name {
     }
 }
 
+/// Compares the first few bytes and the last, which may overlap. Most names are too short to be worth a call of `memcmp`.
+#[inline(always)]
+pub(crate) fn are_equal(left: &[u8], right: &[u8]) -> bool {
+    #[inline(always)]
+    fn ends<const N: usize>(left: &[u8], right: &[u8]) -> bool {
+        left.first_chunk::<N>() == right.first_chunk()
+            && left.last_chunk::<N>() == right.last_chunk()
+    }
+    #[inline(never)]
+    fn contents(left: &[u8], right: &[u8]) -> bool {
+        let right = &right[..left.len()];
+        match left.len() {
+            65.. => left == right,
+            32.. => ends::<32>(left, right),
+            16.. => ends::<16>(left, right),
+            8.. => ends::<8>(left, right),
+            4.. => ends::<4>(left, right),
+            2.. => ends::<2>(left, right),
+            _ => left.first() == right.first(),
+        }
+    }
+    left.len() == right.len() && contents(left, right)
+}
+
 impl Ord for Name {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         let (Self::Short(left), Self::Short(right)) = (self, other) else {
             return self.bytes().cmp(other.bytes());
         };
-        let from = |start: usize| {
-            let number = |padded: &[u8]| padded[start..].first_chunk().copied();
-            number(left).map(u128::from_be_bytes).cmp(&number(right).map(u128::from_be_bytes))
-        };
-        from(0).then_with(|| from(16)).then_with(|| from(SHORT_BYTES + 1 - 16))
+        for start in [0, 8, 16, 24, 32, SHORT_BYTES + 1 - 8] {
+            let word = |padded: &[u8]| {
+                u64::from_be_bytes(*padded[start..].first_chunk().expect("it fits"))
+            };
+            if word(left) != word(right) {
+                return word(left).cmp(&word(right));
+            }
+        }
+        Ordering::Equal
     }
 }
 
 impl PartialEq for Name {
     #[inline]
     fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
+        match (self, other) {
+            (Self::Short(left), Self::Short(right)) => left == right,
+            _ => self.bytes() == other.bytes(),
+        }
     }
 }
 

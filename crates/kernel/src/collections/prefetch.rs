@@ -7,24 +7,21 @@ const BYTES_MAX: usize = 4096;
 /// Starts to bring a value into the cache, and does not wait for it.
 #[inline(always)]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
-    prefetch_up_to(value, BYTES_MAX);
-}
-
-/// The same for all of a value whose fields are read in no order.
-#[inline(always)]
-pub(crate) fn prefetch_whole<T>(value: &T) {
-    prefetch_up_to(value, usize::MAX);
-}
-
-#[inline(always)]
-fn prefetch_up_to<T: ?Sized>(value: &T, bytes_max: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let skew = start.addr() % LINE_BYTES;
-    let mut offset = 0;
-    while offset < skew + size_of_val(value).min(bytes_max) {
-        line(start.wrapping_sub(skew).wrapping_add(offset));
-        offset += LINE_BYTES;
+    let end = start.wrapping_add(size_of_val(value).min(BYTES_MAX));
+    let mut next = start.wrapping_sub(start.addr() % LINE_BYTES);
+    while next < end {
+        line(next);
+        next = next.wrapping_add(LINE_BYTES);
     }
+}
+
+/// The same for a value of a fixed size, but for its last few bytes. That takes one instruction for each line.
+#[inline(always)]
+pub(crate) fn prefetch_lines<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>().div_ceil(LINE_BYTES))
+        .for_each(|nth| line(start.wrapping_add(nth * LINE_BYTES)));
 }
 
 /// The same for what an `Arc` points to, with the counts that lie before it.

@@ -1,5 +1,6 @@
 //! Running a handler, and then keeping all that it did or none of it.
 
+use std::hint::cold_path;
 use std::mem;
 
 use crank_abi::{Address, Ask, Caller, Cause, Failure, FailureKind};
@@ -8,8 +9,9 @@ use crank_sandbox::Paused;
 use crate::actors::ActorName;
 use crate::admission::room::Prospect;
 use crate::api::fault::decode_own;
+use crate::api::guest::read_result;
 use crate::api::id::{Due, InVat};
-use crate::api::rules::BYTE_FUEL;
+use crate::api::rules::{BYTE_FUEL, SMALL_OUTCOME_BYTES};
 use crate::apps::Program;
 use crate::apps::shape::Lens;
 use crate::checkpoint::chain::Link;
@@ -20,7 +22,8 @@ use crate::crank::task::{Phase, Task, Wait};
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
 use crate::import::adapter;
-use crate::queue::message::{Manner, Start, Verdict, Waiter};
+use crate::inspect::candidate::Rehearsal;
+use crate::queue::message::{Handle, Handover, Manner, Start, Verdict, Waiter};
 use crate::{Alarm, Code, Fault, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.
@@ -48,13 +51,14 @@ impl<'a> Run<'a> {
 
 impl Crank<'_> {
     /// Runs a task's next step. [`Self::conclude`] or [`Self::roll_back`] must follow.
+    #[inline(always)]
     pub fn run<'a>(
         &mut self,
         task: &Task,
         program: &'a Program,
         actor: Address<'a>,
         name: &'a ActorName,
-        cause: Cause<'_>,
+        cause: &Cause<'_>,
     ) -> Result<Run<'a>, Fault> {
         self.work.account = task.origin.account;
         let memory = match &task.phase {
@@ -67,23 +71,42 @@ impl Crank<'_> {
         };
         let rehearsal = match self.trace {
             Some(_) => {
+                cold_path();
                 self.note_root(name)?;
-                self.rehearse(task, actor, name, cause.clone())?
+                self.rehearse(task, actor, name, cause)?
             }
             None => None,
         };
-        let mut end = Writer { crank: self, task, program, actor, name }.run(cause, memory)?;
-        if matches!(end, Ok(Some(_))) && !self.state.holds_little(0) {
+        let end = Writer { crank: self, task, program, actor, name }.run(cause, memory)?;
+        let run = Run { actor, name, program, end, prospect: Prospect::None };
+        if rehearsal.is_none() && !self.may_lack_room() {
+            Ok(run)
+        } else {
+            self.examine(task, run, rehearsal)
+        }
+    }
+
+    /// Sets a run beside its rehearsal, if it had one, and fails it if there is no room for what it leaves.
+    #[inline(never)]
+    fn examine<'a>(
+        &mut self,
+        task: &Task,
+        mut run: Run<'a>,
+        rehearsal: Option<Box<Rehearsal>>,
+    ) -> Result<Run<'a>, Fault> {
+        if matches!(run.end, Ok(Some(_))) && !self.state.holds_little(0) {
             // Quotas go by the exact size of its image.
-            end = end.map(|paused| paused.map(|it| it.into_image().into()));
+            run.end = run.end.map(|paused| paused.map(|it| it.into_image().into()));
         }
         if let Some(rehearsal) = rehearsal {
-            self.compare(task, *rehearsal, &end)?;
+            self.compare(task, *rehearsal, &run.end)?;
         }
-        let shortage = end.as_ref().ok().and_then(|image| self.shortage(task, image.as_ref()));
-        let prospect = shortage.as_ref().map_or(Prospect::None, |it| it.prospect);
-        let end = shortage.map_or(end, |it| Err(it.failure));
-        Ok(Run { actor, name, program, end, prospect })
+        if let Some(shortage) =
+            run.end.as_ref().ok().and_then(|image| self.shortage(task, image.as_ref()))
+        {
+            (run.end, run.prospect) = (Err(shortage.failure), shortage.prospect);
+        }
+        Ok(run)
     }
 
     /// Whether the run that has just ended would leave work behind for a principal that has too much of it, or of a
@@ -130,17 +153,16 @@ impl Crank<'_> {
 
     /// Commits a run that ended well, and fails the task of one that did not.
     pub fn conclude(&mut self, task: &mut Task, run: Run<'_>) -> Result<(), Fault> {
-        let end = match run.end {
-            Ok(image) => self.take_room_for_answer(task)?.map(|()| image),
-            failed => failed,
-        };
-        let image = match end {
+        let image = match run.end {
             Ok(image) => image,
-            Err(failure) => {
-                self.roll_back();
-                return self.fail(task, failure);
-            }
+            Err(failure) => return self.abandon(task, failure),
         };
+        if self.work.effects.answer.len() > SMALL_OUTCOME_BYTES
+            && let Err(failure) = self.take_room_for_answer(task)?
+        {
+            drop(image);
+            return self.abandon(task, failure);
+        }
         if self.trace.is_some() {
             self.note_escrow_waits();
         }
@@ -151,33 +173,27 @@ impl Crank<'_> {
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
-        if self.trace.is_some() {
-            self.note_cancelled_timers();
+        if !self.work.effects.alarms.is_empty() {
+            self.set_alarms()?;
         }
-        let effects = &mut self.work.effects;
-        for (due, message) in effects.alarms.drain(..) {
-            let checksum = message.as_ref().map(|message| message.letter.checksum());
-            self.work.chain.add(Link::Alarm, &(due, checksum));
-            if let (Some(trace), Some(message)) = (&mut self.trace, &message) {
-                trace.alarms.push(Alarm::of(due, message)?);
-            }
-            self.state.alarms.set(InVat(due, self.vat), message);
+        if !self.work.effects.events.is_empty() {
+            let events = &mut self.work.effects.events;
+            self.trace.iter_mut().for_each(|trace| trace.events.clone_from(events));
+            self.work.events.append(events);
         }
-        if let Some(trace) = &mut self.trace {
-            trace.events.clone_from(&effects.events);
-        }
-        self.work.events.append(&mut effects.events);
         self.send_all(task, (run.program, run.actor), image.is_some())?;
 
         if let Some(paused) = image {
             let Work { live, chain, .. } = self.work;
             let image = live.keep(task, paused, self.state.mail.has_direct(), chain);
-            if let Phase::New = task.phase {
-                task.actor = self.state.actors.tag(run.name);
+            if let Phase::Waiting { image: earlier, .. } = &mut task.phase {
+                *earlier = image;
+            } else {
+                task.phase =
+                    Phase::Waiting { module: run.program.hash, image, actor: run.name.clone() };
             }
-            let module = run.program.hash;
-            task.phase = Phase::Waiting { module, image, actor: run.name.clone() };
         } else if task.has_unheard_hold() {
+            cold_path();
             // It has answered, and stays only to see that hold released.
             task.undos.mark();
             let words = "the handler ended without waiting for a hold that it had asked for";
@@ -191,9 +207,16 @@ impl Crank<'_> {
         Ok(())
     }
 
+    #[cold]
+    fn abandon(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
+        self.roll_back();
+        self.fail(task, failure)
+    }
+
     /// Lists a task that has answered and ended, if it has left a hold open. One that is undone was listed as it said so.
     fn list_if_holding(&mut self, task: &mut Task) -> Result<(), Fault> {
         if !self.work.effects.is_undone && task.claims.has_holds() {
+            cold_path();
             self.state.leave_holds(task)?;
             let failure = Failure::new(FailureKind::Stalled, "the handler ended with a hold open");
             let incident = self.incident(Some(task), failure)?;
@@ -210,17 +233,53 @@ impl Crank<'_> {
         runs_on: bool,
     ) -> Result<(), Fault> {
         let effects = &mut self.work.effects;
-        let (mut messages, answer) =
-            (mem::take(&mut effects.messages), mem::take(&mut effects.answer));
-        let mut unsent = messages.drain(..);
-        unsent.by_ref().take(effects.sent_before_answer).try_for_each(|sent| self.post(sent))?;
-        if !answer.is_empty() {
-            self.answer(task, sender, decode_own(&answer)?, runs_on)?;
+        let (before, after) =
+            (effects.sent_before_answer, effects.messages.len() - effects.sent_before_answer);
+        if before + after > 1 {
+            effects.messages.reverse();
         }
-        unsent.into_iter().try_for_each(|sent| self.post(sent))?;
-        (self.work.effects.messages, self.work.effects.answer) = (messages, answer);
+        (0..before).try_for_each(|_| self.post_last())?;
+        if !self.work.effects.answer.is_empty() {
+            let answer = mem::take(&mut self.work.effects.answer);
+            match read_result(&answer) {
+                Some(result) => self.answer_with(task, result, runs_on)?,
+                None => self.answer_otherwise(task, sender, &answer, runs_on)?,
+            }
+            self.work.effects.answer = answer;
+        }
+        (0..after).try_for_each(|_| self.post_last())?;
+        if !self.work.effects.fetches.is_empty() {
+            self.open_fetches(task)?;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn post_last(&mut self) -> Result<(), Fault> {
+        let message = self.work.effects.messages.pop().expect("they were counted");
+        self.post(message)
+    }
+
+    #[cold]
+    fn open_fetches(&mut self, task: &mut Task) -> Result<(), Fault> {
         for (fetch, waiter) in mem::take(&mut self.work.effects.fetches) {
             self.open_fetch(fetch, waiter, task)?;
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn set_alarms(&mut self) -> Result<(), Fault> {
+        if self.trace.is_some() {
+            self.note_cancelled_timers();
+        }
+        for (due, message) in self.work.effects.alarms.drain(..) {
+            let checksum = message.as_ref().map(|message| message.letter.checksum());
+            self.work.chain.add(Link::Alarm, &(due, checksum));
+            if let (Some(trace), Some(message)) = (&mut self.trace, &message) {
+                trace.alarms.push(Alarm::of(due, message)?);
+            }
+            self.state.alarms.set(InVat(due, self.vat), message);
         }
         Ok(())
     }
@@ -239,7 +298,7 @@ impl Crank<'_> {
         task.undos.commit(&mut effects.undos);
         task.offspring.add(effects.offspring);
         task.next_call += effects.calls.len() as u32;
-        task.calls.append(&mut effects.calls);
+        effects.calls.iter().for_each(|call| task.calls.push(*call));
     }
 
     fn commit_writes(&mut self) -> Result<(), Fault> {
@@ -250,6 +309,7 @@ impl Crank<'_> {
         }
         self.work.chain.add_steps(self.state.actors.steps());
         if let Some(trace) = &mut self.trace {
+            cold_path();
             for written in self.state.actors.written() {
                 trace.writes.extend(Write::of(&written)?);
             }
@@ -258,24 +318,61 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Spends the reply handle.
-    fn answer(
+    /// Spends the reply handle on a result.
+    #[inline(always)]
+    fn answer_with(&mut self, task: &mut Task, result: &[u8], runs_on: bool) -> Result<(), Fault> {
+        let mut buffer = Vec::new();
+        let (handle, handover) = self.hand_over(task, (runs_on, false), &mut buffer)?;
+        self.reply(handle, Verdict::Returned { result, handover, account: task.origin.account })
+    }
+
+    /// Spends it on a forward, or on the word that all is undone.
+    #[inline(never)]
+    fn answer_otherwise(
         &mut self,
         task: &mut Task,
         (program, actor): (&Program, Address<'_>),
-        answer: Ask<'_>,
+        answer: &[u8],
         runs_on: bool,
     ) -> Result<(), Fault> {
-        task.answered = true;
-        if let Ask::Undone(message) = answer {
-            task.undos.forget();
-            let failure =
-                Halt::Failure(Failure::new(FailureKind::Error, message)).into_failure()?;
-            self.work.chain.add(Link::Failure, &failure);
-            self.report(task, failure)?;
-            task.handle = None;
-            return Ok(());
+        match decode_own(answer)? {
+            Ask::Undone(message) => {
+                task.answered = true;
+                task.undos.forget();
+                let failure =
+                    Halt::Failure(Failure::new(FailureKind::Error, message)).into_failure()?;
+                self.work.chain.add(Link::Failure, &failure);
+                self.report(task, failure)?;
+                task.handle = None;
+                Ok(())
+            }
+            Ask::Forward(envelope) => {
+                let mut buffer = Vec::new();
+                let (handle, handover) = self.hand_over(task, (runs_on, true), &mut buffer)?;
+                let message = self.address(Start {
+                    caller: Caller::Actor(actor),
+                    envelope,
+                    manner: handle.map_or(Manner::OneWay, Manner::Call),
+                    lineage: task.lineage.forward(task.offspring, runs_on),
+                    origin: task.origin,
+                    handover,
+                    written_for: self.state.apps.written_for(program, envelope.to),
+                });
+                self.post(message)
+            }
+            _ => unreachable!("nothing else is kept as the answer"),
         }
+    }
+
+    /// Takes a task's reply handle, and what goes with its answer.
+    #[inline(always)]
+    fn hand_over<'b>(
+        &mut self,
+        task: &mut Task,
+        (runs_on, is_forward): (bool, bool),
+        buffer: &'b mut Vec<u8>,
+    ) -> Result<(Option<Handle>, Handover<'b>), Fault> {
+        task.answered = true;
         // What has not ended yet may still have effects, and their undos would come too late.
         if !task.undos.is_marked() || !task.undos.has_effects() {
             let has_open_call = task.calls.iter().any(|call| call.wait.is_for_call());
@@ -283,47 +380,24 @@ impl Crank<'_> {
                 task.undos.mark();
             }
         }
-        let is_forward = matches!(answer, Ask::Forward(_));
-        if task.undos.has_effects() || is_forward {
+        if self.state.eras.has_doubts() && (task.undos.has_effects() || is_forward) {
             self.list_answer_in_doubt(task)?;
         }
-        let (handle, mut buffer) = (task.handle.take(), Vec::new());
+        let handle = task.handle.take();
         // A one-way message that fails becomes a dead letter, whose retry would not repeat what its forwarder did.
         let has_heir = handle.is_some_and(|it| is_forward || matches!(it.waiter, Waiter::Task(..)));
-        let handover = task.undos.hand_over(has_heir.then_some(&mut buffer));
+        let handover = task.undos.hand_over(has_heir.then_some(buffer));
         self.fuel += BYTE_FUEL * handover.undos.len() as u64;
-        match answer {
-            Ask::Return(result) => {
-                let account = task.origin.account;
-                self.reply(handle, Verdict::Returned { result, handover, account })
-            }
-            Ask::Forward(envelope) => {
-                let manner = handle.map_or(Manner::OneWay, Manner::Call);
-                let caller = Caller::Actor(actor);
-                let written_for = self.state.apps.written_for(program, envelope.to);
-                let lineage = task.lineage.forward(task.offspring, runs_on);
-                let message = self.address(Start {
-                    caller,
-                    envelope,
-                    manner,
-                    lineage,
-                    origin: task.origin,
-                    handover,
-                    written_for,
-                });
-                self.post(message)
-            }
-            _ => unreachable!("nothing else is kept as the answer"),
-        }
+        Ok((handle, handover))
     }
 }
 
 impl Writer<'_, '_> {
     /// Runs its program, and charges the crank for that.
-    #[inline]
+    #[inline(never)]
     pub fn run(
         mut self,
-        cause: Cause<'_>,
+        cause: &Cause<'_>,
         memory: Option<Paused>,
     ) -> Result<Result<Option<Paused>, Failure>, Fault> {
         let Self { program, actor, name, .. } = self;

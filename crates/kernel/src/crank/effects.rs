@@ -53,13 +53,32 @@ impl Effects {
         self.events.push(event);
     }
 
+    /// About how much memory it keeps for later cranks.
+    pub fn room_bytes(&self) -> usize {
+        let Self { messages, alarms, events, fetches, calls, located, answer, .. } = self;
+        let lists = [
+            messages.capacity(),
+            alarms.capacity(),
+            events.capacity(),
+            fetches.capacity(),
+            calls.capacity(),
+            located.capacity(),
+        ];
+        answer.capacity() + size_of::<Message>() * lists.iter().sum::<usize>()
+    }
+
     /// Forgets everything, but keeps the buffers.
+    #[inline(never)]
     pub fn clear(&mut self) {
+        // A commit has taken all these.
+        if self.messages.len() | self.alarms.len() | self.events.len() | self.fetches.len() != 0 {
+            std::hint::cold_path();
+            self.messages.clear();
+            self.alarms.clear();
+            self.events.clear();
+            self.fetches.clear();
+        }
         self.access = Access::default();
-        self.messages.clear();
-        self.alarms.clear();
-        self.events.clear();
-        self.fetches.clear();
         self.offspring = Offspring::default();
         self.calls.clear();
         self.undos = CrankUndos::default();

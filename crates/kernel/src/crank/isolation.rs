@@ -140,6 +140,14 @@ pub(crate) fn inherit(tasks: &Tasks, task: &Task, actor: Address<'_>) -> Result<
     })
 }
 
+/// Whether [`check`] could do anything for an ask other than [`Ask::Watch`].
+#[inline(always)]
+pub(crate) fn may_matter(writer: &Writer<'_, '_>) -> bool {
+    let counters = &writer.crank.state.tasks.write_counters().0;
+    writer.task.isolation == Isolation::Overtaken
+        || counters.len() > 0 && counters.contains(writer.name)
+}
+
 /// Applies the rule to an ask that is about to be answered.
 #[inline]
 pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Halt> {

@@ -31,6 +31,10 @@ struct Live {
 }
 
 impl LiveTasks {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Keeps the instance of a task that begins to wait, if that is likely to pay. Otherwise gives its image.
     #[inline]
     pub fn keep(

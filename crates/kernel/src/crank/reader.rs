@@ -4,11 +4,12 @@ use crank_abi::{Ask, Cause, Entry, EscrowAsk, Failure, FailureKind, LogLevel, Ro
 use crank_sandbox::{End, Host, Module, Paused, Stop};
 
 use crate::actors::Span;
+use crate::api::guest::{read_ask, write_entry};
 use crate::api::rules::{
     ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX,
 };
 use crate::apps::shape::Lens;
-use crate::collections::encoding::{append, decode, encode};
+use crate::collections::encoding::{append, encode};
 use crate::import::adapter;
 use crate::parts::branches::{Branches, standing};
 use crate::parts::rows;
@@ -24,6 +25,7 @@ pub(crate) enum Halt {
 }
 
 impl From<Fault> for Halt {
+    #[cold]
     fn from(fault: Fault) -> Self {
         Self::Fault(fault)
     }
@@ -31,11 +33,13 @@ impl From<Fault> for Halt {
 
 impl Halt {
     /// The guest broke a rule.
+    #[cold]
     pub fn violation(message: impl Into<String>) -> Self {
         Self::Failure(Failure::new(FailureKind::Violation, message))
     }
 
     /// Tells a result from a fault.
+    #[cold]
     pub fn into_failure(self) -> Result<Failure, Fault> {
         match self {
             Self::Failure(mut failure) => {
@@ -47,13 +51,20 @@ impl Halt {
     }
 }
 
+#[inline(always)]
 pub(crate) fn check_size(what: &str, bytes: impl AsRef<[u8]>, limit: usize) -> Result<(), Halt> {
     match bytes.as_ref().len() {
         size if size <= limit => Ok(()),
-        size => Err(Halt::violation(format!("{what} has {size} bytes; the limit is {limit}"))),
+        size => Err(too_large(what, size, limit)),
     }
 }
 
+#[cold]
+fn too_large(what: &str, size: usize, limit: usize) -> Halt {
+    Halt::violation(format!("{what} has {size} bytes; the limit is {limit}"))
+}
+
+#[inline(always)]
 fn check_map(map: &str) -> Result<(), Halt> {
     if rows::is_escrows(map) {
         return Err(Halt::violation("a map's name cannot begin with `/`"));
@@ -61,6 +72,7 @@ fn check_map(map: &str) -> Result<(), Halt> {
     check_size("a map's name", map, NAME_BYTES_MAX)
 }
 
+#[inline(always)]
 pub(crate) fn check_row(map: &str, key: &[u8]) -> Result<(), Halt> {
     check_map(map)?;
     check_size("a row's key", key, ROW_KEY_BYTES_MAX)
@@ -85,7 +97,7 @@ pub(crate) trait Answers {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        match decode(question) {
+        match read_ask(question) {
             Some(ask) => self.answer(ask, question, answer, converted),
             None => Err(malformed_question()),
         }
@@ -101,6 +113,7 @@ pub(crate) trait Answers {
 pub(crate) type Ran = (u64, Result<Option<Paused>, Failure>);
 
 /// Runs a guest against the given answers.
+#[inline(always)]
 pub(crate) fn run_guest(
     module: &Module,
     entry: &[u8],
@@ -132,6 +145,7 @@ impl<A: Answers> Host for Decoder<'_, A> {
         match self.answers.answer_encoded(question, answer, &mut self.converted) {
             Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),
             Err(halt) => {
+                std::hint::cold_path();
                 self.halt = Some(halt);
                 Err(Stop)
             }
@@ -157,13 +171,7 @@ impl Reader<'_> {
         converted: &mut u64,
     ) -> Result<u64, Halt> {
         match (ask, &self.lens) {
-            (Ask::Get { map, key }, Some(lens)) => {
-                check_row(map, key)?;
-                let stored = lens.state.actors.row(lens.name, map, key)?;
-                let value = stored.map(|it| lens.show(Some(map), it, converted)).transpose()?;
-                append(answer, &value.as_deref().map(serde_bytes::Bytes::new));
-                Ok(0)
-            }
+            (Ask::Get { map, key }, Some(lens)) => lens.get((map, key), answer, converted),
             (Ask::Range { map, from, until, reverse, limit }, Some(lens)) => {
                 // A byte longer than any key, since that is how a scan goes on after one.
                 check_size("a range's bound", from, ROW_KEY_BYTES_MAX + 1)?;
@@ -286,12 +294,27 @@ pub(crate) fn describe(module: &Module) -> Result<Result<Vec<u8>, Failure>, Faul
 }
 
 impl Lens<'_> {
+    /// Answers an [`Ask::Get`].
+    #[inline(always)]
+    pub fn get(
+        &self,
+        (map, key): (&str, &[u8]),
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        check_row(map, key)?;
+        let stored = self.state.actors.row(self.name, map, key)?;
+        let value = stored.map(|it| self.show(Some(map), it, converted)).transpose()?;
+        append(answer, &value.as_deref().map(serde_bytes::Bytes::new));
+        Ok(0)
+    }
+
     /// Writes what a guest is told as its run starts. That fails if the root value cannot be converted.
     #[inline]
     pub fn write_entry(
         &self,
         entry: &mut Vec<u8>,
-        cause: Cause<'_>,
+        cause: &Cause<'_>,
         is_overtaken: bool,
         fuel: &mut u64,
     ) -> Result<Result<(), Failure>, Fault> {
@@ -302,7 +325,7 @@ impl Lens<'_> {
         };
         let now_ms = self.state.head.time.0;
         let scene = Scene { actor: self.actor, now_ms, root: root.as_deref() };
-        encode(entry, &Entry::Deliver { scene, cause, is_overtaken });
+        write_entry(entry, scene, cause, is_overtaken);
         Ok(Ok(()))
     }
 
@@ -315,7 +338,7 @@ impl Lens<'_> {
         branches: Option<&Branches<'_>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
-        if let Err(failure) = self.write_entry(entry, cause, false, &mut fuel)? {
+        if let Err(failure) = self.write_entry(entry, &cause, false, &mut fuel)? {
             return Ok((fuel, Err(failure)));
         }
         let (spent, result) = Reader { lens: Some(self), logs, branches }.run(

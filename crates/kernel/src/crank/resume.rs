@@ -68,7 +68,8 @@ impl Crank<'_> {
             let replies = early.iter().map(|reply| decode_own(reply.read()?));
             Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
         };
-        let run = self.run(task, &program, actor, &name, cause)?;
+        let run = self.run(task, &program, actor, &name, &cause)?;
+        drop(cause);
         if let Some(woken) = woken.filter(|_| unconverted(&run.end).is_none())
             && let Some(due) =
                 self.put_off(task, &run, (Waker::Call(task.id, call), Body::Wake(task.id, call)))?

@@ -3,13 +3,13 @@
 use crank_abi::{CallId, Failure};
 use crank_sandbox::Image;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::api::id::{Due, InVat, TaskId};
 use crate::api::origin::Origin;
 use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_CALLS_MAX, TASK_ENTRY_BYTES};
 use crate::checkpoint::stored::Stored;
-use crate::collections::index::Tag;
 use crate::collections::prefetch::{prefetch, prefetch_shared};
 use crate::crank::effects::Effects;
 use crate::crank::isolation::Isolation;
@@ -35,7 +35,7 @@ pub(crate) struct Task {
     pub handle: Option<Handle>,
     pub answered: bool,
     /// The open calls and sleeps, in the order of their ids.
-    pub calls: Vec<OpenCall>,
+    pub calls: SmallVec<[OpenCall; 1]>,
     pub next_call: u32,
     pub lineage: Lineage,
     pub offspring: Offspring,
@@ -45,9 +45,6 @@ pub(crate) struct Task {
     pub undos: Undos,
     /// Its holds, and its changes to the escrow that wait.
     pub claims: Claims,
-    /// Says only what to fetch ahead, so a restored task does without.
-    #[serde(skip)]
-    pub actor: Tag,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -145,6 +142,7 @@ impl OpenCall {
 }
 
 impl Task {
+    #[inline(always)]
     pub fn new(id: TaskId, message: Message, start: &Start<'_>, handle: Option<Handle>) -> Self {
         let Start { handover, origin, .. } = *start;
         let mut undos = Undos::default();
@@ -159,12 +157,11 @@ impl Task {
             isolation: Isolation::default(),
             handle,
             answered: false,
-            calls: Vec::new(),
+            calls: SmallVec::new(),
             next_call: 0,
             lineage: Lineage::default(),
             offspring: Offspring::default(),
             early: Vec::new(),
-            actor: Tag::default(),
             undos,
             claims: Claims::default(),
         }
@@ -267,16 +264,15 @@ impl Task {
         neighbours.into_iter().any(|call| call.party == party && call.wait.is_awaited())
     }
 
-    /// Fetches all that it holds, and returns what stands for its actor.
-    pub fn prefetch(&self) -> Tag {
+    /// Fetches all that it holds, and returns its actor if that will run.
+    pub fn prefetch(&self) -> Option<&ActorName> {
         if let Some(image) = self.image() {
             prefetch_shared(&image.0);
         }
         self.start.letter.prefetch();
-        prefetch(&self.calls[..]);
         self.undos.prefetch();
         prefetch(&self.early[..]);
-        self.actor
+        if let Phase::Waiting { actor, .. } = &self.phase { Some(actor) } else { None }
     }
 
     pub fn check(&self) -> Result<(), Fault> {

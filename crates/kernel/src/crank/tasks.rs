@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crank_abi::VatId;
 use crank_sandbox::Image;
+use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::admission::usage::Usage;
@@ -22,11 +23,13 @@ use crate::{Fault, Hash};
 /// A few dozen tasks.
 const UNCOUNTED_BYTES: u64 = 64 << 10;
 
+type Counts = SmallVec<[(Hash, u64); 1]>;
+
 pub(crate) struct Tasks {
     table: HashedTable<InVat<TaskId>, Arc<Task>>,
     write_counters: WriteCounters,
     /// Derived. There are seldom more than two.
-    counts: Vec<(Hash, u64)>,
+    counts: Counts,
     /// Derived: the sum of their weights.
     bytes: u64,
     /// What that was at the last checkpoint. It changes no result.
@@ -41,7 +44,7 @@ pub(crate) struct Tasks {
 impl Tasks {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = HashedTable::<InVat<TaskId>, Arc<Task>>::restore(Section::Tasks, saved)?;
-        let (mut counts, mut bytes, mut undecided) = (Vec::new(), 0, BTreeMap::new());
+        let (mut counts, mut bytes, mut undecided) = (Counts::new(), 0, BTreeMap::new());
         for (_, task) in table.sorted() {
             count(&mut counts, task, 1);
             count_undecided(&mut undecided, task, 1);
@@ -51,6 +54,7 @@ impl Tasks {
         Ok(Self { table, write_counters, counts, bytes, saved_bytes: bytes, usage, undecided })
     }
 
+    /// Adds a task that is new, or was removed to run.
     pub fn insert(&mut self, mut task: Arc<Task>) {
         if let Some(actor) = watched_by(&task) {
             Arc::make_mut(&mut task).isolation = self.write_counters.begin_wait(actor);
@@ -58,8 +62,7 @@ impl Tasks {
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
         self.weigh(task.origin, task.weight().cast_signed());
-        let earlier = self.table.insert(&task.name(), task);
-        assert!(earlier.is_none(), "a task is out of the table while it runs");
+        self.table.add(&task.name(), task);
     }
 
     pub fn remove(&mut self, id: &InVat<TaskId>) -> Option<Arc<Task>> {
@@ -157,7 +160,7 @@ fn watched_by(task: &Task) -> Option<&ActorName> {
     }
 }
 
-fn count(counts: &mut Vec<(Hash, u64)>, task: &Task, change: i64) {
+fn count(counts: &mut Counts, task: &Task, change: i64) {
     let Phase::Waiting { module, .. } = &task.phase else { return };
     match counts.iter().position(|(other, _)| other == module) {
         Some(place) if counts[place].1 == 1 && change < 0 => _ = counts.swap_remove(place),
@@ -166,8 +169,10 @@ fn count(counts: &mut Vec<(Hash, u64)>, task: &Task, change: i64) {
     }
 }
 
+#[inline(always)]
 fn count_undecided(undecided: &mut BTreeMap<VatId, u64>, task: &Task, change: i64) {
     if task.awaits_escrow() {
+        std::hint::cold_path();
         let vat = task.start.lane.to;
         let count = undecided.remove(&vat).unwrap_or(0).strict_add_signed(change);
         undecided.extend((count > 0).then_some((vat, count)));

@@ -233,6 +233,7 @@ impl Undos {
     /// Takes over from a crank that is being committed.
     pub fn commit(&mut self, crank: &mut CrankUndos) {
         if !crank.heard.is_empty() {
+            std::hint::cold_path();
             crank.heard.sort_unstable();
             self.list.retain(|undo| match undo.status {
                 Status::UnheardChange(call) | Status::UnheardHold(call) => {
@@ -241,7 +242,9 @@ impl Undos {
                 Status::Due | Status::Received | Status::AwaitsFetch(_) | Status::Old(_) => true,
             });
         }
-        self.list.append(&mut crank.list);
+        if !crank.list.is_empty() {
+            self.list.append(&mut crank.list);
+        }
         self.has_effects |= crank.has_effects;
         self.has_changed_escrow |= crank.has_changed_escrow;
         self.is_marked |= crank.is_marked() || crank.is_final;
@@ -283,14 +286,22 @@ impl Undos {
     }
 
     /// Takes what another task has handed over. Undos for which there is no room are dropped, and mark the task.
+    #[inline(always)]
     pub fn receive(&mut self, handover: Handover<'_>, status: Status) {
         self.has_effects |= handover.has_effects;
         self.has_changed_escrow |= handover.has_changed_escrow;
         self.is_marked |= handover.is_marked;
-        if handover.undos.is_empty() || self.is_final && status == Status::Received {
+        if !handover.undos.is_empty() {
+            self.receive_undos(handover.undos, status);
+        }
+    }
+
+    #[inline(never)]
+    fn receive_undos(&mut self, undos: &[u8], status: Status) {
+        if self.is_final && status == Status::Received {
             return;
         }
-        let Ok(mut undos) = decode_own::<Vec<Undo>>(handover.undos) else { return self.mark() };
+        let Ok(mut undos) = decode_own::<Vec<Undo>>(undos) else { return self.mark() };
         undos.iter_mut().for_each(|undo| undo.status = status);
         if self.has_room_for(&undos) { self.list.append(&mut undos) } else { self.mark() }
     }

@@ -1,5 +1,9 @@
 //! What the cranks of one batch have in common.
 
+use std::cell::Cell;
+use std::collections::VecDeque;
+
+use crate::actors::Journal;
 use crate::admission::floods::Floods;
 use crate::admission::keys::Claim;
 use crate::api::origin::Account;
@@ -8,12 +12,21 @@ use crate::crank::effects::Effects;
 use crate::crank::live::LiveTasks;
 use crate::crank::lookahead::Needs;
 use crate::queue::message::Message;
-use crate::{Event, Fetch, Memory, Notice, Packet};
+use crate::{Batch, Event, Fetch, Memory, Notice, Packet};
+
+/// A buffer that a large crank has stretched beyond this is not kept.
+const KEPT_BYTES_MAX: usize = 256 << 10;
+
+thread_local! {
+    /// A thread takes turns among many kernels, so buffers that each kept for itself would always be cold.
+    static SPARE: Cell<Option<Box<Work>>> = const { Cell::new(None) };
+}
 
 /// What the batch under way has produced, and the buffers that its cranks share.
+#[derive(Default)]
 pub(crate) struct Work {
     /// Those of the requests that are still to be taken in.
-    pub claims: std::vec::IntoIter<Claim>,
+    pub claims: VecDeque<Claim>,
     pub needs: Needs,
     pub seed: u64,
     pub memory: Memory,
@@ -29,9 +42,60 @@ pub(crate) struct Work {
     pub live: LiveTasks,
     pub entry: Vec<u8>,
     pub scratch: Vec<u8>,
+    /// The actors have it while the batch runs.
+    pub journal: Journal,
     pub deliveries: u64,
     pub fuel_used: u64,
     pub floods: Floods,
     /// The request for which the crank under way has run a handler or a view.
     pub account: Account,
+}
+
+impl Work {
+    pub fn begin(batch: &Batch, chain: Chain) -> Box<Self> {
+        let mut work = SPARE.take().unwrap_or_default();
+        (work.seed, work.memory, work.chain) = (batch.seed, batch.memory, chain);
+        work.notices.reserve_exact(2 * batch.inputs.len());
+        work
+    }
+
+    /// Leaves nothing of this batch but room, for the next on this thread. One that ends in a fault leaves none.
+    pub fn end(mut self: Box<Self>) {
+        let Self {
+            claims,
+            needs,
+            seed: _,
+            memory: _,
+            chain: _,
+            notices,
+            events,
+            fetches,
+            packets,
+            remedies,
+            effects,
+            live,
+            entry,
+            scratch,
+            journal,
+            deliveries,
+            fuel_used,
+            floods,
+            account,
+        } = &mut *self;
+        let left = claims.len() + notices.len() + events.len() + fetches.len() + packets.len();
+        assert!(
+            left == 0 && live.is_empty(),
+            "a batch takes all its inputs, and gives all its outputs"
+        );
+        needs.clear();
+        remedies.clear();
+        effects.clear();
+        floods.clear();
+        (*deliveries, *fuel_used, *account) = Default::default();
+        let bytes =
+            entry.capacity() + scratch.capacity() + journal.room_bytes() + effects.room_bytes();
+        if bytes <= KEPT_BYTES_MAX {
+            SPARE.set(Some(self));
+        }
+    }
 }

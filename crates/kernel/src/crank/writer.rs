@@ -1,5 +1,7 @@
 //! The asks that change something. All of it is provisional until the crank is committed.
 
+use std::mem::ManuallyDrop;
+
 use bytes::Bytes;
 use crank_abi::{
     Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, TimerId, home_id,
@@ -7,6 +9,7 @@ use crank_abi::{
 
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
+use crate::api::guest::{read_ask, read_usual_ask};
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::apps::Program;
 use crate::apps::old_writes::{check_new_map, check_old_writes, has_newer_root};
@@ -15,7 +18,9 @@ use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::Crank;
 use crate::crank::isolation;
-use crate::crank::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
+use crate::crank::reader::{
+    Answers, Halt, Reader, answered_twice, check_row, check_size, malformed_question,
+};
 use crate::crank::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::crank::undo::{Status, Undo};
 use crate::parts::ESCROW;
@@ -37,6 +42,36 @@ pub(crate) struct Writer<'a, 'k> {
 }
 
 impl Answers for Writer<'_, '_> {
+    /// A task that can meet no conflict needs no check before each of the usual asks.
+    #[inline(always)]
+    fn answer_encoded(
+        &mut self,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        if !isolation::may_matter(self) {
+            // None of these owns anything.
+            match *ManuallyDrop::new(read_usual_ask(question)) {
+                Some(Ask::Get { map, key }) => {
+                    return self.lens().get((map, key), answer, converted);
+                }
+                Some(Ask::SetRoot(value)) => return self.set_root(value),
+                Some(Ask::Put { map, key, value }) => return self.put((map, key), value),
+                Some(Ask::Send(message)) => return self.send_one_way(&message),
+                Some(Ask::Call { message, timeout_ms }) => {
+                    return self.call_plain(&message, timeout_ms, answer);
+                }
+                Some(Ask::Return(result)) => return self.give_result(result, question),
+                Some(Ask::Locate(actor)) => return self.locate(actor, answer),
+                Some(Ask::Escrow(ask)) => return self.ask_escrow(ask, answer),
+                _ => {}
+            }
+        }
+        self.answer_any(question, answer, converted)
+    }
+
+    #[inline(never)]
     fn answer(
         &mut self,
         ask: Ask<'_>,
@@ -45,7 +80,6 @@ impl Answers for Writer<'_, '_> {
         converted: &mut u64,
     ) -> Result<u64, Halt> {
         isolation::check(self, &ask)?;
-        let writes = self.crank.state.actors.writes();
         match ask {
             Ask::Get { .. }
             | Ask::Range { .. }
@@ -62,33 +96,17 @@ impl Answers for Writer<'_, '_> {
                 return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
             Ask::Escrow(ask) => return self.ask_escrow(ask, answer),
-            Ask::SetRoot(_) if self.keeps_newer_root()? => {}
-            Ask::SetRoot(value) => {
-                self.store(None, value)?;
-                self.note_writes(writes);
-            }
-            Ask::Put { map, key, value } => {
-                check_row(map, key)?;
-                match value {
-                    Some(value) => self.store(Some((map, key)), value)?,
-                    None => _ = self.crank.state.actors.write_row(self.name, (map, key), None),
-                }
-                self.note_writes(writes);
-            }
+            Ask::SetRoot(value) => return self.set_root(value),
+            Ask::Put { map, key, value } => return self.put((map, key), value),
             Ask::Destroy => {
+                let writes = self.crank.state.actors.writes();
                 let fuel = self.destroy(converted)?;
                 self.note_writes(writes);
                 return Ok(fuel);
             }
-            Ask::Send(envelope) => {
-                check_envelope(envelope)?;
-                self.crank.work.effects.undos.note_effect();
-                self.crank.work.effects.has_fallible_send = true;
-                self.send(envelope, Manner::OneWay);
-            }
+            Ask::Send(message) => return self.send_one_way(&message),
             Ask::Call { message, timeout_ms } => {
-                check_envelope(message)?;
-                append(answer, &self.call(message, Purpose::Plain, timeout_ms)?);
+                return self.call_plain(&message, timeout_ms, answer);
             }
             Ask::Sleep { duration_ms } => {
                 let call = self.open_call(
@@ -144,16 +162,13 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.emit(event);
                 return Ok(EFFECT_FUEL + fuel);
             }
-            Ask::Return(result) => {
-                check_size("a result", result, VALUE_BYTES_MAX)?;
-                self.spend_handle(question)?;
-            }
+            Ask::Return(result) => return self.give_result(result, question),
             Ask::Undone(message) => self.declare_undone(message, question)?,
             Ask::Bookkeeping(is_on) => {
                 self.crank.work.effects.undos.set_bookkeeping(is_on);
                 return Ok(0);
             }
-            Ask::Locate(actor) => append(answer, &self.locate(actor)?),
+            Ask::Locate(actor) => return self.locate(actor, answer),
             Ask::Watch | Ask::CheckConflict => return Ok(0),
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
@@ -166,6 +181,61 @@ impl Answers for Writer<'_, '_> {
 }
 
 impl<'a> Writer<'a, '_> {
+    #[inline(never)]
+    fn answer_any(
+        &mut self,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        self.answer(read_ask(question).ok_or_else(malformed_question)?, question, answer, converted)
+    }
+
+    fn set_root(&mut self, value: &[u8]) -> Result<u64, Halt> {
+        if !self.keeps_newer_root()? {
+            let writes = self.crank.state.actors.writes();
+            self.store(None, value)?;
+            self.note_writes(writes);
+        }
+        Ok(EFFECT_FUEL)
+    }
+
+    fn put(&mut self, row @ (map, key): (&str, &[u8]), value: Option<&[u8]>) -> Result<u64, Halt> {
+        check_row(map, key)?;
+        let writes = self.crank.state.actors.writes();
+        match value {
+            Some(value) => self.store(Some(row), value)?,
+            None => self.crank.state.actors.write_row(self.name, row, None),
+        }
+        self.note_writes(writes);
+        Ok(EFFECT_FUEL)
+    }
+
+    fn send_one_way(&mut self, message: &Envelope<'_>) -> Result<u64, Halt> {
+        check_envelope(*message)?;
+        self.crank.work.effects.undos.note_effect();
+        self.crank.work.effects.has_fallible_send = true;
+        self.send(*message, Manner::OneWay);
+        Ok(EFFECT_FUEL)
+    }
+
+    fn call_plain(
+        &mut self,
+        message: &Envelope<'_>,
+        timeout_ms: Option<u64>,
+        answer: &mut Vec<u8>,
+    ) -> Result<u64, Halt> {
+        check_envelope(*message)?;
+        append(answer, &self.call(*message, Purpose::Plain, timeout_ms)?);
+        Ok(EFFECT_FUEL)
+    }
+
+    fn give_result(&mut self, result: &[u8], question: &[u8]) -> Result<u64, Halt> {
+        check_size("a result", result, VALUE_BYTES_MAX)?;
+        self.spend_handle(question)?;
+        Ok(EFFECT_FUEL)
+    }
+
     #[inline]
     fn lens(&self) -> Lens<'_> {
         let Self { program, actor, name, .. } = *self;
@@ -181,14 +251,14 @@ impl<'a> Writer<'a, '_> {
     }
 
     /// Writes a row or, with none, the root value.
-    #[inline]
+    #[inline(always)]
     fn store(&mut self, row: Option<(&str, &[u8])>, value: &[u8]) -> Result<(), Halt> {
         check_size("a stored value", value, VALUE_BYTES_MAX)?;
         let value = self.lens().mark(row.map(|(map, _)| map), value);
         match row {
             Some(row) => self.crank.state.actors.write_row(self.name, row, Some(&value)),
-            None => self.crank.state.actors.write(self.name, Place::Root, Some(&value)),
-        };
+            None => self.crank.state.actors.write_root(self.name, &value),
+        }
         Ok(())
     }
 
@@ -289,6 +359,7 @@ impl<'a> Writer<'a, '_> {
     }
 
     /// A message from the running actor and its code.
+    #[inline(always)]
     fn start<'m>(&mut self, envelope: Envelope<'m>, manner: Manner) -> Start<'m>
     where
         'a: 'm,
@@ -411,7 +482,7 @@ impl<'a> Writer<'a, '_> {
         Ok(true)
     }
 
-    fn locate(&mut self, actor: Address<'_>) -> Result<Location, Halt> {
+    fn locate(&mut self, actor: Address<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
         check_size("an actor's type", actor.actor_type, NAME_BYTES_MAX)?;
         check_size("an actor's id", actor.id, NAME_BYTES_MAX)?;
         if let Some(advice) = refuse_branch(actor) {
@@ -425,7 +496,8 @@ impl<'a> Writer<'a, '_> {
         {
             self.crank.work.effects.located.extend(self.crank.state.apps.vat_of(actor));
         }
-        Ok(location)
+        append(answer, &location);
+        Ok(EFFECT_FUEL)
     }
 
     /// A handler can speak only for effects that it knows of.
@@ -453,6 +525,7 @@ impl<'a> Writer<'a, '_> {
     }
 }
 
+#[inline(always)]
 pub(crate) fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) -> Result<(), Halt> {
     check_size("an actor's type", to.actor_type, NAME_BYTES_MAX)?;
     check_size("an actor's id", to.id, NAME_BYTES_MAX)?;

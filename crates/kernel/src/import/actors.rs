@@ -51,7 +51,7 @@ pub(super) fn import(
                 (Some((map, _)), _) if is_escrows(map) => {
                     return Err(damaged("a map's name begins with `/`"));
                 }
-                (Some(row), _) => _ = state.actors.write_row(&name, row, Some(value)),
+                (Some(row), _) => state.actors.write_row(&name, row, Some(value)),
                 (None, OldPlace::Timer(timer)) => {
                     let (time, number): old::id::Due = decode_own(value)?;
                     let due: Due = (Time(time), number);

@@ -134,7 +134,7 @@ impl Crank<'_> {
         task: &Task,
         actor: Address<'_>,
         name: &ActorName,
-        cause: Cause<'_>,
+        cause: &Cause<'_>,
     ) -> Result<Option<Box<Rehearsal>>, Fault> {
         let Some(candidate) = self.state.candidate.as_mut().filter(|it| it.plays(actor)) else {
             return Ok(None);

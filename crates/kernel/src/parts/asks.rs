@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use crank_abi::{
     Address, BRANCH_SUFFIX_BYTES_MAX, CallId, ChangeKind, Envelope, EscrowAsk, Failure,
-    FailureKind, HoldEnd, Progress, home_id, parse_branch_id, read_amounts,
+    FailureKind, HoldEnd, Progress, home_id, parse_branch_id, read_amounts_with,
 };
 use smallvec::SmallVec;
 
 use crate::api::rules::ROW_KEY_BYTES_MAX;
-use crate::collections::encoding::append;
+use crate::collections::encoding::{append, text};
 use crate::crank::reader::{Halt, check_size};
 use crate::crank::task::{Purpose, Wait};
 use crate::crank::undo::Status;
@@ -389,10 +389,10 @@ fn progress_of(refusal: Refusal<&str>) -> Progress<'_> {
 }
 
 /// A guest's amounts, without those of zero.
-#[inline]
+#[inline(always)]
 fn read_list(list: &[u8]) -> Result<Changes<'_>, Halt> {
     let mut amounts = Changes::new();
-    for amount in read_amounts(list) {
+    for amount in read_amounts_with(list, text) {
         let (asset, amount) = amount.ok_or_else(|| Halt::violation("the amounts are malformed"))?;
         if amount != 0 {
             if asset.len() >= ROW_KEY_BYTES_MAX / 2 {
@@ -408,11 +408,14 @@ fn read_list(list: &[u8]) -> Result<Changes<'_>, Halt> {
 #[inline]
 fn read_changes(list: &[u8]) -> Result<Changes<'_>, Halt> {
     check_size("a list of changes", list, CHANGES_BYTES_MAX)?;
-    let (changes, mut seen) = (read_list(list)?, BTreeSet::new());
+    let changes = read_list(list)?;
     let twice = match changes[..] {
         [] | [_] => None,
         [(first, _), (second, _)] => (first == second).then_some(first),
-        _ => changes.iter().map(|it| it.0).find(|asset| !seen.insert(*asset)),
+        _ => {
+            let mut seen = BTreeSet::new();
+            changes.iter().map(|it| it.0).find(|asset| !seen.insert(*asset))
+        }
     };
     twice.map_or(Ok(changes), |asset| {
         let words = format!("`{asset}` is changed twice");

@@ -269,9 +269,11 @@ pub(crate) fn standing(rows: Rows<'_>, id: &str) -> Result<Standing, Fault> {
 }
 
 /// Why an id that comes from outside the runtime may not be used, if it is a branch's.
+#[inline(always)]
 pub(crate) fn refuse_branch(Address { actor_type, id }: Address<'_>) -> Option<String> {
     let home = home_id(id);
     (home.len() != id.len()).then(|| {
+        std::hint::cold_path();
         format!("{actor_type}/{id} is the name of a branch; address {actor_type}/{home} instead")
     })
 }

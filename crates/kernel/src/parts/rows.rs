@@ -188,13 +188,31 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
 }
 
 /// The key of a text, as an SDK writes it, after a prefix. A zero is followed by a one, and two zeros end it.
-#[inline]
+#[inline(always)]
 pub(super) fn key_of(prefix: &[u8], text: &str) -> Key {
-    let (mut key, length) = ([0; KEY_BYTES_USUAL], text.len() + 2);
-    if prefix.is_empty() && length <= key.len() && !text.bytes().any(|byte| byte == 0) {
+    let length = text.len() + 2;
+    if prefix.is_empty() && length <= KEY_BYTES_USUAL && !has_zero(text.as_bytes()) {
+        let mut key = Key::from_buf_and_len([0; KEY_BYTES_USUAL], length);
         key[..text.len()].copy_from_slice(text.as_bytes());
-        return Key::from_buf_and_len(key, length);
+        return key;
     }
+    any_key_of(prefix, text)
+}
+
+#[inline(never)]
+fn has_zero(bytes: &[u8]) -> bool {
+    let in_word = |word: &[u8; 4]| {
+        let word = u32::from_le_bytes(*word);
+        word.wrapping_sub(0x0101_0101) & !word & 0x8080_8080 != 0
+    };
+    match bytes.last_chunk() {
+        Some(last) => in_word(last) || bytes.as_chunks().0.iter().any(in_word),
+        None => bytes.contains(&0),
+    }
+}
+
+#[inline(never)]
+fn any_key_of(prefix: &[u8], text: &str) -> Key {
     [prefix, text.replace('\0', "\0\u{1}").as_bytes(), &[0, 0]].concat().into()
 }
 

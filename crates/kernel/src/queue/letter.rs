@@ -10,12 +10,13 @@
 //! Numbers are little-endian, and names and values follow their length. Starts and returns are nearly all that a kernel
 //! ever sends, and with these fixed headers each is written in a few stores and read in a few loads.
 
-use crank_abi::{Address, CallId, Caller, Envelope, VatId};
-use serde_bytes::{ByteArray, Bytes};
+use crank_abi::{CallId, Caller, Envelope, VatId};
+use serde_bytes::ByteArray;
 
+use crate::api::guest::{caller_bytes, read_address, read_envelope, write_caller};
 use crate::api::id::{ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
-use crate::collections::encoding::{Reader, append, decode};
+use crate::collections::encoding::{NUMBER_BYTES_MAX, Pen, Reader, append, decode, write_within};
 use crate::outside::lineage::Lineage;
 use crate::queue::message::{
     Body, CallName, Handle, Handover, Letter, Manner, Stamp, Start, Verdict, Waiter,
@@ -38,17 +39,50 @@ const IS_FROM_CLIENT: u8 = 16;
 const IS_TASKS_CALL: u8 = 32;
 const HAS_CHANGED_ESCROW: u8 = 64;
 
-/// Appends fields of fixed sizes in one piece.
+/// Writes fields of fixed sizes in one piece.
 macro_rules! put {
-    ($bytes:expr, $size:literal: $($field:expr),+) => {{
+    ($pen:expr, $size:literal: $($field:expr),+) => {{
         let (mut piece, mut at) = ([0; $size], 0);
         $(let field = $field; piece[at..at + field.len()].copy_from_slice(&field); at += field.len();)+
         assert!(at == $size);
-        $bytes.extend_from_slice(&piece);
+        $pen.raw(&piece)
     }};
 }
 
+/// More than the fixed fields and the lengths that are written together.
+const FIXED_BYTES_MAX: usize = 24 + 7 * NUMBER_BYTES_MAX;
+
+/// How every letter begins.
+struct Head {
+    kind: u8,
+    kernel: u32,
+    batch: BatchIndex,
+    position: u32,
+}
+
+impl Head {
+    #[inline(always)]
+    fn write(self, pen: Pen<'_>) -> Pen<'_> {
+        put!(pen, 17: [self.kind], self.kernel.to_le_bytes(), self.batch.0.to_le_bytes(), self.position.to_le_bytes())
+    }
+}
+
+impl<'a> Start<'a> {
+    /// Reads a letter that is a start, but not its source.
+    #[inline(never)]
+    pub fn read(letter: &'a [u8]) -> Option<Self> {
+        let ([START, ..], rest) = letter.split_first_chunk::<17>()? else { return None };
+        read_start(&mut Reader(rest))
+    }
+}
+
 impl<'a> Letter<'a> {
+    #[inline(always)]
+    pub fn is_start(letter: &[u8]) -> bool {
+        letter.first() == Some(&START)
+    }
+
+    #[inline(always)]
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let (kernel, batch, position) = match self.source {
             Source::Request(Attempt { batch, position }) => (NO_KERNEL, batch, position),
@@ -58,24 +92,21 @@ impl<'a> Letter<'a> {
                 u32::try_from(position).expect("no batch has four billion cranks"),
             ),
         };
-        let mut head = |kind: u8| {
-            put!(bytes, 17: [kind], kernel.to_le_bytes(), batch.0.to_le_bytes(), position.to_le_bytes());
-        };
+        let head = |kind| Head { kind, kernel, batch, position };
         match &self.body {
-            Body::Start(start) => {
-                head(START);
-                write_start(start, bytes);
-            }
+            Body::Start(start) => write_start(head(START), start, bytes),
             Body::Reply(
                 Waiter::Task(task, call),
                 Verdict::Returned { result, handover, account },
             ) => {
-                head(RETURN);
-                put!(bytes, 29: call_bytes(*task, *call), account_bytes(*account), [flags_of(handover)]);
-                append(bytes, &(Bytes::new(result), Bytes::new(handover.undos)));
+                write_within(bytes, FIXED_BYTES_MAX + result.len() + handover.undos.len(), |pen| {
+                    let pen = head(RETURN).write(pen);
+                    let pen = put!(pen, 29: call_bytes(*task, *call), account_bytes(*account), [flags_of(handover)]);
+                    pen.bytes(result).bytes(handover.undos)
+                })
             }
             other => {
-                head(OTHER);
+                write_within(bytes, FIXED_BYTES_MAX, |pen| head(OTHER).write(pen));
                 append(bytes, other);
             }
         }
@@ -99,22 +130,23 @@ impl<'a> Letter<'a> {
             }),
         };
         let body = match kind {
-            START => Body::Start(read_start(&mut rest)?),
+            START => return Some(Self { source, body: Body::Start(Start::read(bytes)?) }),
             RETURN => {
                 let (waiter, account) = (read_call(&mut rest)?, read_account(&mut rest)?);
                 let ([flags], result) = (rest.fixed()?, rest.bytes().ok()?);
                 let handover = read_handover(flags, &mut rest)?;
+                rest.0.is_empty().then_some(())?;
                 Body::Reply(waiter, Verdict::Returned { result, handover, account })
             }
-            OTHER => return Some(Self { source, body: decode(rest.0)? }),
+            OTHER => return Some(Self { source, body: read_other(rest.0)? }),
             _ => return None,
         };
-        rest.0.is_empty().then_some(Self { source, body })
+        Some(Self { source, body })
     }
 }
 
 #[inline(always)]
-fn write_start(start: &Start<'_>, bytes: &mut Vec<u8>) {
+fn write_start(head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
     let Start { caller, envelope, manner, lineage, handover, written_for, origin } = start;
     let Origin { account, is_undo, trail, mark } = origin;
     let is_tasks_call = matches!(manner, Manner::Call(Handle { waiter: Waiter::Task(..), .. }));
@@ -123,20 +155,34 @@ fn write_start(start: &Start<'_>, bytes: &mut Vec<u8>) {
         | flag(HAS_TRAIL, trail.is_some())
         | flag(IS_FROM_CLIENT, matches!(caller, Caller::Client(_)))
         | flag(IS_TASKS_CALL, is_tasks_call);
-    put!(bytes, 33: lineage.to_bytes(), written_for.0, account_bytes(*account), mark.to_le_bytes(), [flags]);
+    write_within(
+        bytes,
+        FIXED_BYTES_MAX,
+        |pen| put!(head.write(pen), 33: lineage.to_bytes(), written_for.0, account_bytes(*account), mark.to_le_bytes(), [flags]),
+    );
     trail.inspect(|trail| append(bytes, trail));
-    match manner {
-        Manner::Call(Handle { vat, waiter: Waiter::Task(task, call) }) => {
-            put!(bytes, 24: vat.0.to_le_bytes(), call_bytes(*task, *call));
-        }
-        other => append(bytes, other),
+    if !is_tasks_call {
+        append(bytes, manner);
     }
-    match caller {
-        Caller::Client(principal) => append(bytes, principal),
-        Caller::Actor(Address { actor_type, id }) => append(bytes, &(actor_type, id)),
-    }
-    let Envelope { to: Address { actor_type, id }, method, argument } = envelope;
-    append(bytes, &(actor_type, id, method, Bytes::new(argument), Bytes::new(handover.undos)));
+    let Envelope { to, method, argument } = envelope;
+    let names = caller_bytes(caller) + to.actor_type.len() + to.id.len() + method.len();
+    write_within(
+        bytes,
+        FIXED_BYTES_MAX + names + argument.len() + handover.undos.len(),
+        |mut pen| {
+            if let Manner::Call(Handle { vat, waiter: Waiter::Task(task, call) }) = manner {
+                pen = put!(pen, 24: vat.0.to_le_bytes(), call_bytes(*task, *call));
+            }
+            let pen = write_caller(pen, caller).text(to.actor_type).text(to.id);
+            pen.text(method).bytes(argument).bytes(handover.undos)
+        },
+    );
+}
+
+/// A start has its own layout, and no other.
+#[inline(never)]
+fn read_other(bytes: &[u8]) -> Option<Body<'_>> {
+    decode(bytes).filter(|body| !matches!(body, Body::Start(_)))
 }
 
 #[inline(always)]
@@ -158,13 +204,10 @@ fn read_start<'a>(rest: &mut Reader<'a>) -> Option<Start<'a>> {
         0 => Caller::Actor(read_address(rest)?),
         _ => Caller::Client(rest.text().ok()?),
     };
-    let envelope = Envelope {
-        to: read_address(rest)?,
-        method: rest.text().ok()?,
-        argument: rest.bytes().ok()?,
-    };
+    let envelope = read_envelope(rest)?;
     let origin = Origin { account, is_undo: flags & IS_UNDO != 0, trail, mark };
     let handover = read_handover(flags, rest)?;
+    rest.0.is_empty().then_some(())?;
     Some(Start { caller, envelope, manner, lineage, handover, written_for, origin })
 }
 
@@ -185,11 +228,6 @@ fn read_handover<'a>(flags: u8, rest: &mut Reader<'a>) -> Option<Handover<'a>> {
     let (has_effects, is_marked) = (flags & HAS_EFFECTS != 0, flags & IS_MARKED != 0);
     let has_changed_escrow = flags & HAS_CHANGED_ESCROW != 0;
     Some(Handover { has_effects, is_marked, has_changed_escrow, undos: rest.bytes().ok()? })
-}
-
-#[inline(always)]
-fn read_address<'a>(rest: &mut Reader<'a>) -> Option<Address<'a>> {
-    Some(Address { actor_type: rest.text().ok()?, id: rest.text().ok()? })
 }
 
 #[inline(always)]
@@ -217,7 +255,7 @@ fn read_call(rest: &mut Reader<'_>) -> Option<Waiter> {
 
 #[cfg(test)]
 mod tests {
-    use crank_abi::{Failure, FailureKind, TimerId};
+    use crank_abi::{Address, Failure, FailureKind, TimerId};
 
     use super::*;
     use crate::KeyDigest;

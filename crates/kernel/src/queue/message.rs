@@ -58,7 +58,7 @@ impl Message {
     }
 
     pub fn open(&self) -> Result<Letter<'_>, Fault> {
-        Letter::read(self.letter.read()?).ok_or_else(|| Fault::Damaged("not a valid letter".into()))
+        Letter::read(self.letter.read()?).ok_or_else(not_a_letter)
     }
 
     /// The batch of the crank that sent it, if that ran on the given kernel.
@@ -71,6 +71,11 @@ impl Message {
     pub fn weight(&self) -> u64 {
         1 + self.letter.len() as u64 / 1024
     }
+}
+
+#[cold]
+pub(crate) fn not_a_letter() -> Fault {
+    Fault::Damaged("not a valid letter".into())
 }
 
 /// What a message says.

@@ -257,6 +257,7 @@ impl Crank<'_> {
     }
 
     /// Lists a request that has had effects, or may yet, as this task answers it or leaves that to another.
+    #[cold]
     pub fn list_answer_in_doubt(&mut self, task: &Task) -> Result<(), Fault> {
         if self.state.eras.doubts.get(&task.origin.account).is_some_and(|it| it.may_be_answered)
             && task.handle.is_some_and(|handle| self.state.is_own_clients(handle))

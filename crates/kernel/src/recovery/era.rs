@@ -108,6 +108,11 @@ impl Tally {
 }
 
 impl Eras {
+    #[inline(always)]
+    pub fn has_doubts(&self) -> bool {
+        !self.doubts.is_empty()
+    }
+
     pub fn is_reconciling(&self) -> bool {
         self.ask_at.is_some()
     }

@@ -25,6 +25,12 @@ use crate::state::State;
 use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem};
 
 impl State {
+    /// Whether any message could be one that lost batches have sent or run.
+    #[inline(always)]
+    pub fn has_lost_work(&self) -> bool {
+        !self.eras.orphans.is_empty() || self.incidents.has_first_runs()
+    }
+
     /// Gives up the `displaced` messages, and all that waits for the given requests, but for tasks and timers that only wait for an
     /// actor or for a later time. Runs no guest code. Returns how many there were.
     pub fn write_off(
@@ -201,9 +207,18 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Delivers a message as stalled if it was marked as an orphan, and says whether it was.
+    /// Takes a message that lost batches may have sent or run, and says whether it was one.
     #[cold]
-    pub fn write_off_orphan(&mut self, message: &Message) -> Result<bool, Fault> {
+    pub fn deliver_lost_work(&mut self, message: &Message) -> Result<bool, Fault> {
+        if self.write_off_orphan(message)? {
+            return Ok(true);
+        }
+        let Body::Start(start) = message.open()?.body else { return Ok(false) };
+        Ok(self.state.incidents.has_first_runs() && self.take_repeat(message, &start)?)
+    }
+
+    /// Delivers a message as stalled if it was marked as an orphan, and says whether it was.
+    fn write_off_orphan(&mut self, message: &Message) -> Result<bool, Fault> {
         let checksum = message.letter.checksum();
         let Some(count) = self.state.eras.orphans.remove(&checksum) else { return Ok(false) };
         let Letter { source, body } = message.open()?;

@@ -14,6 +14,7 @@ use crank_abi::Caller;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::api::id::InVat;
 use crate::api::per_kernel::PerKernel;
 use crate::api::rules::FORMAT;
 use crate::api::slots::Slots;
@@ -23,7 +24,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::{encode, take};
 use crate::collections::prefetch::prefetch;
 use crate::crank::lookahead::Needs;
-use crate::queue::message::{Body, Letter, Manner, Message, Sender, Start};
+use crate::queue::message::{Body, Letter, Manner, Message, Start, Waiter};
 use crate::recovery::recent::{Recent, Way};
 use crate::streams::parcel::{Frame, Parcel};
 use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
@@ -357,21 +358,25 @@ impl Streams {
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
             Frame::Message(message) => message,
         };
-        matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)
-            && self.slots.owner(message.lane.to) == self.id
-            && matches!(
-                Letter::read(message.letter.unchecked())
-                    .map(|letter| letter.body)
-                    .inspect(|it| needs.note(message.lane.to, it)),
-                Some(
-                    Body::Reply(..)
-                        | Body::Start(Start {
-                            caller: Caller::Actor(_),
-                            manner: Manner::Call(_) | Manner::OneWay | Manner::BranchTimer(_),
-                            ..
-                        })
-                )
-            )
+        let (vat, letter) = (message.lane.to, message.letter.unchecked());
+        if message.lane.from.kernel(self.slots) != Some(peer) || self.slots.owner(vat) != self.id {
+            return false;
+        }
+        if let Some(start) = &Start::read(letter) {
+            needs.note_actor(vat, start.envelope.to);
+            return matches!(start.caller, Caller::Actor(_))
+                && matches!(
+                    start.manner,
+                    Manner::Call(_) | Manner::OneWay | Manner::BranchTimer(_)
+                );
+        }
+        let Some(Letter { body: Body::Reply(waiter, _), .. }) = &Letter::read(letter) else {
+            return false;
+        };
+        if let Waiter::Task(task, _) = waiter {
+            needs.note_task(InVat(*task, vat));
+        }
+        true
     }
 }
 

@@ -16,6 +16,7 @@ impl Part for Store {
             branches,
             hasher: _,
             recent: _,
+            hints: _,
             busy: _,
             shelf,
             large,

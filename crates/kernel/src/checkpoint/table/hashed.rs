@@ -49,12 +49,19 @@ impl<K: Field + Hash + Ord, V: Field> HashedTable<K, V> {
     /// Returns the value that was there.
     pub fn insert(&mut self, key: &K, value: V) -> Option<V> {
         let before = self.remove(key);
+        self.add(key, value);
+        before
+    }
+
+    /// Adds an entry whose key is not there.
+    #[inline]
+    pub fn add(&mut self, key: &K, value: V) {
+        debug_assert!(self.get(key).is_none());
         if self.young.len() < YOUNG_MAX {
             self.young.add(key.clone(), value);
         } else {
             self.old.add(key.clone(), self.changes.insert(key.clone(), value));
         }
-        before
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {

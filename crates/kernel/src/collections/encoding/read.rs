@@ -34,10 +34,12 @@ impl<'de> Reader<'de> {
     /// A number may be padded with zeros, but only to the length that the largest of its type has.
     #[inline(always)]
     fn number<T: TryFrom<u64>>(&mut self) -> Result<T> {
-        let (number, length) = match self.0.first() {
-            Some(&byte @ ..0x80) => (byte.into(), 1),
-            _ => long_number(self.0),
-        };
+        if let &[byte @ ..0x80, ref rest @ ..] = self.0 {
+            self.0 = rest;
+            return u64::from(byte).try_into().map_err(|_| Malformed);
+        }
+        std::hint::cold_path();
+        let (number, length) = long_number(self.0);
         if length > (8 * size_of::<T>()).div_ceil(7) {
             return Err(Malformed);
         }
@@ -69,17 +71,23 @@ impl<'de> Reader<'de> {
 }
 
 /// The same as `str::from_utf8`, but quick for short names.
-#[inline(always)]
+#[inline(never)]
 pub(crate) fn text(bytes: &[u8]) -> Option<&str> {
     if is_short_ascii(bytes) {
         #[allow(unsafe_code, reason = "the full check is slow for short names")]
         // SAFETY: ASCII is UTF-8.
         return Some(unsafe { str::from_utf8_unchecked(bytes) });
     }
+    any_text(bytes)
+}
+
+#[inline(never)]
+fn any_text(bytes: &[u8]) -> Option<&str> {
     str::from_utf8(bytes).ok()
 }
 
 /// The number and its length, which is too great for any type if there is no such number.
+#[inline(never)]
 fn long_number(bytes: &[u8]) -> (u64, usize) {
     let mut number = 0;
     for (at, &byte) in bytes.iter().take(10).enumerate() {

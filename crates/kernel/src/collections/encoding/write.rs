@@ -2,7 +2,7 @@
 
 use serde::ser::{self, Serialize};
 
-use super::Malformed;
+use super::{Malformed, NUMBER_BYTES_MAX, write_within};
 
 type Result<T = ()> = std::result::Result<T, Malformed>;
 
@@ -20,26 +20,21 @@ impl Writer<'_> {
     }
 
     #[inline(always)]
+    fn bytes(self, bytes: &[u8]) -> Result {
+        write_within(self.0, NUMBER_BYTES_MAX + bytes.len(), |pen| pen.bytes(bytes));
+        Ok(())
+    }
+
+    #[inline(always)]
     fn raw(self, bytes: &[u8]) -> Result {
         self.0.extend_from_slice(bytes);
         Ok(())
     }
 }
 
-/// Spreads seven bits to a byte with no loop, writes all eight, and takes back the spare ones.
+#[inline(never)]
 fn long_number(bytes: &mut Vec<u8>, number: u64) {
-    const MORE: u64 = u64::from_le_bytes([0x80; 8]);
-    let spread = (number & 0x0fff_ffff) | (number & 0x00ff_ffff_f000_0000) << 4;
-    let spread = (spread & 0x0000_3fff_0000_3fff) | (spread & 0x0fff_c000_0fff_c000) << 2;
-    let spread = (spread & 0x007f_007f_007f_007f) | (spread & 0x3f80_3f80_3f80_3f80) << 1;
-    let (start, length) = (bytes.len(), number.ilog2() as usize / 7 + 1);
-    if length > 8 {
-        bytes.extend_from_slice(&(spread | MORE).to_le_bytes());
-        _ = Writer(bytes).number(number >> 56);
-        return;
-    }
-    bytes.extend_from_slice(&(spread | MORE >> (72 - 8 * length)).to_le_bytes());
-    bytes.truncate(start + length);
+    write_within(bytes, NUMBER_BYTES_MAX, |pen| pen.any_number(number));
 }
 
 macro_rules! methods {
@@ -77,7 +72,7 @@ impl ser::Serializer for Writer<'_> {
         serialize_f64(value: f64) -> () = |it| it.raw(&value.to_le_bytes());
         serialize_char(value: char) -> () = |it| it.serialize_str(value.encode_utf8(&mut [0; 4]));
         serialize_str(value: &str) -> () = |it| it.serialize_bytes(value.as_bytes());
-        serialize_bytes(value: &[u8]) -> () = |it| it.number(value.len() as u64)?.raw(value);
+        serialize_bytes(value: &[u8]) -> () = |it| it.bytes(value);
         serialize_none() -> () = |it| it.raw(&[0]);
         serialize_unit() -> () = |_it| Ok(());
         serialize_unit_struct(_: &str) -> () = |_it| Ok(());
