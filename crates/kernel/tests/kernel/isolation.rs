@@ -26,7 +26,7 @@ fn snoop() -> Vec<u8> {
          (call $take (i32.const 70000))
          (call $answer (i32.const 48))
 
-         (local.set $length (i32.load8_u offset=69999 (local.get $length)))
+         (local.set $length (i32.load8_u offset=69998 (local.get $length)))
          (if (i32.eqz (local.get $length)) (then (return (i32.const 0))))
          (global.set $mark (i64.const 666))
          (i64.store (i32.const 5000) (i64.const -1))

@@ -84,7 +84,7 @@ pub fn say(ask: &Ask<'_>) -> Move {
 /// The argument that has a mimic make these moves and be done.
 ///
 /// Each move is a kind, a number, and a length with its bytes. The whole length comes last, since
-/// the argument is the end of the entry.
+/// only one byte of the entry follows the argument.
 pub fn moves(moves: &[Move]) -> Bytes {
     let mut script = Vec::new();
     for next in moves.iter().chain([&Move::Exit(crank_abi::DONE)]) {
@@ -115,8 +115,8 @@ pub fn mimic_with(manifest: &Manifest) -> Vec<u8> {
          (global $answered (mut i32) (i32.const 0))",
         "(if (i32.eqz (global.get $next)) (then
            (call $take (i32.const 4096))
-           (global.set $next (i32.sub (i32.add (i32.const 4096) (local.get $length))
-                                      (i32.load offset=4092 (local.get $length))))))
+           (global.set $next (i32.sub (i32.add (i32.const 4095) (local.get $length))
+                                      (i32.load offset=4091 (local.get $length))))))
          (loop $moves
            (global.set $at (global.get $next))
            (global.set $next (i32.add (i32.add (global.get $at) (i32.const 12))
