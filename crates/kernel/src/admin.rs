@@ -1,9 +1,6 @@
-//! Operators' commands, and the incidents that wait for them.
+//! What a kernel keeps for its operators: incidents, the logbook and the registry.
 
 pub mod dead_letters;
 pub mod incident;
 pub mod logbook;
-pub mod obey;
-pub mod pauses;
 pub mod registry;
-pub mod remedy;

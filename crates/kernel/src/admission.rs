@@ -2,11 +2,8 @@
 
 pub mod backpressure;
 pub mod credits;
-pub mod door;
+pub mod favour;
 pub mod floods;
 pub mod keys;
 pub mod limits;
-pub mod memory;
-pub mod results;
-pub mod room;
 pub mod usage;

@@ -3,13 +3,15 @@
 pub mod batch;
 pub mod fault;
 pub mod fetch;
-pub mod guest;
 pub mod id;
+pub mod in_flight;
 pub mod members;
 pub mod memory;
+pub mod objection;
 pub mod origin;
 pub mod output;
 pub mod packet;
+pub mod pause;
 pub mod per_kernel;
 pub mod problem;
 pub mod remedy;

@@ -6,21 +6,20 @@
 //! the module before.
 //!
 //! A module is kept for as long as it is active, is the one to roll back to, has a task waiting on it,
-//! is the last to know some [shape](crate::apps::shape) of stored state, is the last that can [run some message](route)
+//! is the last to know some [shape](crate::crank::lens) of stored state, is the last that can [run some message](route)
 //! that may be in flight, or may be about to be released.
 //! Time alone never ends that last reason: the release may have been made while this kernel was away.
 
+pub mod candidate;
 mod file;
 mod fit;
-pub mod old_writes;
+pub mod old_manifest;
 mod pending;
 mod program;
 mod recent;
 mod resolve;
 mod route;
 mod schema;
-pub mod shape;
-pub mod upgrade;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -36,13 +35,13 @@ use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
-use crate::admin::obey::{Objection, require};
 use crate::api::id::ModuleTag;
+use crate::api::objection::{Objection, require};
 use crate::api::rules::OFFER_MS;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::crank::tasks::Tasks;
-use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Release, Time};
+use crate::tasks::Tasks;
+use crate::{Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Release, Time};
 
 /// A module that a kernel keeps.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -411,4 +410,15 @@ impl Part for Apps {
         types.iter().for_each(|(name, entry)| listing.unsaved(name, || entry.describe()));
         listing.unsaved("Apps::has_migrations", || (has_migrations, has_new_maps));
     }
+}
+
+/// A deployed app.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct App {
+    /// The hash of its `.wasm` file.
+    pub module: Hash,
+    /// What it says about itself.
+    pub manifest: Manifest,
+    /// The same of each of its other releases that has a type which this one lacks. Such actors outlive a rollback.
+    pub others: Vec<Manifest>,
 }

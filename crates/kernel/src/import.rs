@@ -10,7 +10,6 @@
 //! Waiting tasks go on in their old modules, through the [`adapter`].
 
 mod actors;
-pub mod adapter;
 mod admin;
 mod apps;
 mod keys;
@@ -31,7 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use self::obstacle::Obstacle;
 use self::records::OldRecords;
 use crate::checkpoint::Listing;
-use crate::parts::branch_timers::BranchTimers;
+use crate::parts::timer_numbers::BranchTimers;
 use crate::state::State;
 use crate::{BatchIndex, Fault, Hash, Kernel, KernelId, RootSum, Sandbox, Settings, Time};
 

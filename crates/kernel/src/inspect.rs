@@ -1,30 +1,28 @@
 //! What an auditor may ask of a kernel between two batches, without running any of its actors.
 
 pub mod actor_list;
-pub mod candidate;
 pub mod cut;
-pub mod heat;
 pub mod holdings;
 pub mod in_flight;
-pub mod observer;
 pub mod portrait;
 pub mod query;
-pub mod recent_logs;
 pub mod task_list;
-pub mod trace;
 pub mod traffic;
 pub mod transcript;
+pub mod views;
 
 use bytes::Bytes;
-use crank_abi::{Manifest, VatId};
+use crank_abi::{Envelope, Manifest, VatId};
 
+use crate::actors::shape::bare;
 use crate::actors::{ActorName, Place};
 use crate::api::id::InVat;
-use crate::apps::shape::bare;
+use crate::api::objection::Objection;
+use crate::apps::candidate::Candidate;
 use crate::parts::rows::{is_escrows, shown_name, shown_value};
 use crate::{
-    ActorId, Alarm, Fault, Finished, Hash, InFlight, Kernel, KernelId, NAME_BYTES_MAX, RequestId,
-    StreamPosition, Version,
+    ActorId, Alarm, Answer, Fault, Finished, Hash, InFlight, Kernel, KernelId, NAME_BYTES_MAX,
+    Query, RequestId, StreamPosition, Version,
 };
 
 /// All that an actor has stored.
@@ -117,5 +115,81 @@ impl Kernel {
     /// Where its streams stand. Those that were never used are left out.
     pub fn streams(&self) -> Vec<StreamPosition> {
         self.state.mail.streams.positions()
+    }
+
+    /// From now on, each delivery that is observed says what the candidate would have made of it.
+    pub fn try_out(&mut self, candidate: Candidate) {
+        self.state.candidate = Some(Box::new(candidate));
+    }
+
+    /// Has the candidate begin no more tasks. Returns how many of those that it has begun still wait.
+    pub fn retire_candidate(&mut self) -> usize {
+        let Some(candidate) = &mut self.state.candidate else { return 0 };
+        candidate.retire(|task| self.state.tasks.get(task).is_some())
+    }
+
+    /// Answers from the state after the last batch.
+    pub fn query(&self, query: &Query) -> Result<Answer, Fault> {
+        self.query_counting(query, &mut 0)
+    }
+
+    /// The same, and adds what a view has spent to `fuel`.
+    pub fn query_counting(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
+        let state = &self.state;
+        Ok(match query {
+            Query::View { principal, actor, view, argument } => {
+                let envelope = Envelope { to: actor.address(), method: view, argument };
+                state.view(principal, envelope, None, fuel)?
+            }
+            Query::Branch { actor, view, argument } => {
+                state.view_branch(Envelope { to: actor.address(), method: view, argument }, fuel)?
+            }
+            Query::Combine { principal, actor, view, argument, branches } => {
+                let envelope = Envelope { to: actor.address(), method: view, argument };
+                state.combine(principal, envelope, branches, fuel)?
+            }
+            Query::Ping => Answer::Pong,
+            Query::Cut => Answer::Cut(state.head.cut, state.last_cut.clone()),
+            Query::Actors(filter) => Answer::Actors(state.list_actors(filter, fuel)),
+            Query::Tasks(filter) => Answer::Tasks(state.list_tasks(filter)?),
+            Query::Callees(calls) => Answer::Callees(state.find_callees(calls)?),
+            Query::Logs(filter) => Answer::Logs(state.logs.page(filter)),
+            Query::Request(request, principal) => {
+                Answer::Request(state.request_state(*request, principal)?)
+            }
+            Query::Apps => Answer::Apps(state.apps.active()),
+            Query::Versions => Answer::Versions(state.apps.versions(&state.tasks)),
+            Query::Streams => Answer::Streams(state.mail.streams.positions()),
+            Query::Resend { to, after } => {
+                Answer::Resend(state.stamp(state.mail.streams.pack(*to, *after)?))
+            }
+            Query::DeadLetters { after } => {
+                Answer::DeadLetters(state.incidents.dead_letters(*after))
+            }
+            Query::LostMessages(request) => {
+                Answer::Stalled(state.incidents.lost_messages(*request))
+            }
+            Query::Stalled { after } => Answer::Stalled(state.incidents.stalled(*after)),
+            Query::Recoveries => Answer::Recoveries(state.eras.recoveries.clone()),
+            Query::Registry { after } => Answer::Registry {
+                version: state.registry.version(),
+                era: state.eras.own,
+                news: state.registry.since(*after),
+            },
+            Query::Parked => Answer::Parked(state.mail.parked()),
+            Query::Traffic { most } => Answer::Traffic(state.traffic(*most)?),
+            Query::Actor(actor, framing) => match state.portray(actor, framing) {
+                Ok(portrait) => Answer::Actor(Box::new(portrait)),
+                Err(Objection::Problem(problem)) => Answer::Refused(problem),
+                Err(Objection::Fault(fault)) => return Err(fault),
+            },
+            Query::Standing => Answer::Standing(state.mail.standing(state.head.version())),
+            Query::Events(since) => state
+                .feed
+                .page(*since, state.eras.own)?
+                .map_or_else(Answer::Refused, Answer::Events),
+            Query::Fetches => Answer::Fetches(state.fetches.all()?),
+            Query::Logbook => Answer::Logbook(state.logbook.entries()),
+        })
     }
 }

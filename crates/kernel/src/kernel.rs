@@ -1,17 +1,17 @@
 //! The kernel.
 
+pub mod restorer;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use crank_abi::Envelope;
 use crank_sandbox::Sandbox;
 
-use crate::admin::obey::Objection;
 use crate::checkpoint::{Listing, Part};
 use crate::state::State;
 use crate::{
-    Answer, Batch, BatchIndex, Delta, Fault, Hash, KernelId, Mark, Observer, Outputs, Pressure,
-    Query, Restorer, Settings,
+    Batch, BatchIndex, Delta, Fault, Hash, KernelId, Mark, Observer, Outputs, Pressure, Restorer,
+    Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.
@@ -49,71 +49,6 @@ impl Kernel {
         observer: &mut dyn Observer,
     ) -> Result<Outputs, Fault> {
         self.state.run(batch, Some(observer))
-    }
-
-    /// Answers from the state after the last batch.
-    pub fn query(&self, query: &Query) -> Result<Answer, Fault> {
-        self.query_counting(query, &mut 0)
-    }
-
-    /// The same, and adds what a view has spent to `fuel`.
-    pub fn query_counting(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
-        let state = &self.state;
-        Ok(match query {
-            Query::View { principal, actor, view, argument } => {
-                let envelope = Envelope { to: actor.address(), method: view, argument };
-                state.view(principal, envelope, None, fuel)?
-            }
-            Query::Branch { actor, view, argument } => {
-                state.view_branch(Envelope { to: actor.address(), method: view, argument }, fuel)?
-            }
-            Query::Combine { principal, actor, view, argument, branches } => {
-                let envelope = Envelope { to: actor.address(), method: view, argument };
-                state.combine(principal, envelope, branches, fuel)?
-            }
-            Query::Ping => Answer::Pong,
-            Query::Cut => Answer::Cut(state.head.cut, state.last_cut.clone()),
-            Query::Actors(filter) => Answer::Actors(state.list_actors(filter, fuel)),
-            Query::Tasks(filter) => Answer::Tasks(state.list_tasks(filter)?),
-            Query::Callees(calls) => Answer::Callees(state.find_callees(calls)?),
-            Query::Logs(filter) => Answer::Logs(state.logs.page(filter)),
-            Query::Request(request, principal) => {
-                Answer::Request(state.request_state(*request, principal)?)
-            }
-            Query::Apps => Answer::Apps(state.apps.active()),
-            Query::Versions => Answer::Versions(state.apps.versions(&state.tasks)),
-            Query::Streams => Answer::Streams(state.mail.streams.positions()),
-            Query::Resend { to, after } => {
-                Answer::Resend(state.stamp(state.mail.streams.pack(*to, *after)?))
-            }
-            Query::DeadLetters { after } => {
-                Answer::DeadLetters(state.incidents.dead_letters(*after))
-            }
-            Query::LostMessages(request) => {
-                Answer::Stalled(state.incidents.lost_messages(*request))
-            }
-            Query::Stalled { after } => Answer::Stalled(state.incidents.stalled(*after)),
-            Query::Recoveries => Answer::Recoveries(state.eras.recoveries.clone()),
-            Query::Registry { after } => Answer::Registry {
-                version: state.registry.version(),
-                era: state.eras.own,
-                news: state.registry.since(*after),
-            },
-            Query::Parked => Answer::Parked(state.mail.parked()),
-            Query::Traffic { most } => Answer::Traffic(state.traffic(*most)?),
-            Query::Actor(actor, framing) => match state.portray(actor, framing) {
-                Ok(portrait) => Answer::Actor(Box::new(portrait)),
-                Err(Objection::Problem(problem)) => Answer::Refused(problem),
-                Err(Objection::Fault(fault)) => return Err(fault),
-            },
-            Query::Standing => Answer::Standing(state.mail.standing(state.head.version())),
-            Query::Events(since) => state
-                .feed
-                .page(*since, state.eras.own)?
-                .map_or_else(Answer::Refused, Answer::Events),
-            Query::Fetches => Answer::Fetches(state.fetches.all()?),
-            Query::Logbook => Answer::Logbook(state.logbook.entries()),
-        })
     }
 
     /// What has changed since the last call, or since the kernel was made or restored.

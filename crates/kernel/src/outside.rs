@@ -3,4 +3,3 @@
 mod event;
 pub mod feed;
 pub mod fetch;
-pub mod lineage;

@@ -1,19 +1,8 @@
-//! The parts of an actor that has an escrow: its home and its branches, as cranks, tasks and reads meet them.
-//!
-//! The protocol is in [`escrow`](crate::escrow). A guest reaches it through [`asks`], and the parts reach each other
-//! by messages that [`delivery`] runs with no guest. Both write [`rows`] through a [`store`], in the crank's journal.
+//! What the parts of an actor with an escrow, its home and its branches, store and send. [Cranks](crate::crank::parts) run them.
 
-mod asks;
-pub mod books;
-pub mod branch_timers;
-pub mod branches;
 pub mod claims;
-mod delivery;
-pub mod holds;
-pub mod old_rows;
 pub mod rows;
-mod store;
-pub mod totals;
+pub mod timer_numbers;
 pub mod wire;
 
 use serde::Serialize;

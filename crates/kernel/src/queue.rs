@@ -5,9 +5,7 @@
 //! which messages for another kernel wait for room in the stream.
 
 pub mod fifo;
-mod letter;
 pub mod mail;
-pub mod message;
 mod rests;
 pub mod rotation;
 mod saved;
@@ -23,8 +21,8 @@ use crate::checkpoint::Section;
 use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::table::Table;
 use crate::collections::lookup::Lookup;
+use crate::messages::message::{Lane, Message, Sender};
 use crate::queue::fifo::Fifo;
-use crate::queue::message::{Lane, Message, Sender};
 use crate::queue::rotation::{Rotation, Turn};
 
 /// A run queue that is no longer than this leaves its messages young until a checkpoint, which then takes under a

@@ -8,7 +8,7 @@
 //!    of earlier eras, so the tally stays true. The peer also names its releases, whose announcements
 //!    may have been lost, and so may the news of its own losses.
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap). If a peer has forgotten some of
-//!    that, it has the peer's history [searched](crate::recovery::search).
+//!    that, it has the peer's history [searched](crate::streams::search).
 //! 3. It works out what the lost batches [may have gone on with](crate::recovery::doubt). If there is no gap anywhere, no kernel ever saw
 //!    them, and all of it goes on. Otherwise it [gives up](crate::recovery::write_off) what they may have passed on,
 //!    a [roll call](crate::recovery::roll_call) finds the calls that are gone, and the peers list the [work that was cut in two](crate::recovery::lost_work).
@@ -16,13 +16,10 @@
 //! Only the reopened kernel changes its numbers, so any number of kernels can do this at once.
 
 pub mod doubt;
-pub mod era;
-pub mod evidence;
 pub mod lost_splits;
 pub mod lost_work;
-pub mod recent;
 pub mod roll_call;
-pub mod search;
+pub mod witness;
 pub mod write_off;
 
 use std::mem;
@@ -33,14 +30,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::api::id::Era;
 use crate::collections::encoding::{append, decode};
 use crate::crank::work::Work;
-use crate::recovery::era::{Recovery, Tally};
-use crate::recovery::evidence::{ENTRIES_MAX, Sign};
 use crate::recovery::lost_splits::BRANCHED_MAX;
-use crate::recovery::lost_work::Loss;
-use crate::recovery::recent::Way;
-use crate::recovery::search::Finding;
 use crate::state::State;
+use crate::streams::era::{Recovery, Tally};
+use crate::streams::evidence::{ENTRIES_MAX, Sign};
+use crate::streams::loss::Loss;
 use crate::streams::parcel::Frame;
+use crate::streams::recent::Way;
+use crate::streams::search::Finding;
 use crate::{ActorId, Attempt, Fault, KernelId, Packet, Release, StreamPosition, Time};
 
 /// How long a peer has to answer before it is asked again.

@@ -1,7 +1,7 @@
 //! The dead letters of a kernel, and the calls that leave too many.
 //!
 //! A letter stays until an operator closes it. What is bounded is the work that makes them: calls that have left too many
-//! are refused, and if what was admitted before goes on to leave far more, it is [stopped](crate::admission::room) from sending.
+//! are refused, and if what was admitted before goes on to leave far more, it is [stopped](crate::crank::admit::room) from sending.
 //! Those may run anywhere, so every kernel [is told](crate::admission::limits).
 //!
 //! The failure of a call whose caller has not waited is listed too, but has no message and no request. Beyond a bound, a
@@ -12,30 +12,16 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use crank_abi::VatId;
-use serde::{Deserialize, Serialize};
 
+use crate::admission::limits::Culprits;
 use crate::admission::usage::{Usage, change_sum};
-use crate::api::origin::{Account, Calls};
+use crate::api::origin::Account;
 use crate::api::rules::{
     ADMITTED_LETTER_BYTES_MAX, LETTER_BYTES_MAX, TARGET_LETTER_BYTES, UNHEARD_BYTES_MAX,
 };
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::{Fault, Incident};
-
-/// Whose letters, or waiting messages, are over some limit.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Culprits {
-    pub methods: Vec<Calls>,
-    /// Calls of one method of one actor.
-    pub targets: Vec<Account>,
-}
-
-impl Culprits {
-    pub fn contains(&self, account: Account) -> bool {
-        self.methods.contains(&account.calls()) || self.targets.contains(&account.target())
-    }
-}
 
 /// All but the table follows from it, and is not saved.
 pub(crate) struct DeadLetters {

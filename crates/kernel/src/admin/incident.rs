@@ -10,8 +10,9 @@ use crank_json::{Argument, write_json};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::admin::dead_letters::{Culprits, DeadLetters};
+use crate::admin::dead_letters::DeadLetters;
 use crate::admission::keys::Owner;
+use crate::admission::limits::Culprits;
 use crate::admission::usage::Usage;
 use crate::api::id::ModuleTag;
 use crate::api::origin::{Account, Origin};
@@ -19,11 +20,10 @@ use crate::api::rules::INCIDENT_ENTRY_BYTES;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
-use crate::outside::lineage::Lineage;
-use crate::queue::message::{Stamp, Waiter};
-use crate::recovery::lost_work::FirstRun;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Stamp, Waiter};
 use crate::{
-    ActorId, Attempt, DeliveryId, Fault, Hash, Invocation, OpenHold, Outcome, RequestId, Source,
+    ActorId, Attempt, DeliveryId, Fault, Hash, Invocation, KernelId, Outcome, RequestId, Source,
     Time,
 };
 
@@ -330,4 +330,28 @@ impl Part for Incidents {
         dead_letters.list(listing);
         stalled.list(listing);
     }
+}
+
+/// What the incident of a message from lost batches keeps, should that message come again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FirstRun {
+    /// The kernel that sent it.
+    pub kernel: KernelId,
+    /// Nothing for the escrow's calls, which depend on how their actor was split.
+    pub lineage: Option<Lineage>,
+    /// What it returned, if that holds for a second run too.
+    pub result: Option<Bytes>,
+    /// Whether it has yet to be delivered.
+    pub waits: bool,
+    /// The lost crank that sent it, and the last number in its stream that was not lost. A trace finds it by these.
+    pub sent: (Source, u64),
+}
+
+/// A hold whose task is gone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenHold {
+    /// The key of its row.
+    pub name: String,
+    /// That row, as CBOR. Its member `changes` says what a commit would do.
+    pub row: Bytes,
 }

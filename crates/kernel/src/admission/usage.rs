@@ -4,7 +4,7 @@
 //! tasks, timers, calls to the outside and stalled tasks are counted against it, in bytes.
 //!
 //! - A principal that holds more than is left free has its new requests refused, until some of its work has ended.
-//! - A request that holds far more than others has [no room](crate::admission::room) for a crank that would add to that.
+//! - A request that holds far more than others has [no room](crate::crank::admit::room) for a crank that would add to that.
 //!
 //! The limits shrink as the kernel fills, so the largest users meet them first. A principal within its even
 //! share meets neither, whatever others do. Nor can large requests take the last room from small ones, whoever has made them.
@@ -24,7 +24,6 @@ use crate::api::rules::{
     UNDOING_BYTES_MAX,
 };
 use crate::collections::lookup::Lookup;
-use crate::state::State;
 use crate::{Code, Problem};
 
 /// A request may hold this fraction of what is free.
@@ -36,7 +35,7 @@ const METHODS_PART: u64 = 16;
 const ACTORS_PART: u64 = 32;
 
 /// No limit on a request or a principal is lower than this, while the kernel holds less.
-const LITTLE_BYTES: u64 = *REQUEST_BYTES.start();
+pub(crate) const LITTLE_BYTES: u64 = *REQUEST_BYTES.start();
 const _: () = assert!(LITTLE_BYTES <= (HELD_BYTES_MAX - LITTLE_BYTES) / REQUEST_SHARE);
 const _: () = assert!(LITTLE_BYTES <= ADMITTED_BYTES_MAX / 2);
 
@@ -219,38 +218,12 @@ impl Held {
         })
     }
 
-    fn add(&mut self, usage: &Usage, account: Account) {
+    pub fn add(&mut self, usage: &Usage, account: Account) {
         self.total += usage.total;
         self.principal.add(&usage.principals, account.principal);
         self.method.add(&usage.methods, account.calls());
         self.actor.add(&usage.actors, (account.principal, account.actor));
         self.request += usage.requests.get(&account).unwrap_or(&0);
-    }
-}
-
-impl State {
-    /// Whether the kernel holds so little that nobody can be at a limit, even with so much more. It usually does, and
-    /// nothing need then be known of who holds what.
-    #[inline]
-    pub fn holds_little(&self, more: u64) -> bool {
-        let others = [self.alarms.usage(), self.fetches.usage(), self.incidents.usage()];
-        self.tasks.bytes() + others.map(Usage::total).iter().sum::<u64>() + more < LITTLE_BYTES
-    }
-
-    /// Why a new request that would leave work behind must be refused, if it must.
-    #[inline]
-    pub fn refusal_for_tasks(&self, origin: Origin) -> Option<Problem> {
-        if self.holds_little(0) { None } else { self.held_for(origin).refusal() }
-    }
-
-    pub fn held_for(&self, Origin { account, .. }: Origin) -> Held {
-        let mut held = Held::default();
-        for usage in
-            [self.tasks.usage(), self.alarms.usage(), self.fetches.usage(), self.incidents.usage()]
-        {
-            held.add(usage, account);
-        }
-        held
     }
 }
 

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use crank_abi::Envelope;
 use serde::{Deserialize, Serialize};
 
-use crate::parts::{ESCROW, wire};
 use crate::{ActorId, Outcome};
 
 /// One thing to do about an incident.
@@ -44,23 +43,8 @@ pub struct Invocation {
     pub argument: Bytes,
 }
 
-impl From<Envelope<'_>> for Invocation {
-    fn from(Envelope { to, method, argument }: Envelope<'_>) -> Self {
-        let actor = ActorId::new(to.actor_type, to.id);
-        let shown = if method == ESCROW { wire::to_shown(argument) } else { None };
-        let argument = shown.map_or_else(|| Bytes::copy_from_slice(argument), Bytes::from);
-        Self { actor, method: method.into(), argument }
-    }
-}
-
 impl Invocation {
     pub(crate) fn envelope(&self) -> Envelope<'_> {
         Envelope { to: self.actor.address(), method: &self.method, argument: &self.argument }
-    }
-
-    /// The argument as it is sent, and not as it is shown.
-    pub(crate) fn sent_argument(&self) -> Bytes {
-        let sent = if self.method == ESCROW { wire::from_shown(&self.argument) } else { None };
-        sent.map_or_else(|| self.argument.clone(), Bytes::from)
     }
 }

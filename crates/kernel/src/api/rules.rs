@@ -92,7 +92,7 @@ pub const NAME_BYTES_MAX: usize = 255;
 pub(crate) const ROW_KEY_BYTES_MAX: usize = 1024;
 /// An actor's value that is larger is kept apart from its page.
 pub(crate) const PAGED_VALUE_BYTES_MAX: usize = 1024;
-/// What a stored value weighs besides its bytes, when [memory](crate::admission::memory) is short.
+/// What a stored value weighs besides its bytes, when [memory](crate::crank::admit::memory) is short.
 pub(crate) const VALUE_ENTRY_BYTES: i64 = 64;
 /// A failure's message is cut to this length.
 pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
@@ -112,7 +112,7 @@ pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
-/// How much a kernel keeps of its [recent](crate::recovery::recent) messages, in equal shares for all its streams, and what a parcel
+/// How much a kernel keeps of its [recent](crate::streams::recent) messages, in equal shares for all its streams, and what a parcel
 /// of them weighs besides its bytes.
 pub(crate) const RECENT_BYTES_MAX: u64 = 4 << 20;
 pub(crate) const RECENT_ENTRY_BYTES: u64 = 64;
@@ -134,7 +134,7 @@ pub(crate) const INCIDENT_ENTRY_BYTES: u64 = 256;
 pub(crate) const ADMITTED_BYTES_MAX: u64 = 512 << 20;
 pub(crate) const HELD_BYTES_MAX: u64 = 640 << 20;
 pub(crate) const UNDOING_BYTES_MAX: u64 = 768 << 20;
-/// How much more room the [favoured](crate::admission::room) request has, and for how long it is that.
+/// How much more room the [favoured](crate::crank::admit::room) request has, and for how long it is that.
 pub(crate) const FAVOUR_BYTES: u64 = 64 << 20;
 pub(crate) const FAVOUR_MS: u64 = 3_600_000;
 /// For how long a crank is put off. Within that range, vain tries get this much fuel a millisecond: about a tenth of a kernel.

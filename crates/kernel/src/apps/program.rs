@@ -7,11 +7,11 @@ use crank_abi::{Access, ActorType, Manifest, Method, Splitting, VERSION, split_v
 use crank_format_5::guest::VERSION as OLD_VERSION;
 use crank_sandbox::{LoadError, Module, Sandbox};
 
+use crate::actors::shape::Shape;
 use crate::api::rules::MANIFEST_LIST_MAX;
-use crate::apps::shape::Shape;
+use crate::apps::old_manifest;
 use crate::collections::encoding::decode;
-use crate::crank::reader::describe;
-use crate::import::adapter;
+use crate::guest::describe;
 use crate::parts::rows;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
 
@@ -20,7 +20,7 @@ pub(crate) struct Program {
     pub module: Module,
     pub manifest: Arc<Manifest>,
     pub manifest_bytes: usize,
-    /// Whether it was built for format 5, and so runs through the [`adapter`].
+    /// Whether it was built for format 5, and so runs through the [adapter](crate::crank::adapter).
     pub is_old: bool,
     has_migrations: bool,
 }
@@ -131,7 +131,7 @@ fn read_manifest(description: &[u8]) -> Result<Manifest, String> {
         (VERSION, manifest) => decode(manifest)
             .ok_or("the module's manifest is malformed; rebuild it with the SDK".into()),
         (OLD_VERSION, manifest) => {
-            adapter::read_manifest(manifest).ok_or_else(|| other_version(OLD_VERSION))
+            old_manifest::read_manifest(manifest).ok_or_else(|| other_version(OLD_VERSION))
         }
         (other, _) => Err(other_version(other)),
     }

@@ -16,8 +16,8 @@ use super::program::places;
 use super::recent::{Call, Resolved};
 use super::route::Detours;
 use super::{Apps, Program};
+use crate::actors::shape::Shape;
 use crate::api::id::ModuleTag;
-use crate::apps::shape::Shape;
 use crate::{NAME_BYTES_MAX, Vat};
 
 /// What never changes about an actor type, and the modules that know it.

@@ -7,23 +7,22 @@ use crank_abi::{Address, Ask, Caller, Cause, Failure, FailureKind};
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
-use crate::admission::room::Prospect;
 use crate::api::fault::decode_own;
-use crate::api::guest::read_result;
 use crate::api::id::{Due, InVat};
 use crate::api::rules::{BYTE_FUEL, SMALL_OUTCOME_BYTES};
 use crate::apps::Program;
-use crate::apps::shape::Lens;
 use crate::checkpoint::chain::Link;
-use crate::crank::Crank;
-use crate::crank::effects::Effects;
-use crate::crank::reader::{Halt, run_guest};
-use crate::crank::task::{Phase, Task, Wait};
+use crate::crank::admit::room::Prospect;
+use crate::crank::lens::Lens;
+use crate::crank::rehearsal::Rehearsal;
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
-use crate::import::adapter;
-use crate::inspect::candidate::Rehearsal;
-use crate::queue::message::{Handle, Handover, Manner, Start, Verdict, Waiter};
+use crate::crank::{Crank, adapter};
+use crate::guest::wire::read_result;
+use crate::guest::{Halt, run_guest};
+use crate::messages::message::{Handle, Handover, Manner, Start, Verdict, Waiter};
+use crate::tasks::effects::Effects;
+use crate::tasks::task::{Phase, Task, Wait};
 use crate::{Alarm, Code, Fault, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.
@@ -33,7 +32,7 @@ pub(crate) struct Run<'a> {
     program: &'a Program,
     /// What it waits in, or nothing if it is done.
     pub end: Result<Option<Paused>, Failure>,
-    /// Whether it has failed only for want of [room](crate::admission::room) that others have taken.
+    /// Whether it has failed only for want of [room](crate::crank::admit::room) that others have taken.
     pub prospect: Prospect,
 }
 

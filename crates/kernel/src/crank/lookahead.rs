@@ -11,51 +11,15 @@ use std::sync::Arc;
 use crank_abi::{Address, VatId, prefix_of};
 use smallvec::SmallVec;
 
+use crate::Input;
 use crate::actors::ActorName;
 use crate::admission::keys::Claim;
-use crate::api::id::{InVat, TaskId};
-use crate::collections::index::Tag;
+use crate::api::id::InVat;
 use crate::collections::prefetch::{prefetch, prefetch_shared};
-use crate::crank::task::Task;
-use crate::queue::message::{Handle, Waiter};
+use crate::messages::message::{Handle, Waiter};
+use crate::messages::needs::{NEEDS_MAX, Needs};
 use crate::state::State;
-use crate::{Input, NAME_BYTES_MAX};
-
-/// A batch runs about this many ordinary cranks. What waits behind them would be cold again by its turn.
-const NEEDS_MAX: usize = 320;
-
-/// What the messages that a batch has taken in are for.
-#[derive(Default)]
-pub(crate) struct Needs {
-    actors: Vec<ActorName>,
-    tasks: Vec<InVat<TaskId>>,
-    /// Only room.
-    tags: Vec<Tag>,
-}
-
-impl Needs {
-    pub fn note_actor(&mut self, vat: VatId, actor: Address<'_>) {
-        if self.has_room() && actor.actor_type.len() <= NAME_BYTES_MAX {
-            self.actors.push(ActorName::new(vat, actor));
-        }
-    }
-
-    pub fn note_task(&mut self, task: InVat<TaskId>) {
-        if self.has_room() {
-            self.tasks.push(task);
-        }
-    }
-
-    pub fn clear(&mut self) {
-        self.actors.clear();
-        self.tasks.clear();
-        self.tags.clear();
-    }
-
-    fn has_room(&self) -> bool {
-        self.actors.len() + self.tasks.len() < NEEDS_MAX
-    }
-}
+use crate::tasks::task::Task;
 
 impl State {
     /// Fetches what taking in these inputs will touch. Adds the claims of those that are requests.
@@ -82,11 +46,12 @@ impl State {
 
     /// Fetches the tasks and the actors that the cranks will run.
     #[inline(never)]
-    pub fn look_ahead(&mut self, Needs { actors, tasks, tags }: &mut Needs) {
+    pub fn look_ahead(&mut self, needs: &Needs) {
+        let (actors, tasks, mut tags) = (needs.actors(), needs.tasks(), SmallVec::<[_; 64]>::new());
         let waiting =
             SmallVec::<[_; 32]>::from_iter(tasks.iter().filter_map(|id| self.tasks.get(id)));
         waiting.iter().for_each(|task| prefetch_shared(task));
-        for actor in actors.iter() {
+        for actor in actors {
             tags.push(self.actors.tag(actor));
             tags.extend(self.neighbor(actor).map(|neighbor| self.actors.tag(&neighbor)));
         }
@@ -99,7 +64,7 @@ impl State {
         // A busy actor is named many times over.
         tags.sort_unstable();
         tags.dedup();
-        self.actors.prefetch(tags);
+        self.actors.prefetch(&tags);
     }
 
     fn local_caller(&self, task: &Task) -> Option<&Arc<Task>> {

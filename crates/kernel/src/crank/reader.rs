@@ -1,68 +1,19 @@
 //! The asks that change nothing, and the runs that may make no others: views and manifests.
 
-use crank_abi::{Ask, Cause, Entry, EscrowAsk, Failure, FailureKind, LogLevel, Rows, Scene};
-use crank_sandbox::{End, Host, Module, Paused, Stop};
+use crank_abi::{Ask, Cause, EscrowAsk, Failure, LogLevel, Rows, Scene};
+use crank_sandbox::Module;
 
 use crate::actors::Span;
-use crate::api::guest::{read_ask, write_entry};
-use crate::api::rules::{
-    ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX,
-};
-use crate::apps::shape::Lens;
-use crate::collections::encoding::{append, encode};
-use crate::import::adapter;
-use crate::parts::branches::{Branches, standing};
+use crate::api::rules::{ASK_FUEL, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
+use crate::collections::encoding::append;
+use crate::crank::adapter;
+use crate::crank::lens::Lens;
+use crate::crank::parts::branches::{Branches, standing};
+use crate::crank::parts::totals::Adder;
+use crate::guest::wire::write_entry;
+use crate::guest::{Answers, Halt, NoActor, Returning, Viewed, check_size, run_guest};
 use crate::parts::rows;
-use crate::parts::totals::Adder;
-use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
-
-/// Why the host ends a run.
-pub(crate) enum Halt {
-    /// The guest's doing.
-    Failure(Failure),
-    /// This replica's.
-    Fault(Fault),
-}
-
-impl From<Fault> for Halt {
-    #[cold]
-    fn from(fault: Fault) -> Self {
-        Self::Fault(fault)
-    }
-}
-
-impl Halt {
-    /// The guest broke a rule.
-    #[cold]
-    pub fn violation(message: impl Into<String>) -> Self {
-        Self::Failure(Failure::new(FailureKind::Violation, message))
-    }
-
-    /// Tells a result from a fault.
-    #[cold]
-    pub fn into_failure(self) -> Result<Failure, Fault> {
-        match self {
-            Self::Failure(mut failure) => {
-                failure.message.truncate(failure.message.floor_char_boundary(FAILURE_BYTES_MAX));
-                Ok(failure)
-            }
-            Self::Fault(fault) => Err(fault),
-        }
-    }
-}
-
-#[inline(always)]
-pub(crate) fn check_size(what: &str, bytes: impl AsRef<[u8]>, limit: usize) -> Result<(), Halt> {
-    match bytes.as_ref().len() {
-        size if size <= limit => Ok(()),
-        size => Err(too_large(what, size, limit)),
-    }
-}
-
-#[cold]
-fn too_large(what: &str, size: usize, limit: usize) -> Halt {
-    Halt::violation(format!("{what} has {size} bytes; the limit is {limit}"))
-}
+use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX};
 
 #[inline(always)]
 fn check_map(map: &str) -> Result<(), Halt> {
@@ -76,81 +27,6 @@ fn check_map(map: &str) -> Result<(), Halt> {
 pub(crate) fn check_row(map: &str, key: &[u8]) -> Result<(), Halt> {
     check_map(map)?;
     check_size("a row's key", key, ROW_KEY_BYTES_MAX)
-}
-
-/// Answers decoded asks.
-pub(crate) trait Answers {
-    /// Returns the fuel that the ask costs the guest beyond its size. What migrations take is added to `converted`.
-    fn answer(
-        &mut self,
-        ask: Ask<'_>,
-        question: &[u8],
-        answer: &mut Vec<u8>,
-        converted: &mut u64,
-    ) -> Result<u64, Halt>;
-
-    /// The same for an ask as the guest has put it.
-    #[inline(always)]
-    fn answer_encoded(
-        &mut self,
-        question: &[u8],
-        answer: &mut Vec<u8>,
-        converted: &mut u64,
-    ) -> Result<u64, Halt> {
-        match read_ask(question) {
-            Some(ask) => self.answer(ask, question, answer, converted),
-            None => Err(malformed_question()),
-        }
-    }
-
-    /// The most that the guest may spend.
-    fn fuel(&self) -> u64 {
-        CRANK_FUEL
-    }
-}
-
-/// How a guest's run went: its fuel, and what it waits in, if it does.
-pub(crate) type Ran = (u64, Result<Option<Paused>, Failure>);
-
-/// Runs a guest against the given answers.
-#[inline(always)]
-pub(crate) fn run_guest(
-    module: &Module,
-    entry: &[u8],
-    memory: Option<Paused>,
-    answers: &mut impl Answers,
-) -> Result<Ran, Fault> {
-    let fuel = answers.fuel();
-    let mut host = Decoder { answers, halt: None, converted: 0 };
-    let run = module.run_live(entry, memory, fuel, &mut host)?;
-    let end = match (host.halt, run.end) {
-        (Some(halt), _) => Err(halt.into_failure()?),
-        (None, End::Done) => Ok(None),
-        (None, End::Waiting(image)) => Ok(Some(image)),
-        (None, End::Failed(failure)) => Err(failure),
-        (None, End::Stopped) => unreachable!("the host gives a reason whenever it stops a run"),
-    };
-    Ok((run.fuel_used + host.converted, end))
-}
-
-struct Decoder<'a, A> {
-    answers: &'a mut A,
-    halt: Option<Halt>,
-    /// The fuel of migrations, and of adding up an actor's parts. The batch pays for it, but the guest has as much left as it would have without them.
-    converted: u64,
-}
-
-impl<A: Answers> Host for Decoder<'_, A> {
-    fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop> {
-        match self.answers.answer_encoded(question, answer, &mut self.converted) {
-            Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),
-            Err(halt) => {
-                std::hint::cold_path();
-                self.halt = Some(halt);
-                Err(Stop)
-            }
-        }
-    }
 }
 
 /// One actor's state, to read.
@@ -217,15 +93,11 @@ impl Reader<'_> {
                 }
                 Ok(0)
             }
-            // That kind pauses a vat, so it is the kernel's alone.
-            (Ask::Fail(Failure { kind: FailureKind::Migration, message }), _) => {
-                Err(Halt::Failure(Failure::new(FailureKind::Error, message)))
-            }
-            (Ask::Fail(failure), _) => Err(Halt::Failure(failure)),
+            (Ask::Fail(failure), _) => Err(Halt::of_guest(failure)),
             (_, Some(_)) => Err(Halt::violation(
                 "a view may only read: to write, send or draw randomness, make it a method",
             )),
-            (_, None) => Err(Halt::violation("a manifest or a migration has no actor to use")),
+            (ask, None) => NoActor.answer(ask, &[], answer, converted),
         }
     }
 
@@ -236,29 +108,16 @@ impl Reader<'_> {
 
     /// Runs a guest that may only read and return.
     pub fn run(self, module: &Module, is_old: bool, entry: &[u8]) -> Result<Viewed, Fault> {
-        let mut view = View { reader: self, result: None };
-        let (fuel, end) = match is_old {
+        let mut view = Returning::new(self);
+        let ran = match is_old {
             true => adapter::run_view(module, entry, &mut view)?,
             false => run_guest(module, entry, None, &mut view)?,
         };
-        let result = end.and_then(|image| {
-            let message = "a view must return a result, and cannot wait";
-            let result = view.result.filter(|_| image.is_none());
-            result.ok_or_else(|| Failure::new(FailureKind::Violation, message))
-        });
-        Ok((fuel, result))
+        Ok(view.finish(ran))
     }
 }
 
-/// A view's fuel and result.
-pub(crate) type Viewed = (u64, Result<Vec<u8>, Failure>);
-
-struct View<'a> {
-    reader: Reader<'a>,
-    result: Option<Vec<u8>>,
-}
-
-impl Answers for View<'_> {
+impl Answers for Reader<'_> {
     fn answer(
         &mut self,
         ask: Ask<'_>,
@@ -266,31 +125,12 @@ impl Answers for View<'_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        let Ask::Return(result) = ask else { return self.reader.read(ask, answer, converted) };
-        check_size("a result", result, VALUE_BYTES_MAX)?;
-        match self.result.replace(result.to_vec()) {
-            Some(_) => Err(answered_twice()),
-            None => Ok(0),
-        }
+        self.read(ask, answer, converted)
     }
 
     fn fuel(&self) -> u64 {
-        self.reader.branches.map_or(CRANK_FUEL, Branches::fuel)
+        self.branches.map_or(CRANK_FUEL, Branches::fuel)
     }
-}
-
-pub(crate) fn malformed_question() -> Halt {
-    Halt::violation("the guest put a malformed question to the host")
-}
-
-pub(crate) fn answered_twice() -> Halt {
-    Halt::violation("the reply handle is already spent: a handler answers once")
-}
-
-/// A module's encoded manifest.
-pub(crate) fn describe(module: &Module) -> Result<Result<Vec<u8>, Failure>, Fault> {
-    let reader = Reader { lens: None, logs: None, branches: None };
-    Ok(reader.run(module, false, encode(&mut Vec::new(), &Entry::Describe))?.1)
 }
 
 impl Lens<'_> {

@@ -5,14 +5,14 @@ use std::mem;
 use crank_abi::{CallId, Cause, Failure, FailureKind};
 
 use crate::Fault;
-use crate::admission::room::Waker;
+use crate::admission::favour::Waker;
 use crate::api::fault::decode_own;
 use crate::api::id::TaskId;
-use crate::apps::upgrade::unconverted;
 use crate::crank::Crank;
-use crate::crank::live::image_of;
-use crate::crank::task::{OpenCall, Phase, Purpose, Task, Wait};
-use crate::queue::message::{Body, CallName};
+use crate::crank::upgrade::unconverted;
+use crate::messages::message::{Body, CallName};
+use crate::tasks::live::image_of;
+use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait};
 
 impl Crank<'_> {
     /// Ends a sleep, or times a call out.

@@ -1,23 +1,22 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
 //! The task first waits for its open calls, timed-out ones too, since their replies may bring
-//! [undos](crate::crank::undo). All its undos then go out, newest first.
+//! [undos](crate::tasks::undo). All its undos then go out, newest first.
 //! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
 //! meanwhile. A handler that fails in its first crank passes through all of this at once.
 
 use std::mem;
 
-use crank_abi::{CallId, Caller, Failure};
+use crank_abi::{CallId, Caller, Failure, FailureKind};
 
 use crate::api::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
-use crate::crank::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::crank::undo::Status;
-use crate::outside::lineage::Lineage;
-use crate::queue::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
-use crate::recovery::write_off::written_off;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
+use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::tasks::undo::Status;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
 impl Crank<'_> {
@@ -184,4 +183,9 @@ impl Crank<'_> {
                 .collect(),
         })
     }
+}
+
+pub(crate) fn written_off() -> Failure {
+    let words = "given up, since batches that are lost may have carried it out already";
+    Failure::new(FailureKind::Stalled, words)
 }

@@ -8,10 +8,10 @@ use crate::admission::floods::Floods;
 use crate::admission::keys::Claim;
 use crate::api::origin::Account;
 use crate::checkpoint::chain::Chain;
-use crate::crank::effects::Effects;
-use crate::crank::live::LiveTasks;
-use crate::crank::lookahead::Needs;
-use crate::queue::message::Message;
+use crate::messages::message::Message;
+use crate::messages::needs::Needs;
+use crate::tasks::effects::Effects;
+use crate::tasks::live::LiveTasks;
 use crate::{Batch, Event, Fetch, Memory, Notice, Packet};
 
 /// A buffer that a large crank has stretched beyond this is not kept.

@@ -9,24 +9,22 @@ use crank_abi::{
 
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
-use crate::api::guest::{read_ask, read_usual_ask};
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::apps::Program;
-use crate::apps::old_writes::{check_new_map, check_old_writes, has_newer_root};
-use crate::apps::shape::Lens;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
-use crate::crank::Crank;
-use crate::crank::isolation;
-use crate::crank::reader::{
-    Answers, Halt, Reader, answered_twice, check_row, check_size, malformed_question,
-};
-use crate::crank::task::{OpenCall, Purpose, Task, Wait, open_start};
-use crate::crank::undo::{Status, Undo};
+use crate::crank::lens::Lens;
+use crate::crank::old_writes::{check_new_map, check_old_writes, has_newer_root};
+use crate::crank::parts::branches::refuse_branch;
+use crate::crank::reader::{Reader, check_row};
+use crate::crank::{Crank, conflicts};
+use crate::guest::wire::{read_ask, read_usual_ask};
+use crate::guest::{Answers, Halt, answered_twice, check_size, malformed_question};
+use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Waiter};
 use crate::parts::ESCROW;
-use crate::parts::branches::refuse_branch;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
-use crate::queue::message::{Body, CallName, Handle, Manner, Stamp, Start, Waiter};
+use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
+use crate::tasks::undo::{Status, Undo};
 use crate::{Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// How many of a branch's changes may wait for a home that is overloaded.
@@ -50,7 +48,7 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        if !isolation::may_matter(self) {
+        if !conflicts::may_matter(self) {
             // None of these owns anything.
             match *ManuallyDrop::new(read_usual_ask(question)) {
                 Some(Ask::Get { map, key }) => {
@@ -79,7 +77,7 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        isolation::check(self, &ask)?;
+        conflicts::check(self, &ask)?;
         match ask {
             Ask::Get { .. }
             | Ask::Range { .. }

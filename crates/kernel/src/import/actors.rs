@@ -11,7 +11,7 @@ use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::id::Due;
 use crate::collections::encoding::encode;
-use crate::parts::old_rows;
+use crate::crank::parts::old_rows;
 use crate::parts::rows::is_escrows;
 use crate::state::State;
 use crate::{ActorId, Fault, Time};

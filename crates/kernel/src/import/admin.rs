@@ -14,7 +14,7 @@ use super::{Obstacle, Obstacles};
 use crate::admin::incident::Kind;
 use crate::admin::logbook::Decision;
 use crate::api::id::ModuleTag;
-use crate::outside::lineage::Lineage;
+use crate::messages::lineage::Lineage;
 use crate::state::State;
 use crate::{
     BatchIndex, Command, Fault, Finished, Hash, Incident, Invocation, LogbookEntry, OpenHold,

@@ -11,10 +11,10 @@ use super::values::{save, unchanged};
 use super::{Obstacle, Obstacles};
 use crate::apps::Apps;
 use crate::checkpoint::{Saved, Section};
-use crate::queue::message::{Body, Message};
-use crate::recovery::recent::Way;
+use crate::messages::message::{Body, Message};
 use crate::state::State;
 use crate::streams::parcel::{Frame, Parcel};
+use crate::streams::recent::Way;
 use crate::streams::stream::Streams;
 use crate::{Fault, Hash, KernelId, Release, Time};
 

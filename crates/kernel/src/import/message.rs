@@ -10,11 +10,12 @@ use super::values::{origin, unchanged};
 use crate::admission::keys::Claim;
 use crate::api::fault::decode_own;
 use crate::api::id::{ModuleTag, TaskId};
-use crate::outside::lineage::Lineage;
-use crate::parts::{ESCROW, old_rows};
-use crate::queue::message::{
+use crate::crank::parts::old_rows;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{
     Body, CallName, Handle, Handover, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter,
 };
+use crate::parts::ESCROW;
 use crate::{Fault, KeyDigest, Time};
 
 /// A method's name, and its argument.

@@ -16,12 +16,12 @@ use crate::api::fault::decode_own;
 use crate::api::id::{ModuleTag, TaskId};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::encode;
-use crate::crank::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::crank::undo::{Status, Undo, Undos};
-use crate::outside::lineage::Lineage;
-use crate::parts::old_rows;
-use crate::queue::message::CallName;
+use crate::crank::parts::old_rows;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::CallName;
 use crate::state::State;
+use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::tasks::undo::{Status, Undo, Undos};
 use crate::{ActorId, Fault, Hash, Time};
 
 pub(super) fn import(

@@ -6,40 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
+use crate::api::in_flight::CutEnd;
 use crate::inspect::in_flight::Wanted;
 use crate::state::State;
-use crate::{BatchIndex, Command, Fault, Hash, InFlight, Input, KernelId, StreamPosition, Time};
+use crate::{Command, Fault, Input, Time};
 
 /// How many of the open trades that lie on one kernel are named.
 const NAMED_MAX: usize = 16;
-
-/// Where one kernel stood at a cut.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CutEnd {
-    /// The cut's number.
-    pub number: u64,
-    /// The kernel's last batch before it.
-    pub batch: BatchIndex,
-    /// That batch's chain hash.
-    pub hash: Hash,
-    /// The time of the batch after it.
-    pub time: Time,
-    streams: Vec<StreamPosition>,
-    /// Some of those that lie here, and the last that was sent to each peer. They have no arguments.
-    open_trades: Vec<InFlight>,
-}
-
-impl CutEnd {
-    /// Some of the trades that are open at a cut, and none only if none is. It takes every kernel's end, in order.
-    pub fn open_trades(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
-        (0..).map(KernelId).zip(ends).flat_map(move |(from, end)| {
-            let streams_of = move |to: KernelId| &ends[to.0 as usize].streams[..];
-            end.open_trades.iter().filter(move |work| !work.has_arrived(from, streams_of))
-        })
-    }
-}
 
 impl State {
     /// Takes the cut that the inputs of the next batch call for, if any does.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::crank::reader::Halt;
+use crate::crank::parts::books::Books;
 use crate::escrow::{Part, Split, Sums};
-use crate::parts::books::Books;
+use crate::guest::Halt;
 use crate::{ActorId, Fault, Kernel};
 
 /// What one part of an actor has in its escrow: the actor itself, or a branch.

@@ -7,79 +7,13 @@
 //! - or a one-way message from an actor that has an escrow to another actor.
 
 use crank_abi::{Address, Caller, home_id};
-use serde::{Deserialize, Serialize};
 
-use crate::crank::task::{Task, open_start};
-use crate::parts::holds::abandoned_task;
-use crate::queue::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
+use crate::api::in_flight::{InFlight, InFlightKind};
+use crate::crank::parts::holds::abandoned_task;
+use crate::messages::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
 use crate::state::State;
-use crate::{Fault, Invocation, KernelId, RequestId, Source, StreamPosition, Time};
-
-/// One piece of unfinished work.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InFlight {
-    /// What it is.
-    pub kind: InFlightKind,
-    /// The method that it runs or is to run. A reply has none.
-    pub invocation: Option<Invocation>,
-    /// What caused it. A trace of that leads to its request.
-    pub source: Source,
-    /// The request that it is to answer, if that is one of this kernel's.
-    pub request: Option<RequestId>,
-    /// When a task began or stalled, or when a timer is due.
-    pub time: Option<Time>,
-    /// The kernel to which it was sent, and its number in that stream. That kernel may have taken it in already.
-    pub sent: Option<(KernelId, u64)>,
-    /// Whether it is part of an open trade.
-    pub is_open_trade: bool,
-}
-
-/// The kinds of unfinished work.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum InFlightKind {
-    /// A handler that waits.
-    Task,
-    /// A client's request that has not had its first crank.
-    Request,
-    /// A call from an actor.
-    Call,
-    /// A one-way message.
-    Message,
-    /// The reply to a call.
-    Reply,
-    /// A timer.
-    Timer,
-    /// A task that failed midway, and waits for an operator.
-    Stalled,
-}
-
-impl InFlight {
-    /// Whether it was sent from that kernel, and another has taken it in by the same cut. That one then accounts for it.
-    pub fn has_arrived<'a>(
-        &self,
-        from: KernelId,
-        streams_of: impl Fn(KernelId) -> &'a [StreamPosition],
-    ) -> bool {
-        self.sent.is_some_and(|(to, number)| {
-            streams_of(to).iter().any(|stream| stream.peer == from && stream.received >= number)
-        })
-    }
-}
-
-impl InFlightKind {
-    /// What people call it.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Task => "task",
-            Self::Request => "request",
-            Self::Call => "call",
-            Self::Message => "message",
-            Self::Reply => "reply",
-            Self::Timer => "timer",
-            Self::Stalled => "stalled",
-        }
-    }
-}
+use crate::tasks::task::{Task, open_start};
+use crate::{Fault, KernelId, RequestId, Source};
 
 /// Which work to list.
 #[derive(Clone, Copy, PartialEq, Eq)]

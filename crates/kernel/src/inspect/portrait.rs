@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::actors::shape::unmark;
 use crate::actors::{ActorName, Place, Span};
-use crate::admin::obey::{Objection, require};
 use crate::api::fault::decode_own;
 use crate::api::id::{Due, InVat};
-use crate::apps::shape::unmark;
+use crate::api::objection::{Objection, require};
 use crate::apps::unknown_type;
-use crate::crank::task::{Phase, Task, open_start};
 use crate::parts::rows::{is_escrows, shown_value, stored_name};
 use crate::state::State;
+use crate::tasks::task::{Phase, Task, open_start};
 use crate::{ActorId, Code, Fault, Hash, Invocation, NAME_BYTES_MAX, Problem, Time, Vat};
 
 /// No further map is shown once the rows so far have this many bytes.

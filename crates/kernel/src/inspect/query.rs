@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use crank_abi::{CallId, Failure, Manifest, VatId};
+use crank_abi::{CallId, Failure};
 use serde::{Deserialize, Serialize};
 
+use crate::api::pause::ParkedVat;
+use crate::apps::App;
 use crate::{
     ActorFilter, ActorId, BranchRead, BranchResults, Callee, CutEnd, Era, FeedPage, Fetch,
-    Finished, Framing, Hash, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry,
-    Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing,
-    StreamPosition, TaskFilter, TaskName, Traffic, Version,
+    Finished, Framing, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry, Packet,
+    Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing, StreamPosition,
+    TaskFilter, TaskName, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -187,26 +189,4 @@ pub enum RequestState {
     Running,
     /// It has ended.
     Finished(Finished),
-}
-
-/// A vat that gets no cranks, because far too much of what it has sent is still waiting.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ParkedVat {
-    /// The vat.
-    pub vat: VatId,
-    /// The backlog that it has made.
-    pub sent: u64,
-    /// The backlog that waits for it.
-    pub waiting: u64,
-}
-
-/// A deployed app.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct App {
-    /// The hash of its `.wasm` file.
-    pub module: Hash,
-    /// What it says about itself.
-    pub manifest: Manifest,
-    /// The same of each of its other releases that has a type which this one lacks. Such actors outlive a rollback.
-    pub others: Vec<Manifest>,
 }

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use crank_abi::{CallId, Caller, Envelope, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::crank::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::queue::message::{Body, Handle, Manner, Start, Waiter};
+use crate::messages::message::{Body, Handle, Manner, Start, Waiter};
 use crate::state::State;
+use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::{ActorId, Fault, RequestId, Time};
 
 /// Which tasks to list.

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::actors::ActorName;
 use crate::api::id::InVat;
-use crate::crank::task::open_start;
-use crate::queue::message::{Body, Message, Sender, Waiter};
+use crate::messages::message::{Body, Message, Sender, Waiter};
 use crate::state::State;
+use crate::tasks::task::open_start;
 use crate::{Fault, KernelId, Time, Vat};
 
 /// A kernel's busiest vats, lanes and streams, each list with the most first.

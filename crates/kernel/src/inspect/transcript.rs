@@ -8,9 +8,9 @@ use bytes::Bytes;
 use crank_abi::{Failure, VatId};
 use serde::de::DeserializeOwned;
 
+use crate::actors::shape::bare;
 use crate::actors::{ActorName, Place};
 use crate::api::id::Due;
-use crate::apps::shape::bare;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::{Hash, Time, Transcript};
@@ -64,7 +64,7 @@ impl Step {
             let value = value.and_then(|value| Some(bare(value.read().ok()?)));
             match place {
                 Place::Timer(_) => Self::Timer { set: value.is_some() },
-                place => Self::Wrote { row: crate::inspect::trace::row_of(&place), value },
+                place => Self::Wrote { row: crate::crank::trace::row_of(&place), value },
             }
         } else if is(Link::Alarm) {
             let ((due, _), checksum): (Due, _) = take(rest)?;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use crank_abi::{Address, home_id};
 
 use crate::api::rules::{BYTE_FUEL, RECIPIENTS_MAX};
-use crate::crank::reader::{Halt, check_size};
+use crate::guest::{Halt, check_size};
 use crate::{ActorId, DeliveryId, Event, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
 // Readers and their tokens know a split actor only by its own name, so no event names a branch.

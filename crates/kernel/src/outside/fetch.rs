@@ -7,26 +7,19 @@
 //! The list has a bound. A call beyond it fails unsent only if it is the first thing that a client's request does. Any
 //! other waits for room, since to fail it could leave a request half done through no fault of its own.
 
-use crank_abi::{Failure, FailureKind, VatId};
+use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::usage::Usage;
 use crate::api::fault::decode_own;
-use crate::api::origin::{Account, Origin};
-use crate::api::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX, SMALL_REQUEST_BYTES};
-use crate::checkpoint::chain::Link;
+use crate::api::origin::Origin;
+use crate::api::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX};
 use crate::checkpoint::stored::Stored;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::{Word, encode};
-use crate::crank::Crank;
-use crate::crank::task::{Phase, Task};
-use crate::crank::work::Work;
-use crate::queue::message::{
-    Body, Handle, Handover, Lane, Letter, Message, Sender, Verdict, Waiter,
-};
-use crate::state::State;
-use crate::{BatchIndex, Fault, Fetch, FetchKey, Fetched, Source};
+use crate::collections::encoding::encode;
+use crate::messages::message::{Handle, Waiter};
+use crate::{BatchIndex, Fault, Fetch, FetchKey};
 
 /// The calls that have no answer yet, each with who waits for it.
 pub(crate) struct Fetches {
@@ -76,7 +69,7 @@ impl Fetches {
     }
 
     /// After a reopening one message may run twice, and each of its tasks needs an answer.
-    fn unused(&self, mut key: FetchKey) -> FetchKey {
+    pub fn unused(&self, mut key: FetchKey) -> FetchKey {
         while self.open.contains(&key) {
             key = FetchKey::of(&[&key.0]);
         }
@@ -87,14 +80,37 @@ impl Fetches {
         self.weight + weight(call) <= OPEN_FETCH_BYTES_MAX * (1 + u64::from(origin.is_undo))
     }
 
-    fn open(&mut self, fetch: Fetch, call: Stored, work: &mut Work) {
+    /// A large call would wait for ever if small ones could take each bit of room as it comes free.
+    pub fn may_open(&self, origin: Origin, call: &Stored) -> bool {
+        let is_next = self.waiting.first().is_none_or(|first| first.is_ordinary && origin.is_undo);
+        is_next && self.has_room_for(origin, call)
+    }
+
+    /// Has a call wait for room.
+    pub fn line_up(&mut self, (origin, call): (Origin, Stored), size: u32, number: u64) {
+        self.usage.add(origin, call.len() as u64);
+        self.waiting.insert(Turn { is_ordinary: !origin.is_undo, size, number }, (origin, call));
+    }
+
+    /// Takes out a call, if it is open.
+    pub fn close(&mut self, key: FetchKey) -> Result<Option<Open>, Fault> {
+        let Some(call) = self.open.remove(&key) else { return Ok(None) };
+        self.weight -= weight(&call);
+        decode_own(call.read()?).map(Some)
+    }
+
+    pub fn open(&mut self, fetch: Fetch, call: Stored, opened: &mut Vec<Fetch>) {
         self.weight += weight(&call);
         self.open.insert(fetch.key, call);
-        work.fetches.push(fetch);
+        opened.push(fetch);
     }
 
     /// Opens as many of the waiting calls as there is room for.
-    fn open_waiting(&mut self, batch: BatchIndex, work: &mut Work) -> Result<(), Fault> {
+    pub fn open_waiting(
+        &mut self,
+        batch: BatchIndex,
+        opened: &mut Vec<Fetch>,
+    ) -> Result<(), Fault> {
         while let Some(&turn) = self.waiting.first()
             && self.waiting.get(&turn).is_some_and(|(of, call)| self.has_room_for(*of, call))
         {
@@ -102,8 +118,8 @@ impl Fetches {
             self.usage.remove(origin, call.len() as u64);
             let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
             let fetch = Fetch { key: self.unused(fetch.key), opened: batch, ..fetch };
-            let call = Stored::new(encode(&mut work.scratch, &(&fetch, vat, waiter)));
-            self.open(fetch, call, work);
+            let call = Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter)));
+            self.open(fetch, call, opened);
         }
         Ok(())
     }
@@ -111,63 +127,6 @@ impl Fetches {
 
 fn weight(call: &Stored) -> u64 {
     FETCH_ENTRY_BYTES + call.len() as u64
-}
-
-impl Crank<'_> {
-    /// Takes a call of a crank that is being committed.
-    pub fn open_fetch(
-        &mut self,
-        mut fetch: Fetch,
-        waiter: Waiter,
-        task: &Task,
-    ) -> Result<(), Fault> {
-        self.list_call_in_doubt(task)?;
-        fetch.may_be_repeat = task.origin.mark != self.state.eras.mark
-            || self.state.eras.doubts.contains_key(&task.origin.account);
-        fetch.key = self.state.fetches.unused(fetch.key);
-        let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
-        self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
-        let origin = task.origin;
-        // A large call would wait for ever if small ones could take each bit of room as it comes free.
-        let first = self.state.fetches.waiting.first();
-        let is_next = first.is_none_or(|first| first.is_ordinary && origin.is_undo);
-        if is_next && self.state.fetches.has_room_for(origin, &call) {
-            self.observe(|trace| trace.fetches.push(fetch.clone()));
-            self.state.fetches.open(fetch, call, self.work);
-            return Ok(());
-        }
-        let is_new = matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)));
-        if is_new && !fetch.may_be_repeat && !task.undos.has_effects() && task.calls.len() == 1 {
-            let words = "not sent: this kernel has too many calls to the outside under way";
-            let failure = Failure::new(FailureKind::Unsent, words);
-            let refusal = self.alarm(Body::Reply(waiter, Verdict::Failed(failure)));
-            return self.post(refusal);
-        }
-        self.observe(|trace| trace.fetches.push(fetch));
-        let size = self.state.held_for(origin).request.max(SMALL_REQUEST_BYTES).ilog2();
-        let number = self.state.head.next_number();
-        let fetches = &mut self.state.fetches;
-        fetches.usage.add(origin, call.len() as u64);
-        fetches.waiting.insert(Turn { is_ordinary: !origin.is_undo, size, number }, (origin, call));
-        fetches.open_waiting(self.id.batch, self.work)
-    }
-}
-
-impl State {
-    /// Sends an answer on to its task, unless another came first.
-    pub fn take_fetched(&mut self, fetched: &Fetched, work: &mut Work) -> Result<(), Fault> {
-        let Some(call) = self.fetches.open.remove(&fetched.key) else { return Ok(()) };
-        self.fetches.weight -= weight(&call);
-        let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
-        let handover = if fetched.effects { Handover::MARKED } else { Handover::default() };
-        let account = Account::default();
-        let verdict = Verdict::Returned { result: &fetched.answer, handover, account };
-        let letter =
-            Letter { source: Source::Delivery(fetch.delivery), body: Body::Reply(waiter, verdict) };
-        let lane = Lane { to: vat, from: Sender::Clock };
-        self.mail.post(Message::new(lane, &letter, &mut work.scratch));
-        self.fetches.open_waiting(self.head.batch, work)
-    }
 }
 
 impl Part for Fetches {

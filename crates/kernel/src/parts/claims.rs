@@ -14,19 +14,19 @@ pub(crate) struct Claims {
     list: Vec<Claim>,
     /// How many holds the task has ever taken.
     holds_taken: u32,
-    /// Whether it has ended with holds open, which are now [rows](crate::parts::holds).
+    /// Whether it has ended with holds open, which are now [rows](crate::crank::parts::holds).
     has_left_holds: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     /// As the guest has listed them.
     pub changes: Stored,
     pub stage: Stage,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     /// They are set aside under this recovery.
     Held { id: HoldId, recovery: u64 },
     /// The task is at the home, which ends the call when they can be tried again.
@@ -84,11 +84,11 @@ impl Claims {
         Self { has_left_holds: true, ..Self::default() }
     }
 
-    pub(super) fn has_left_holds(&self) -> bool {
+    pub fn has_left_holds(&self) -> bool {
         self.has_left_holds
     }
 
-    pub(super) fn holds(&self) -> impl Iterator<Item = Result<(HoldId, Held), Fault>> {
+    pub fn holds(&self) -> impl Iterator<Item = Result<(HoldId, Held), Fault>> {
         self.list.iter().filter_map(|Claim { changes, stage }| {
             let &Stage::Held { id, recovery } = stage else { return None };
             Some(changes.read().map(|list| {
@@ -99,29 +99,29 @@ impl Claims {
     }
 
     /// Has a hold count under another recovery or, with none, drops it.
-    pub(super) fn renew(&mut self, id: HoldId, recovery: Option<u64>) {
+    pub fn renew(&mut self, id: HoldId, recovery: Option<u64>) {
         if let (Some(claim), Some(recovery)) = (self.take(|it| it.is_hold(id)), recovery) {
             self.list.push(Claim { stage: Stage::Held { id, recovery }, ..claim });
         }
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.list.len()
     }
 
-    pub(super) fn add(&mut self, changes: &[u8], stage: Stage) {
+    pub fn add(&mut self, changes: &[u8], stage: Stage) {
         self.list.reserve_exact(usize::from(self.list.is_empty()));
         self.list.push(Claim { changes: Stored::new(changes), stage });
     }
 
-    pub(super) fn add_hold(&mut self, changes: &[u8], recovery: u64) -> HoldId {
+    pub fn add_hold(&mut self, changes: &[u8], recovery: u64) -> HoldId {
         let id = HoldId(self.holds_taken);
         self.holds_taken = self.holds_taken.wrapping_add(1);
         self.add(changes, Stage::Held { id, recovery });
         id
     }
 
-    pub(super) fn take(&mut self, is_it: impl Fn(&Stage) -> bool) -> Option<Claim> {
+    pub fn take(&mut self, is_it: impl Fn(&Stage) -> bool) -> Option<Claim> {
         let place = self.list.iter().position(|claim| is_it(&claim.stage))?;
         Some(self.list.swap_remove(place))
     }
@@ -143,15 +143,15 @@ impl CrankClaims {
         self.edited.as_ref().map_or(0, |after| after.weight().saturating_sub(before.weight()))
     }
 
-    pub(super) fn edit(&mut self, before: &Claims) -> &mut Claims {
+    pub fn edit(&mut self, before: &Claims) -> &mut Claims {
         self.edited.get_or_insert_with(|| before.clone())
     }
 
-    pub(super) fn note_change(&mut self) {
+    pub fn note_change(&mut self) {
         self.has_changed = true;
     }
 
-    pub(super) fn has_changed(&self) -> bool {
+    pub fn has_changed(&self) -> bool {
         self.has_changed
     }
 }

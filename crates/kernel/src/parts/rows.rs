@@ -10,29 +10,29 @@ use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
 use crate::Fault;
+use crate::actors::shape::bare;
 use crate::actors::{ActorName, Actors, Place, RowName, Span};
-use crate::apps::shape::bare;
 use crate::escrow::{Account, Heard, Status};
 use crate::parts::to_cbor;
 
 /// The accounts that own something, by asset. A view that reads them all pays for no other.
-pub(super) const ACCOUNTS: &str = "/a";
+pub(crate) const ACCOUNTS: &str = "/a";
 /// Those that have only rights or holds. A row means nothing while the first map has the same asset.
-pub(super) const EMPTY_ACCOUNTS: &str = "/e";
+pub(crate) const EMPTY_ACCOUNTS: &str = "/e";
 /// The status, the table of shares, and what a branch has last heard. Each is the only row of its map.
-pub(super) const STATUS: &str = "/s";
-pub(super) const SHARES: &str = "/shares";
-pub(super) const HEARD: &str = "/heard";
-pub(super) const ONLY_KEY: &[u8] = &[0];
+pub(crate) const STATUS: &str = "/s";
+pub(crate) const SHARES: &str = "/shares";
+pub(crate) const HEARD: &str = "/heard";
+pub(crate) const ONLY_KEY: &[u8] = &[0];
 /// A closing branch's pages, by number.
-pub(super) const PAGES: &str = "/pages";
+pub(crate) const PAGES: &str = "/pages";
 /// What merges have moved, and the size of a branch's names.
-pub(super) const MOVED: &str = "/moved";
-pub(super) const NAMES: &str = "/names";
+pub(crate) const MOVED: &str = "/moved";
+pub(crate) const NAMES: &str = "/names";
 /// The holds whose tasks are gone.
-pub(super) const LEFT_HOLDS: &str = "/holds";
+pub(crate) const LEFT_HOLDS: &str = "/holds";
 /// What waits at the home, each with the crank in which it began to.
-pub(super) const WAITERS: &str = "/waiters";
+pub(crate) const WAITERS: &str = "/waiters";
 
 /// Each map's name for people, and the schema of its keys.
 const SHOWN: [(&str, &str, &str); 9] = [
@@ -57,7 +57,7 @@ const FLAG: &str = r#"{"type":"boolean"}"#;
 const SCAN_ROWS: u32 = 64;
 
 /// A row's key.
-pub(super) type Key = SmallVec<[u8; KEY_BYTES_USUAL]>;
+pub(crate) type Key = SmallVec<[u8; KEY_BYTES_USUAL]>;
 const KEY_BYTES_USUAL: usize = 48;
 
 /// The rows of one part, to read.
@@ -82,7 +82,7 @@ impl<'a> Rows<'a> {
         !matches!(self.actors.row(self.name, STATUS, ONLY_KEY), Ok(None))
     }
 
-    pub(super) fn shares(self) -> Result<Option<&'a [u8]>, Fault> {
+    pub fn shares(self) -> Result<Option<&'a [u8]>, Fault> {
         self.actors.row(self.name, SHARES, ONLY_KEY)
     }
 
@@ -91,7 +91,7 @@ impl<'a> Rows<'a> {
     }
 
     #[inline]
-    pub(super) fn account(self, asset: &str) -> Result<Account, Fault> {
+    pub fn account(self, asset: &str) -> Result<Account, Fault> {
         let key = key_of(&[], asset);
         match self.actors.row(self.name, ACCOUNTS, &key)? {
             Some(row) => read_account(row),
@@ -102,16 +102,12 @@ impl<'a> Rows<'a> {
         }
     }
 
-    pub(super) fn value<T: DeserializeOwned>(
-        self,
-        map: &str,
-        key: &[u8],
-    ) -> Result<Option<T>, Fault> {
+    pub fn value<T: DeserializeOwned>(self, map: &str, key: &[u8]) -> Result<Option<T>, Fault> {
         self.actors.row(self.name, map, key)?.map(read_value).transpose()
     }
 
     /// The keys and values of a map's rows from one key on, while they begin with the first so many bytes of that.
-    pub(super) fn scan(
+    pub fn scan(
         self,
         map: &'static str,
         first: &[u8],
@@ -189,7 +185,7 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
 
 /// The key of a text, as an SDK writes it, after a prefix. A zero is followed by a one, and two zeros end it.
 #[inline(always)]
-pub(super) fn key_of(prefix: &[u8], text: &str) -> Key {
+pub(crate) fn key_of(prefix: &[u8], text: &str) -> Key {
     let length = text.len() + 2;
     if prefix.is_empty() && length <= KEY_BYTES_USUAL && !has_zero(text.as_bytes()) {
         let mut key = Key::from_buf_and_len([0; KEY_BYTES_USUAL], length);
@@ -216,21 +212,21 @@ fn any_key_of(prefix: &[u8], text: &str) -> Key {
     [prefix, text.replace('\0', "\0\u{1}").as_bytes(), &[0, 0]].concat().into()
 }
 
-pub(super) fn text_of(key: &[u8]) -> Result<String, Fault> {
+pub(crate) fn text_of(key: &[u8]) -> Result<String, Fault> {
     let text = str::from_utf8(key).ok().and_then(|it| it.strip_suffix("\0\0"));
     Ok(text.ok_or_else(damaged)?.replace("\0\u{1}", "\0"))
 }
 
 #[inline]
-pub(super) fn read_account(row: &[u8]) -> Result<Account, Fault> {
+pub(crate) fn read_account(row: &[u8]) -> Result<Account, Fault> {
     Account::read(row).ok_or_else(damaged)
 }
 
-pub(super) fn read_value<T: DeserializeOwned>(row: &[u8]) -> Result<T, Fault> {
+pub(crate) fn read_value<T: DeserializeOwned>(row: &[u8]) -> Result<T, Fault> {
     serde_cbor_2::from_slice(row).map_err(|_| damaged())
 }
 
 #[cold]
-pub(super) fn damaged() -> Fault {
+pub(crate) fn damaged() -> Fault {
     Fault::Damaged("a row of an escrow is malformed".into())
 }

@@ -26,21 +26,21 @@ use crank_abi::VatId;
 use self::backlog::Backlog;
 use self::direct::Direct;
 use self::levers::Levers;
-pub use self::levers::{Pause, Standing};
+pub use self::levers::Standing;
 use self::news::News;
 use self::suspects::Suspects;
-use crate::admin::dead_letters::Culprits;
 use crate::admission::backpressure::{self, Backpressure};
 use crate::admission::credits::Credits;
+use crate::admission::limits::Culprits;
 use crate::api::slots::Slots;
 use crate::checkpoint::{Delta, Listing, Part, Saved};
 use crate::collections::lookup::Lookup;
-use crate::crank::lookahead::Needs;
+use crate::messages::message::{Lane, Message, Sender};
+use crate::messages::needs::Needs;
 use crate::queue::Queue;
-use crate::queue::message::{Lane, Message, Sender};
 use crate::streams::parcel::Frame;
 use crate::streams::stream::Streams;
-use crate::{Fault, KernelId, Packet, Quotas, TURN_FUEL, Time};
+use crate::{Fault, KernelId, Packet, Pause, Quotas, TURN_FUEL, Time};
 
 /// In an outbox a turn is this many small messages, or as many KiB.
 const MESSAGES_PER_TURN: u64 = 4;

@@ -12,7 +12,7 @@ use super::{Queue, VatTurn};
 use crate::KernelId;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Field, Listing, Part, Section};
-use crate::queue::message::{Lane, Message};
+use crate::messages::message::{Lane, Message};
 use crate::queue::rotation::Turn;
 
 /// The batch with which a vat's rest ends, or a lane's group. And a ticket, which orders those that have the same.

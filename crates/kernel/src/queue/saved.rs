@@ -9,7 +9,7 @@ use super::{Clock, LaneQueue, Queue, Rests, VatQueue, VatTurn};
 use crate::checkpoint::changes::{Register, Tracked};
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Field, Listing, Part, Saved, Section};
-use crate::queue::message::{Lane, Message};
+use crate::messages::message::{Lane, Message};
 use crate::queue::rotation::Turn;
 use crate::{Fault, KernelId};
 

@@ -7,7 +7,7 @@ use super::*;
 use crate::TURN_FUEL;
 use crate::checkpoint::shadow::Shadow;
 use crate::checkpoint::stored::Stored;
-use crate::queue::message::Sender;
+use crate::messages::message::Sender;
 
 const KERNEL: KernelId = KernelId(0);
 const LIMIT: u64 = 5;

@@ -6,7 +6,7 @@
 //! Urgent messages may never stop coming. So now and then the lane that has waited longest joins them, for one message.
 
 use super::Queue;
-use crate::queue::message::Lane;
+use crate::messages::message::Lane;
 use crate::queue::rotation::Turn;
 
 /// A lane may join the urgent ones once the queue has given out so many tickets since it lined up.

@@ -3,7 +3,7 @@
 //! They can have moved work that was queued, or that waited for an alarm which is now due, for the outside, or for a reply
 //! that a peer has sent, and run what a peer sends again. They can then have answered its callers, and so on. Nothing else is in doubt.
 //!
-//! If a peer has a [trace](crate::recovery::evidence) of such a request from them, it is [written off](crate::recovery::write_off). Otherwise all
+//! If a peer has a [trace](crate::streams::evidence) of such a request from them, it is [written off](crate::recovery::write_off). Otherwise all
 //! that they did with it is gone, so it goes on. But their calls to the outside and their answers to clients leave no trace on
 //! any kernel. So the request is also listed, once, if it calls the outside, if it ends with effects though they may have answered
 //! it, or if it goes on by an event that they may have seen otherwise. That is so even without a gap, since batches may be
@@ -13,40 +13,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crank_abi::{CallId, Failure, FailureKind};
-use serde::{Deserialize, Serialize};
 
 use crate::api::id::{InVat, TaskId};
 use crate::api::origin::Account;
 use crate::crank::Crank;
-use crate::crank::task::{OpenCall, Phase, Task, Wait};
 use crate::crank::work::Work;
-use crate::queue::message::{Body, Handle, Manner, Message, Verdict, Waiter};
-use crate::recovery::evidence::Evidence;
+use crate::messages::message::{Body, Handle, Manner, Message, Verdict, Waiter};
 use crate::state::State;
+use crate::streams::evidence::Evidence;
+use crate::tasks::task::{OpenCall, Past, Phase, Task, Wait};
 use crate::{Fault, Incident, KernelId, Time};
 
 /// How often the requests that have no more work here are forgotten.
 const BATCHES_PER_SWEEP: u64 = 1024;
 /// How the incident of a request in doubt begins.
 pub(crate) const GOES_ON: &str = "this goes on";
-
-/// What lost batches may have seen of an open call or sleep.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Past {
-    may_have_ended: bool,
-    /// A sleep counts, and so does a call to the outside, which may have had any answer.
-    pub may_have_timed_out: bool,
-}
-
-/// What is known of a request that lost batches may have gone on with.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Doubt {
-    /// Another kernel may have had a message of it from them.
-    is_passed_on: bool,
-    /// Its client may have had an answer from them.
-    may_be_answered: bool,
-    is_listed: bool,
-}
 
 /// All that lost batches may have moved by some time.
 #[derive(Default)]
@@ -195,13 +176,6 @@ impl State {
             self.eras.doubts.remove(&account);
         }
         Ok(())
-    }
-}
-
-impl Past {
-    fn add(&mut self, more: Self) {
-        self.may_have_ended |= more.may_have_ended;
-        self.may_have_timed_out |= more.may_have_timed_out;
     }
 }
 

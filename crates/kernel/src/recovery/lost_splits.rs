@@ -1,7 +1,7 @@
 //! Telling the parts of split actors that batches were lost, so that each actor can work out its books anew.
 //!
 //! A home on the reopened kernel may have forgotten that it had split. So the peers name its branches in their tallies,
-//! and it hears of them before it runs anything else. Until then a read of that actor [recounts](crate::parts::books).
+//! and it hears of them before it runs anything else. Until then a read of that actor [recounts](crate::crank::parts::books).
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -9,13 +9,13 @@ use std::mem;
 use crank_abi::{Address, Envelope, home_id};
 
 use crate::actors::ActorName;
-use crate::crank::task::open_start;
 use crate::crank::work::Work;
 use crate::escrow::Message;
+use crate::messages::message::{Body, Lane, Sender, Start};
 use crate::parts::ESCROW;
 use crate::parts::rows::status_row;
-use crate::queue::message::{Body, Lane, Sender, Start};
 use crate::state::State;
+use crate::tasks::task::open_start;
 use crate::{ActorId, Attempt, Fault, KernelId};
 
 /// The most actors that one tally names. If it names so many, the reopened kernel asks for those after the last.

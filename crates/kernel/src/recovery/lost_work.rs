@@ -1,7 +1,7 @@
 //! Listing what a peer's lost batches have left half done, and not doing it twice.
 //!
 //! The peer remembers none of it. It only names the stretches of the two streams that it has lost, and this kernel looks
-//! them up among its [recent](crate::recovery::recent) messages. Three kinds are listed as stalled:
+//! them up among its [recent](crate::streams::recent) messages. Three kinds are listed as stalled:
 //!
 //! - A message to the peer, whose effects there are gone while its sender's stand.
 //! - A reply from the peer, which was believed though its grounds are gone.
@@ -11,61 +11,20 @@
 //! [`Lineage`]. So it is not run, but answered as it was the first time. That makes the work whole, and closes the incident.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use bytes::Bytes;
 use crank_abi::{Failure, FailureKind, VatId};
-use serde::{Deserialize, Serialize};
 
-use crate::admin::incident::Kind;
+use crate::admin::incident::{FirstRun, Kind};
 use crate::api::id::InVat;
 use crate::crank::Crank;
 use crate::crank::work::Work;
-use crate::outside::lineage::Lineage;
-use crate::queue::message::{Body, Handle, Handover, Manner, Message, Start, Verdict, Waiter};
-use crate::recovery::recent::Way;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Body, Handle, Handover, Manner, Message, Start, Verdict, Waiter};
 use crate::state::State;
-use crate::{BatchIndex, Content, Fault, Incident, KernelId, Repeated, Source};
-
-/// What a reopened kernel tells a peer.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Loss {
-    /// If the peer has forgotten frames that lost batches may have sent: the first batch after all that surely survive of those that made its messages.
-    pub suspect_from: Option<BatchIndex>,
-    /// The numbers of the frames that lost batches sent to the peer.
-    pub orphaned: Range<u64>,
-    /// The numbers of the peer's frames that only lost batches took in.
-    pub lost: Range<u64>,
-}
-
-/// What the incident of a message from lost batches keeps, should that message come again.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FirstRun {
-    /// The kernel that sent it.
-    kernel: KernelId,
-    /// Nothing for the escrow's calls, which depend on how their actor was split.
-    pub lineage: Option<Lineage>,
-    /// What it returned, if that holds for a second run too.
-    pub result: Option<Bytes>,
-    /// Whether it has yet to be delivered.
-    waits: bool,
-    /// The lost crank that sent it, and the last number in its stream that was not lost. A trace finds it by these.
-    sent: (Source, u64),
-}
-
-impl Loss {
-    /// Adds what a further reopening has found.
-    pub fn widen(&mut self, other: Self) {
-        self.suspect_from = self.suspect_from.into_iter().chain(other.suspect_from).min();
-        for (own, other) in [(&mut self.orphaned, other.orphaned), (&mut self.lost, other.lost)] {
-            *own = match (Range::is_empty(own), other.is_empty()) {
-                (true, _) => other,
-                (_, true) => continue,
-                _ => own.start.min(other.start)..own.end.max(other.end),
-            };
-        }
-    }
-}
+use crate::streams::loss::Loss;
+use crate::streams::recent::Way;
+use crate::{Content, Fault, Incident, KernelId, Repeated, Source};
 
 /// Replies, by who waited for them.
 type Replies<'a> = BTreeMap<(VatId, Waiter), (Source, Verdict<'a>)>;

@@ -13,48 +13,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crank_abi::{Failure, FailureKind, VatId};
-use serde::{Deserialize, Serialize};
+use crank_abi::{Failure, FailureKind};
 
 use crate::crank::work::Work;
-use crate::queue::message::{
+use crate::messages::message::{
     Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter,
 };
 use crate::state::State;
+use crate::streams::loss::{Roll, RollCall};
 use crate::streams::parcel::Frame;
 use crate::{Attempt, Fault, KernelId, Source};
 
 /// How many waiters one frame names.
 const WAITERS_PER_FRAME: usize = 1000;
-
-/// What kernels say to each other in a roll call.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Roll {
-    /// The sender has noted its handles, since this kernel has lost batches.
-    Begun { number: u32, loser: KernelId },
-    /// It has found the handles of these waiters of the receiver.
-    Found { number: u32, waiters: Vec<Waiter>, is_last: bool },
-}
-
-/// One kernel's part in a roll call that is under way.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RollCall {
-    loser: KernelId,
-    /// The peers that have yet to begin, and those that have yet to name all that they have found.
-    unbegun: BTreeSet<KernelId>,
-    unfinished: BTreeSet<KernelId>,
-    /// The waiters here that nobody has named so far, with their vats.
-    missing: BTreeMap<Waiter, VatId>,
-    /// The handles that were found here, by the kernel that waits.
-    found: BTreeMap<KernelId, BTreeSet<Waiter>>,
-}
-
-impl RollCall {
-    /// Whether the handles in a peer's packets must be noted.
-    pub fn listens_to(&self, peer: KernelId) -> bool {
-        self.unbegun.contains(&peer)
-    }
-}
 
 impl State {
     /// Begins this kernel's part.

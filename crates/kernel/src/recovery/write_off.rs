@@ -15,13 +15,14 @@ use crank_abi::{Failure, FailureKind, VatId};
 use crate::api::id::InVat;
 use crate::api::origin::Account;
 use crate::crank::Crank;
-use crate::crank::task::{Phase, Task};
+use crate::crank::parts::holds::abandoned_task;
+use crate::crank::unwind::written_off;
 use crate::crank::work::Work;
+use crate::messages::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::parts::claims::Claims;
-use crate::parts::holds::abandoned_task;
-use crate::queue::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
-use crate::recovery::evidence::{Evidence, Sign};
 use crate::state::State;
+use crate::streams::evidence::{Evidence, Sign};
+use crate::tasks::task::{Phase, Task};
 use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem};
 
 impl State {
@@ -280,9 +281,4 @@ impl Crank<'_> {
         }
         self.report(&mut task, why).map(|()| true)
     }
-}
-
-pub(crate) fn written_off() -> Failure {
-    let words = "given up, since batches that are lost may have carried it out already";
-    Failure::new(FailureKind::Stalled, words)
 }

@@ -7,10 +7,9 @@ use crate::admission::backpressure::{Queue, Report};
 use crate::admission::limits::Limits;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
-use crate::queue::message::Message;
-use crate::recovery::lost_work::Loss;
-use crate::recovery::recent::Progress;
-use crate::recovery::roll_call::Roll;
+use crate::messages::message::Message;
+use crate::streams::loss::{Loss, Roll};
+use crate::streams::recent::Progress;
 use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
 
 /// One numbered item of a stream.
@@ -33,7 +32,7 @@ pub(crate) enum Frame {
     Limits(Box<Limits>),
     /// A step of the roll call that follows a loss.
     Roll(Box<Roll>),
-    /// How far the sender has come. See [`recent`](crate::recovery::recent).
+    /// How far the sender has come. See [`recent`](crate::streams::recent).
     Taken(Box<Progress>),
     /// It says nothing. Its acknowledgement shows that the receiver is up.
     Ping,

@@ -23,10 +23,10 @@ use crate::checkpoint::stored::Stored;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::{encode, take};
 use crate::collections::prefetch::prefetch;
-use crate::crank::lookahead::Needs;
-use crate::queue::message::{Body, Letter, Manner, Message, Start, Waiter};
-use crate::recovery::recent::{Recent, Way};
+use crate::messages::message::{Body, Letter, Manner, Message, Start, Waiter};
+use crate::messages::needs::Needs;
 use crate::streams::parcel::{Frame, Parcel};
+use crate::streams::recent::{Recent, Way};
 use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
 
 /// The frames of a packet, which are mostly one or two.

@@ -1,19 +1,48 @@
-//! The kernel's lower folders import only from those below them.
+//! Each of the kernel's folders imports only from those below it, so there is no circle.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-/// From the bottom up. Every other folder works on the kernel's whole state, and lies above all of these.
-const LAYERS: [&str; 5] = ["collections", "api", "checkpoint", "actors", "escrow"];
+/// From the bottom up. Those before `state` are its parts, and those after it work on the whole.
+const LAYERS: [&str; 23] = [
+    "collections",
+    "api",
+    "checkpoint",
+    "guest",
+    "actors",
+    "escrow",
+    "parts",
+    "admission",
+    "messages",
+    "streams",
+    "queue",
+    "tasks",
+    "apps",
+    "admin",
+    "outside",
+    "state",
+    "crank",
+    "recovery",
+    "commands",
+    "run",
+    "kernel",
+    "inspect",
+    "import",
+];
 
 #[test]
 fn a_lower_folder_imports_nothing_from_above() {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
-    let exported = exports(&fs::read_to_string(source.join("lib.rs")).unwrap());
+    let root = fs::read_to_string(source.join("lib.rs")).unwrap();
+    for folder in root.lines().filter_map(|line| line.strip_prefix("mod ")?.strip_suffix(';')) {
+        assert!(LAYERS.contains(&folder), "`{folder}` has no place among the layers");
+    }
+    let exported = exports(&root);
     let (mut upwards, mut imports) = (Vec::new(), 0);
     for (height, layer) in LAYERS.iter().enumerate() {
-        let folder = walkdir::WalkDir::new(source.join(layer)).into_iter();
+        let folder = Some(source.join(layer)).filter(|path| path.is_dir());
+        let folder = folder.into_iter().flat_map(walkdir::WalkDir::new);
         let files = folder.map(|entry| entry.unwrap().into_path()).filter(|path| path.is_file());
         for file in files.chain([source.join(layer).with_extension("rs")]) {
             let text = fs::read_to_string(&file).unwrap();

@@ -4,7 +4,7 @@
 //! outcome is ever dropped early. Instead, new requests that may add to such a flood are refused until older keys have expired.
 //!
 //! Requests that were admitted together can still all end with large results. Far beyond the quota, there is
-//! [no room](crate::admission::room) for the largest of those. One on another kernel does not know the account, so that kernel keeps its own, of what it
+//! [no room](crate::crank::admit::room) for the largest of those. One on another kernel does not know the account, so that kernel keeps its own, of what it
 //! has sent.
 
 use std::fmt::Debug;

@@ -1,17 +1,17 @@
 //! Who has caused the messages that wait on a kernel, and whose are too many.
 //!
 //! [Parking](super::parking) bounds what one vat has sent. This counts the sum over all vats: calls whose messages fill
-//! the room are refused, and the timers and sleeps of those that were admitted are then [put off](crate::admission::room) if they send. They may run
+//! the room are refused, and the timers and sleeps of those that were admitted are then [put off](crate::crank::admit::room) if they send. They may run
 //! anywhere, so every kernel [is told](crate::admission::limits).
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 
-use crate::admin::dead_letters::Culprits;
+use crate::admission::limits::Culprits;
 use crate::admission::usage::{Usage, change_sum};
 use crate::api::origin::Account;
 use crate::api::rules::{BACKLOG_BYTES_MAX, TARGET_BACKLOG_BYTES};
-use crate::queue::message::{Body, Message, Sender, Verdict};
+use crate::messages::message::{Body, Message, Sender, Verdict};
 
 /// A smaller backlog is not counted by account, since that takes reading each message. It fills no room.
 const COUNTED_FROM_BYTES: u64 = 16 << 20;

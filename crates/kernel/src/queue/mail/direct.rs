@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::Mail;
 use crate::TURN_FUEL;
 use crate::api::rules::DIRECT_FUEL;
-use crate::queue::message::Message;
+use crate::messages::message::Message;
 
 /// A turn that has more than this undelivered is fanning out, and is better served by the queue.
 const MESSAGES_MAX: usize = 4;

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Mail;
 use crate::admission::backpressure::Queue;
+use crate::api::pause::Pause;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::{Code, Fault, Problem, Quotas, Time, Vat};
+use crate::{Code, Fault, Problem, Quotas, Vat};
 
 /// How a kernel is set.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,23 +24,6 @@ pub struct Standing {
     pub limits: Vec<(Vat, u64)>,
     /// The paused vats, and the backlog that waits for each.
     pub paused: Vec<(Pause, u64)>,
-}
-
-/// Why a vat gets no cranks.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pause {
-    /// The vat.
-    pub vat: Vat,
-    /// Since when.
-    pub time: Time,
-    /// Who paused it. Nobody, if a delivery is held back: then the next release ends the pause.
-    pub principal: Option<String>,
-    /// Why.
-    pub note: String,
-    /// The branches of its actors are on the kernels below this number, which have been told to pause them.
-    pub branches: u32,
-    /// Whether this is a branch, which is paused only because its home is.
-    pub is_inherited: bool,
 }
 
 /// Invariant: a paused vat is suspended in the run queue.

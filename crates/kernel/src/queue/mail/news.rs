@@ -2,9 +2,8 @@
 
 use crate::Release;
 use crate::admission::limits::Limits;
-use crate::queue::message::Message;
-use crate::recovery::lost_work::Loss;
-use crate::recovery::roll_call::Roll;
+use crate::messages::message::Message;
+use crate::streams::loss::{Loss, Roll};
 
 /// What a peer tells of itself.
 #[derive(Default)]

@@ -8,7 +8,7 @@ use crank_abi::VatId;
 
 use super::Mail;
 use crate::ParkedVat;
-use crate::queue::message::{Lane, Sender};
+use crate::messages::message::{Lane, Sender};
 
 /// With this much waiting for a parked vat, it counts against its senders after all: vats that make ever more
 /// messages for each other must stop somewhere. It is the default quota, so a lower one stops nobody else for good.

@@ -5,7 +5,7 @@ use crank_abi::VatId;
 use super::Mail;
 use crate::api::origin::Account;
 use crate::api::rules::{COSTLY_FUEL, IDLE_BATCH_WORTH};
-use crate::queue::message::Message;
+use crate::messages::message::Message;
 
 impl Mail {
     /// Has a vat rest after a crank that cost more than a whole batch: for as many batches as it cost.

@@ -6,7 +6,7 @@ use super::*;
 use crate::api::id::TaskId;
 use crate::api::origin::Account;
 use crate::checkpoint::shadow::Shadow;
-use crate::queue::message::{Body, Lane, Letter, Verdict, Waiter};
+use crate::messages::message::{Body, Lane, Letter, Verdict, Waiter};
 use crate::{Attempt, BatchIndex, DRAIN_TIME_MS, ParkedVat, Source};
 
 const QUOTAS: Quotas = Quotas {

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use super::{Position, Streams};
-use crate::queue::message::Message;
-use crate::recovery::era::Tally;
-use crate::recovery::evidence::Evidence;
-use crate::recovery::lost_work::Loss;
-use crate::recovery::recent::{Progress, Way, frames_after};
+use crate::messages::message::Message;
+use crate::streams::era::Tally;
+use crate::streams::evidence::Evidence;
+use crate::streams::loss::Loss;
 use crate::streams::parcel::Frame;
+use crate::streams::recent::{Progress, Way, frames_after};
 use crate::{BatchIndex, Fault, Gap, KernelId, Time};
 
 impl Streams {

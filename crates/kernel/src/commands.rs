@@ -1,0 +1,5 @@
+//! Carries out operators' commands.
+
+pub mod obey;
+pub mod pauses;
+pub mod remedy;

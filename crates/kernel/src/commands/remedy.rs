@@ -1,0 +1,255 @@
+//! What an operator can do about a dead letter or a stalled task.
+//!
+//! Nothing here writes an actor's state, and a stalled handler is never run again: part of it has
+//! happened. Books are mended the way that they are kept, by calling methods. A *repair* is such a call,
+//! made in the name of the actor that failed to make it, and its outcome is noted on the incident. When
+//! the books balance, the operator closes the incident, and may tell its client how things ended.
+
+use crank_abi::{Caller, FailureKind};
+
+use crate::admin::incident::Kind;
+use crate::admin::logbook::Decision;
+use crate::api::objection::{Objection, require};
+use crate::collections::encoding::encode;
+use crate::crank::work::Work;
+use crate::messages::message::{
+    Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Verdict, Waiter,
+};
+use crate::parts::ESCROW;
+use crate::recovery::doubt::GOES_ON;
+use crate::state::State;
+use crate::{
+    ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
+    REMEDY_BYTES_MAX, Remedy, Repair,
+};
+
+/// An incident takes this many commands whose repairs have not all failed.
+const REPAIRS_MAX: usize = 100;
+
+impl State {
+    pub fn resolve(
+        &mut self,
+        attempt: Attempt,
+        number: u64,
+        (key, remedy, accept_repeat): (u64, &Remedy, bool),
+        principal: &str,
+        work: &mut Work,
+    ) -> Result<Option<Decision>, Objection> {
+        self.eras.obstacle().map_or(Ok(()), Err)?;
+        let too_large = format!("a remedy may have at most {REMEDY_BYTES_MAX} bytes");
+        require(remedy.payload_bytes() <= REMEDY_BYTES_MAX, Code::TooLarge, too_large)?;
+        let (kind, mut incident) = self.incidents.find(number).ok_or_else(|| {
+            let detail = format!("kernel {} has no open incident {number}", self.id);
+            Problem::new(Code::UnknownIncident, detail)
+        })?;
+        let command = Hash::of(encode(&mut work.scratch, &(key, remedy)));
+        if incident.repairs.iter().any(|repair| repair.command == command) {
+            return Ok(None);
+        }
+        // A discard does not call a repair back, and a letter that was discarded must never run.
+        let is_quiet = incident.repairs.iter().all(|repair| repair.outcome.is_some());
+        let gives_up = kind == Kind::Stalled && *remedy == Remedy::Discard;
+        let advice = "a repair is under way, and cannot be called back; wait for its outcome";
+        require(is_quiet || gives_up, Code::Conflict, advice)?;
+
+        if let Remedy::Decide(_) | Remedy::Discard = remedy {
+            let decision = self.decide(&incident, remedy)?;
+            let commits = matches!(remedy, Remedy::Decide(Outcome::Returned(_)));
+            self.end_holds(&incident, commits, attempt, work);
+            self.incidents.set(kind, number, None);
+            return Ok(decision);
+        }
+        if incident.repairs.len() >= REPAIRS_MAX {
+            incident.repairs.retain(|it| !matches!(it.outcome, Some(Outcome::Failed(_))));
+        }
+        let commands = incident.repairs.chunk_by(|one, other| one.command == other.command).count();
+        let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
+        require(commands < REPAIRS_MAX, Code::Conflict, advice)?;
+        let is_escrows = matches!(remedy, Remedy::Call(it) if it.method == ESCROW);
+        let advice =
+            "only the escrow may send that; to end a stalled task's holds, close its incident";
+        require(!is_escrows, Code::Forbidden, advice)?;
+        let (sender, calls) = calls_for(kind, &incident, remedy)?;
+        // An undo is a call from an actor to itself, whoever has sent it.
+        let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.is_receivers_undo(call);
+        let senders = calls.iter().map(|it| if is_undo(it) { &it.actor } else { &sender });
+        let senders: Vec<_> = senders.cloned().collect();
+        let vats = calls.iter().zip(&senders).map(|(call, sender)| {
+            let caller = Caller::Actor(sender.address());
+            let checked = (kind == Kind::Stalled || !incident.is_timer).then_some(caller);
+            let (module, to) = (incident.module_for(kind, call), call.actor.address());
+            if let Some(vat) = self.apps.vat_of(to).filter(|_| call.method == ESCROW) {
+                return Ok(vat);
+            }
+            let target = self.apps.resolve_for(module, checked, to, &call.method);
+            target.map(|target| target.vat).map_err(Problem::unresolved)
+        });
+        let vats = vats.collect::<Result<Vec<_>, _>>()?;
+        let may_repeat = calls.iter().any(|call| self.may_repeat(kind, &incident, call));
+        let warning =
+            "this repair may do a second time what lost batches have done, such as a payment";
+        require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
+
+        let stamp = Stamp::of_batch(work.seed);
+        for ((to, mut invocation), sender) in vats.into_iter().zip(calls).zip(senders) {
+            let waiter = Waiter::Repair(number, incident.repairs.len() as u32, stamp);
+            let manner = Manner::Call(Handle { vat: incident.vat, waiter });
+            let argument = &invocation.sent_argument();
+            let envelope = crank_abi::Envelope { argument, ..invocation.envelope() };
+            let start = Start::new(Caller::Actor(sender.address()), envelope, manner);
+            let written_for = incident.module_for(kind, &invocation);
+            let name = incident.name_of(kind, &invocation);
+            let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
+            let lineage = incident.lineage_of(name, nth);
+            let mut origin = incident.origin.undoing();
+            if incident.lost_run.is_some()
+                || self.eras.recoveries.last().is_some_and(|it| it.time >= incident.time)
+            {
+                // Lost batches may have made this call, and its calls to the outside.
+                origin.mark = !self.eras.mark;
+            }
+            let body = Body::Start(Start { lineage, origin, written_for, ..start });
+            let letter = Letter { source: incident.source(attempt), body };
+            let lane = Lane { to, from: Sender::Vat(incident.vat) };
+            let message = Message::new(lane, &letter, &mut work.scratch);
+            work.remedies.push((number, message.clone()));
+            self.mail.post(message);
+            if kind == Kind::DeadLetter && invocation.argument.len() > REMEDY_BYTES_MAX {
+                invocation.argument = Default::default();
+            }
+            incident.repairs.push(Repair {
+                principal: principal.into(),
+                invocation,
+                outcome: None,
+                stamp,
+                command,
+            });
+        }
+        self.incidents.set(kind, number, Some(incident));
+        Ok(None)
+    }
+
+    /// Whether a repair's call may repeat work of batches that a vouch or a restore has lost, without that being recognised.
+    fn may_repeat(&self, kind: Kind, incident: &Incident, call: &Invocation) -> bool {
+        let recovery = self.eras.recoveries.last();
+        // The lost batches may have held any number of repairs of an incident that was already open.
+        let was_open = recovery
+            .is_some_and(|it| incident.delivery.batch < it.batch && incident.time <= it.time);
+        // Whatever a loss cuts short ends as stalled.
+        let has_stalled = |it: &Repair| matches!(it.outcome, Some(Outcome::Stalled(_)));
+        let may_be_cut_short = (recovery.is_some() || !self.eras.peers.is_empty())
+            && (incident.failure.kind == FailureKind::Stalled
+                || incident.repairs.iter().any(has_stalled));
+        // What a run passes on is recognised only if that run has the lineage of the lost one.
+        let name = incident.name_of(kind, call);
+        let nth = incident.attempts.get(&name).map_or(1, |count| count + 1);
+        let is_recognised = incident.lost_run == Some(incident.lineage_of(name, nth));
+        was_open || (may_be_cut_short && !is_recognised)
+    }
+
+    /// The caller whose access to a message's method must be checked. A timer has none, and nor has its retry.
+    pub fn caller_to_check<'a>(&self, start: &Start<'a>) -> Option<Caller<'a>> {
+        let is_timer = match start.manner {
+            Manner::Call(Handle { vat, waiter: Waiter::Repair(number, ..) }) => {
+                // The retry's handler may pass its handle on, with another call.
+                let is_it = |it: &Invocation| {
+                    (it.actor.address(), &*it.method) == (start.envelope.to, start.envelope.method)
+                };
+                self.incidents.dead_letter(number).is_some_and(|letter| {
+                    letter.is_timer && letter.vat == vat && letter.invocation.iter().any(is_it)
+                })
+            }
+            manner => manner.is_timer(),
+        };
+        (!is_timer).then_some(start.caller)
+    }
+
+    /// Notes how a repair has ended, unless its incident was closed meanwhile.
+    pub fn end_repair(&mut self, number: u64, (place, stamp): (u32, Stamp), verdict: Verdict<'_>) {
+        let Some((kind, mut incident)) = self.incidents.find(number) else { return };
+        let repair = incident.repairs.get(place as usize).filter(|it| it.stamp == stamp);
+        let Some(name) = repair.map(|it| incident.name_of(kind, &it.invocation)) else { return };
+        if let Verdict::FailedAtOnce(_, lineage) = verdict
+            && let Some(&nth) = incident.attempts.get(&name)
+            && nth > 0
+            && incident.lineage_of(name, nth) == lineage
+        {
+            incident.attempts.insert(name, nth - 1);
+        }
+        let (repair, mut outcome) = (&mut incident.repairs[place as usize], verdict.into());
+        if let Outcome::Returned(result) = &mut outcome {
+            if kind == Kind::DeadLetter {
+                return self.incidents.set(kind, number, None);
+            }
+            if result.len() > REMEDY_BYTES_MAX {
+                *result = Default::default();
+            }
+        }
+        // Only a call that left no effect may be made again.
+        if !matches!(outcome, Outcome::Failed(_))
+            && let Some(place) =
+                incident.failed_undos.iter().position(|it| *it == repair.invocation)
+        {
+            incident.failed_undos.remove(place);
+        }
+        repair.outcome = Some(outcome);
+        self.incidents.set(kind, number, Some(incident));
+    }
+
+    fn decide(&self, incident: &Incident, remedy: &Remedy) -> Result<Option<Decision>, Problem> {
+        let Remedy::Decide(outcome) = remedy else { return Ok(None) };
+        if incident.request.is_none() && !incident.holds.is_empty() {
+            return Ok(None);
+        }
+        let request = incident.request.ok_or_else(|| {
+            Problem::new(
+                Code::Conflict,
+                "no request of this kernel heard of it; discard it instead",
+            )
+        })?;
+        let (batch, hash, outcome) = (self.head.batch, Hash::default(), outcome.clone());
+        let finished = Finished { request, batch, hash, outcome };
+        Ok(Some(Decision { owner: incident.owner, finished }))
+    }
+}
+
+/// The calls that a remedy makes, and in whose name.
+fn calls_for(
+    kind: Kind,
+    incident: &Incident,
+    remedy: &Remedy,
+) -> Result<(ActorId, Vec<Invocation>), Problem> {
+    let conflict = |advice| Problem::new(Code::Conflict, advice);
+    let not_kept = || conflict("the message was not kept, so it can only be discarded");
+    let failed = incident.invocation.clone().ok_or_else(not_kept)?;
+    let has_stalled = |repair: &Repair| matches!(repair.outcome, Some(Outcome::Stalled(_)));
+    match (kind, remedy) {
+        (Kind::DeadLetter, _) if incident.repairs.iter().any(has_stalled) => Err(conflict(
+            "its retry stalled midway, so it cannot be delivered again; \
+             discard it, and mend the stalled task that the retry left",
+        )),
+        (Kind::DeadLetter, Remedy::Retry) => {
+            let sender = incident.sender.clone().filter(|_| !failed.argument.is_empty());
+            Ok((sender.ok_or_else(not_kept)?, vec![failed]))
+        }
+        (Kind::DeadLetter, _) => Err(conflict("a dead letter left nothing to mend")),
+        (Kind::Stalled, Remedy::Call(call)) => {
+            let call = incident.listed(call);
+            // The message that failed or was lost is its sender's to make again.
+            let is_again = *call == failed && !incident.undos.contains(call);
+            let sender = incident.sender.clone().filter(|_| is_again);
+            Ok((sender.unwrap_or(failed.actor), vec![call.clone()]))
+        }
+        (Kind::Stalled, _) if !incident.failed_undos.is_empty() => {
+            Ok((failed.actor, incident.failed_undos.clone()))
+        }
+        (Kind::Stalled, _) if incident.failure.message.starts_with(GOES_ON) => Err(conflict(
+            "its request has gone on by itself, and owes no call; \
+             discard it once you have looked for what lost batches did",
+        )),
+        (Kind::Stalled, _) => Err(conflict(
+            "it has no failed undo call to make again, and its handler cannot be run twice; \
+             make the calls that it owes, one by one",
+        )),
+    }
+}

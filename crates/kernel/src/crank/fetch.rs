@@ -1,0 +1,65 @@
+//! Where [calls to the outside](crate::outside::fetch) leave a crank, and where their answers come in.
+
+use crank_abi::{Failure, FailureKind};
+
+use crate::api::origin::Account;
+use crate::api::rules::SMALL_REQUEST_BYTES;
+use crate::checkpoint::chain::Link;
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::{Word, encode};
+use crate::crank::Crank;
+use crate::crank::work::Work;
+use crate::messages::message::{Body, Handover, Lane, Letter, Message, Sender, Verdict, Waiter};
+use crate::state::State;
+use crate::tasks::task::{Phase, Task};
+use crate::{Fault, Fetch, Fetched, Source};
+
+impl Crank<'_> {
+    /// Takes a call of a crank that is being committed.
+    pub fn open_fetch(
+        &mut self,
+        mut fetch: Fetch,
+        waiter: Waiter,
+        task: &Task,
+    ) -> Result<(), Fault> {
+        self.list_call_in_doubt(task)?;
+        fetch.may_be_repeat = task.origin.mark != self.state.eras.mark
+            || self.state.eras.doubts.contains_key(&task.origin.account);
+        fetch.key = self.state.fetches.unused(fetch.key);
+        let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
+        self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
+        let origin = task.origin;
+        if self.state.fetches.may_open(origin, &call) {
+            self.observe(|trace| trace.fetches.push(fetch.clone()));
+            self.state.fetches.open(fetch, call, &mut self.work.fetches);
+            return Ok(());
+        }
+        let is_new = matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)));
+        if is_new && !fetch.may_be_repeat && !task.undos.has_effects() && task.calls.len() == 1 {
+            let words = "not sent: this kernel has too many calls to the outside under way";
+            let failure = Failure::new(FailureKind::Unsent, words);
+            let refusal = self.alarm(Body::Reply(waiter, Verdict::Failed(failure)));
+            return self.post(refusal);
+        }
+        self.observe(|trace| trace.fetches.push(fetch));
+        let size = self.state.held_for(origin).request.max(SMALL_REQUEST_BYTES).ilog2();
+        let number = self.state.head.next_number();
+        self.state.fetches.line_up((origin, call), size, number);
+        self.state.fetches.open_waiting(self.id.batch, &mut self.work.fetches)
+    }
+}
+
+impl State {
+    /// Sends an answer on to its task, unless another came first.
+    pub fn take_fetched(&mut self, fetched: &Fetched, work: &mut Work) -> Result<(), Fault> {
+        let Some((fetch, vat, waiter)) = self.fetches.close(fetched.key)? else { return Ok(()) };
+        let handover = if fetched.effects { Handover::MARKED } else { Handover::default() };
+        let account = Account::default();
+        let verdict = Verdict::Returned { result: &fetched.answer, handover, account };
+        let letter =
+            Letter { source: Source::Delivery(fetch.delivery), body: Body::Reply(waiter, verdict) };
+        let lane = Lane { to: vat, from: Sender::Clock };
+        self.mail.post(Message::new(lane, &letter, &mut work.scratch));
+        self.fetches.open_waiting(self.head.batch, &mut work.fetches)
+    }
+}

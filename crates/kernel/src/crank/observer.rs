@@ -1,0 +1,113 @@
+//! Watching a batch as it runs. A kernel that nobody watches builds none of what is shown here.
+
+use crank_abi::VatId;
+
+use crate::actors::ActorName;
+use crate::actors::shape::bare;
+use crate::api::id::{Due, InVat};
+use crate::crank::Crank;
+use crate::crank::work::Work;
+use crate::messages::message::Message;
+use crate::state::State;
+use crate::{Attempt, Cancelled, Content, Delivery, DeliveryId, Fault, Packet, Sent, Source};
+
+/// Is told what a batch does. It cannot change that.
+///
+/// A closure that takes a [`Delivery`] is an observer that wants them all.
+pub trait Observer {
+    /// Whether to describe the crank that is about to run, which costs about half as much again.
+    fn wants(&mut self, _crank: &Glimpse<'_>) -> bool {
+        true
+    }
+
+    /// A crank that was wanted has ended.
+    fn delivery(&mut self, _delivery: Delivery) {}
+
+    /// The kernel has taken in those of a packet's frames whose numbers come after the given one.
+    fn taken(&mut self, _packet: &Packet, _after: u64) {}
+
+    /// An operator's remedy for the incident with this number has sent a message.
+    fn remedy(&mut self, _incident: u64, _sent: Sent) {}
+}
+
+impl<F: FnMut(Delivery)> Observer for F {
+    fn delivery(&mut self, delivery: Delivery) {
+        self(delivery);
+    }
+}
+
+/// What is known of a crank before it runs.
+pub struct Glimpse<'a> {
+    /// Its name.
+    pub id: DeliveryId,
+    /// The vat whose turn it is.
+    pub vat: VatId,
+    pub(crate) message: &'a Message,
+}
+
+impl Glimpse<'_> {
+    /// What caused it. Nothing if the message is damaged, which the crank is about to find.
+    pub fn source(&self) -> Option<Source> {
+        self.message.open().ok().map(|letter| letter.source)
+    }
+}
+
+impl State {
+    /// Takes in a packet, and tells the observer how much of it was new.
+    #[cold]
+    pub fn take_observed(
+        &mut self,
+        packet: &Packet,
+        at: Attempt,
+        work: &mut Work,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Fault> {
+        let before = self.mail.streams.received(packet.from);
+        self.take_packet(packet, at, work)?;
+        // A tally moves the number too, but past frames that were lost.
+        let has_moved = self.mail.streams.received(packet.from) > before && !packet.is_tally();
+        if let Some(before) = before.filter(|_| has_moved) {
+            observer.taken(packet, before);
+        }
+        Ok(())
+    }
+}
+
+impl Crank<'_> {
+    /// Tells the observer what state the handler finds.
+    #[cold]
+    pub fn note_root(&mut self, actor: &ActorName) -> Result<(), Fault> {
+        let root = self.state.actors.root(actor)?.map(bare);
+        self.observe(|trace| trace.root = root);
+        Ok(())
+    }
+
+    /// Tells the observer of an alarm that is about to be removed.
+    pub fn note_cancelled(&mut self, due: Due) {
+        if let Some(trace) = &mut self.trace {
+            let has_rung = !self.state.alarms.contains(&InVat(due, self.vat));
+            trace.cancelled.push(Cancelled { number: due.1, has_rung });
+        }
+    }
+
+    /// Tells the observer of the wakes that will end the crank's waits for the escrow, whichever crank then posts them.
+    #[cold]
+    pub fn note_escrow_waits(&mut self) {
+        let waits = self.work.effects.calls.iter().filter(|call| call.is_ended_by_escrow());
+        let wake = Sent { vat: self.vat, kernel: self.state.id, content: Content::Wake };
+        if let Some(trace) = &mut self.trace {
+            trace.sends.extend(waits.map(|_| wake.clone()));
+        }
+    }
+
+    /// Tells it of the timers that the handler has cancelled, unless it has only just set them.
+    #[cold]
+    pub fn note_cancelled_timers(&mut self) {
+        let alarms = self.work.effects.alarms.iter();
+        let (cancelled, set): (Vec<_>, Vec<_>) =
+            alarms.map(|(due, message)| (*due, message.is_none())).partition(|it| it.1);
+        for (due, _) in cancelled.into_iter().filter(|(due, _)| !set.contains(&(*due, false))) {
+            self.note_cancelled(due);
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! What old code may do to a value of a newer [shape](crate::crank::lens).
+//!
+//! Old code is a task from before an upgrade, or a version that was rolled back to. It sees such a value through `down`, so
+//! it may see only a part. It may overwrite or remove the value if `up(down(value)) == value`, or if the migration declares
+//! what becomes of the new fields. Otherwise its crank fails, as if the migration had.
+//!
+//! A row of a map that the code neither has nor retires is new as a whole. Only `destroy` can reach it.
+//!
+//! The rule is applied to the net effect of a crank. To remove a row and write its key again in one crank is to overwrite it.
+//! Nothing is remembered from one crank to the next, and no value is followed from one place to another.
+
+use std::collections::BTreeMap;
+
+use crank_abi::{Address, Direction, Failure, FailureKind};
+use minicbor::Decoder;
+use minicbor::data::Type;
+
+use crate::actors::Place;
+use crate::actors::shape::{Shape, mark, unmark};
+use crate::api::rules::BYTE_FUEL;
+use crate::crank::lens::{Lens, name_value};
+use crate::guest::Halt;
+
+/// Below this depth, only the same bytes are the same value. Each level above it is copied once more.
+const SORT_DEPTH_MAX: u64 = 16;
+const ALLOW_REMOVAL: &str = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
+
+/// Applies the rule to the writes of the crank under way. Returns the merged values that must be stored in their places.
+pub(crate) fn check_old_writes(
+    lens: Lens<'_>,
+    fuel: &mut u64,
+) -> Result<Vec<(Place, Vec<u8>)>, Halt> {
+    // For each place that had a newer value: that value, and what the crank has left there.
+    let mut changes = BTreeMap::new();
+    let mut is_destroyed = false;
+    for write in lens.state.actors.written().filter(|it| !matches!(it.place, Place::Timer(_))) {
+        is_destroyed |= write.place == Place::Root && write.after.is_none();
+        if let Some((_, after)) = changes.get_mut(&write.place) {
+            *after = write.after;
+        } else if let Some(before) = write.before {
+            let stored = unmark(before.read()?);
+            let (map, actor_type) = (map_of(&write.place), lens.actor.actor_type);
+            // `check_new_map` has judged the rows of any other map.
+            if stored.0 > lens.own_shape(map)
+                && map.is_none_or(|map| lens.program.has_map(actor_type, map))
+            {
+                changes.insert(write.place, (stored, write.after));
+            }
+        }
+    }
+
+    let mut check = Check { lens, fuel, allows_removal: BTreeMap::new() };
+    let mut merged = Vec::new();
+    for (place, &(stored, after)) in &changes {
+        // What is written after a `destroy` belongs to a new actor, which inherits nothing.
+        match after.filter(|_| !is_destroyed) {
+            Some(after) => {
+                let value = check.overwrite(map_of(place), stored, unmark(after.read()?).1)?;
+                merged.extend(value.map(|value| (place.clone(), value)));
+            }
+            None => check.remove(map_of(place), stored)?,
+        }
+    }
+    Ok(merged)
+}
+
+/// Fails unless a `destroy` may remove the rows of this map: the code knows of it, or the active version has retired it, or
+/// its last migration allows removal.
+pub(crate) fn check_new_map(lens: Lens<'_>, map: &str, fuel: &mut u64) -> Result<(), Halt> {
+    let (apps, Address { actor_type, id }) = (&lens.state.apps, lens.actor);
+    let mut versions = [lens.program].into_iter().chain(apps.active_for(actor_type));
+    if lens.program.has_map(actor_type, map) || versions.any(|it| it.retires(actor_type, map)) {
+        return Ok(());
+    }
+    // Only a module that was written by hand has rows in a map that no release declares.
+    let Some(latest) = apps.latest_shape(actor_type, map) else { return Ok(()) };
+    if let Some(from) = latest.0.checked_sub(1).map(Shape)
+        && allows_removal(lens, Some(map), from, fuel)?
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "old code destroys {actor_type}/{id}, and would lose the rows that a newer version has stored \
+         in the map `{map}`; deploy a version that lists that map as retired, or gives it a last \
+         migration with {ALLOW_REMOVAL}"
+    );
+    Err(Halt::Failure(Failure::new(FailureKind::Migration, message)))
+}
+
+/// Whether the actor's root value has a newer shape than the code's.
+pub(crate) fn has_newer_root(lens: Lens<'_>) -> Result<bool, Halt> {
+    let root = lens.state.actors.root(lens.name)?;
+    Ok(root.is_some_and(|root| unmark(root).0 > lens.own_shape(None)))
+}
+
+fn allows_removal(
+    lens: Lens<'_>,
+    map: Option<&str>,
+    from: Shape,
+    fuel: &mut u64,
+) -> Result<bool, Halt> {
+    Ok(lens.migrate(map, from, &[], Direction::Removal, fuel)? == [1])
+}
+
+fn map_of(place: &Place) -> Option<&str> {
+    if let Place::Row(row) = place { Some(row.map()) } else { None }
+}
+
+/// Puts one crank's changes to each migration between the code's shape and the stored one.
+///
+/// A migration is named by its map and by the shape that it leads from.
+struct Check<'a, 'f> {
+    lens: Lens<'a>,
+    fuel: &'f mut u64,
+    /// Each migration is asked once, so an allowed removal of any number of rows fits the fuel.
+    allows_removal: BTreeMap<(Option<&'a str>, Shape), bool>,
+}
+
+impl<'a> Check<'a, '_> {
+    /// What to store, if not what the code has written.
+    fn overwrite(
+        &mut self,
+        map: Option<&str>,
+        (shape, stored): (Shape, &[u8]),
+        written: &[u8],
+    ) -> Result<Option<Vec<u8>>, Halt> {
+        let own = self.lens.own_shape(map);
+        let (mut reached, mut value) = (own, written.to_vec());
+        for (from, stored) in self.after_each_migration(map, stored, (own, shape))? {
+            let written = self.lens.convert(map, &value, (reached, from), self.fuel)?;
+            let direction = Direction::Merge { stored: &stored };
+            let merged = self.lens.migrate(map, from, &written, direction, self.fuel)?;
+            if !merged.is_empty() {
+                (reached, value) = (Shape(from.0 + 1), merged);
+            } else if !self.survives_round_trip(map, from, &stored)? {
+                return Err(self.refusal(map, from, "overwrites", "`merge`"));
+            }
+        }
+        Ok((reached > own).then(|| mark(reached, &value).into_owned()))
+    }
+
+    fn remove(
+        &mut self,
+        map: Option<&'a str>,
+        (shape, stored): (Shape, &[u8]),
+    ) -> Result<(), Halt> {
+        let mut lowest = self.lens.own_shape(map);
+        while lowest < shape && self.allows_removal(map, lowest)? {
+            lowest.0 += 1;
+        }
+        for (from, stored) in self.after_each_migration(map, stored, (lowest, shape))? {
+            if !self.allows_removal(map, from)? && !self.survives_round_trip(map, from, &stored)? {
+                return Err(self.refusal(map, from, "removes", ALLOW_REMOVAL));
+            }
+        }
+        Ok(())
+    }
+
+    /// For each migration from `lowest` up to a value's `shape`, that value in the shape that the migration makes.
+    fn after_each_migration(
+        &mut self,
+        map: Option<&str>,
+        value: &[u8],
+        (lowest, shape): (Shape, Shape),
+    ) -> Result<Vec<(Shape, Vec<u8>)>, Halt> {
+        let mut values = Vec::<(Shape, Vec<u8>)>::new();
+        for from in (lowest.0..shape.0).rev().map(Shape) {
+            let value = match values.last() {
+                Some((next, it)) => {
+                    self.lens.migrate(map, *next, it, Direction::Down, self.fuel)?
+                }
+                None => value.to_vec(),
+            };
+            values.push((from, value));
+        }
+        values.reverse();
+        Ok(values)
+    }
+
+    fn allows_removal(&mut self, map: Option<&'a str>, from: Shape) -> Result<bool, Halt> {
+        if let Some(&answer) = self.allows_removal.get(&(map, from)) {
+            return Ok(answer);
+        }
+        let answer = allows_removal(self.lens, map, from, self.fuel)?;
+        self.allows_removal.insert((map, from), answer);
+        Ok(answer)
+    }
+
+    /// Whether `up(down(value)) == value`. The order of a map's members does not count, since the value may have been
+    /// written from a hash map, or by a version that declares its fields in another order.
+    fn survives_round_trip(
+        &mut self,
+        map: Option<&str>,
+        from: Shape,
+        value: &[u8],
+    ) -> Result<bool, Halt> {
+        let seen = self.lens.migrate(map, from, value, Direction::Down, self.fuel)?;
+        let again = self.lens.migrate(map, from, &seen, Direction::Up, self.fuel)?;
+        if again == value || again.len() != value.len() {
+            return Ok(again == value);
+        }
+        *self.fuel += SORT_DEPTH_MAX * BYTE_FUEL * value.len() as u64;
+        let [value, again] = [value, &again].map(|it| sort_members(&mut Decoder::new(it), 0));
+        Ok(value.is_some() && value == again)
+    }
+
+    fn refusal(&self, map: Option<&str>, from: Shape, action: &str, remedy: &str) -> Halt {
+        let (Address { actor_type, id }, number) = (self.lens.actor, u32::from(from.0) + 1);
+        let message = format!(
+            "old code {action} {} of {actor_type}/{id}, and would lose what a newer version has stored \
+             there; deploy a version in which its migration {number} says with {remedy} what becomes \
+             of the new fields",
+            name_value(map)
+        );
+        Halt::Failure(Failure::new(FailureKind::Migration, message))
+    }
+}
+
+/// The next CBOR value, with the members of its maps sorted.
+fn sort_members(decoder: &mut Decoder<'_>, depth: u64) -> Option<Vec<u8>> {
+    let start = decoder.position();
+    let (count, is_map) = match decoder.datatype().ok()? {
+        Type::Map if depth < SORT_DEPTH_MAX => (decoder.map().ok()??, true),
+        Type::Array if depth < SORT_DEPTH_MAX => (decoder.array().ok()??, false),
+        _ => decoder.skip().ok().map(|()| (0, false))?,
+    };
+    let mut bytes = decoder.input().get(start..decoder.position())?.to_vec();
+    let mut members = Vec::new();
+    for _ in 0..count {
+        let mut member = sort_members(decoder, depth + 1)?;
+        if is_map {
+            member.extend(sort_members(decoder, depth + 1)?);
+        }
+        members.push(member);
+    }
+    if is_map {
+        members.sort_unstable();
+    }
+    bytes.extend(members.concat());
+    Some(bytes)
+}

@@ -1,0 +1,242 @@
+//! Finding the nearest part of a split actor, and the steps of a combined read, which [add up the parts](crate::crank::parts::totals).
+//!
+//! A combined read takes three steps, which a node drives:
+//!
+//! 1. The actor's view asks for its branches. Its answer is [`Answer::NeedsBranches`].
+//! 2. Each of those kernels but the home's answers a [`Query::Branch`](crate::Query::Branch).
+//! 3. The view runs anew with their results, in a [`Query::Combine`](crate::Query::Combine). It may ask again.
+//!
+//! The node sees to it that all the parts are read as they were at one moment.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use crank_abi::{Address, Caller, Envelope, Location, Standing, VatId, branch_id, home_id};
+use serde::{Deserialize, Serialize};
+
+use crate::actors::ActorName;
+use crate::api::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
+use crate::apps::Program;
+use crate::crank::parts::books::Books;
+use crate::crank::parts::totals::Totals;
+use crate::crank::work::Work;
+use crate::escrow::{self, Heard, Status, is_predecessors};
+use crate::guest::Halt;
+use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
+use crate::parts::rows::Rows;
+use crate::parts::{ESCROW, wire};
+use crate::state::State;
+use crate::{Attempt, Fault, Source};
+
+/// CBOR's null, the argument whose results serve for any other.
+pub(crate) const EVERYTHING: &[u8] = &[0xf6];
+
+/// What a view wants to read from its actor's branches.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BranchRead {
+    /// The branches are those of the kernels below this number.
+    pub branches: u32,
+    /// What each is to add up: one of the kernel's own views.
+    pub view: String,
+    /// Its argument, as CBOR.
+    pub argument: Bytes,
+}
+
+/// What the branches answered to a [`BranchRead`].
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BranchResults {
+    /// What they were asked.
+    pub read: BranchRead,
+    /// Each one's result, in the order of the kernels. The home's kernel fills in its own if that is empty.
+    pub results: Vec<Bytes>,
+}
+
+impl BranchRead {
+    /// Whether its results serve for another read too.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.view == other.view
+            && (self.argument == other.argument || self.argument == EVERYTHING)
+            && self.branches >= other.branches
+    }
+}
+
+/// The branches, as one run of a client's view sees them.
+pub(crate) struct Branches<'a> {
+    given: Option<&'a BranchResults>,
+    wanted: Cell<Option<BranchRead>>,
+    was_asked: Cell<bool>,
+    pub totals: Totals,
+    fuel: u64,
+}
+
+impl<'a> Branches<'a> {
+    pub fn new(given: Option<&'a BranchResults>) -> Self {
+        let fuel = if given.is_some() { SPLIT_VIEW_FUEL } else { CRANK_FUEL };
+        let (wanted, was_asked, totals) = Default::default();
+        Self { given, wanted, was_asked, totals, fuel }
+    }
+
+    /// The most that the run may spend.
+    pub fn fuel(&self) -> u64 {
+        self.fuel
+    }
+
+    /// Ends the run, unless the results that it asks for were given.
+    pub fn read(
+        &self,
+        branches: u32,
+        view: &str,
+        argument: &[u8],
+        again: bool,
+    ) -> Result<(), Halt> {
+        self.was_asked.set(true);
+        let given = self.given.filter(|given| !again && given.read.view == view);
+        let is_other = given.is_some_and(|given| given.read.argument != argument);
+        // A view that asks for two things would otherwise have them read in turn for ever.
+        let argument = if is_other { EVERYTHING } else { argument };
+        let suffices = |BranchResults { read, results }: &BranchResults| {
+            read.argument == argument && results.len() >= branches as usize
+        };
+        if branches == 0 || given.is_some_and(suffices) {
+            return Ok(());
+        }
+        let (view, argument) = (view.into(), Bytes::copy_from_slice(argument));
+        self.wanted.set(Some(BranchRead { branches, view, argument }));
+        Err(Halt::violation("the branches must be read first"))
+    }
+
+    /// Ends the run, since the results that were given cannot be of one moment.
+    pub fn read_again(&self, branches: u32, view: &str, argument: &[u8]) -> Halt {
+        let halt = self.read(branches, view, argument, true).err();
+        halt.unwrap_or_else(|| Halt::violation("an actor that is whole owns a negative amount"))
+    }
+
+    pub fn result(&self, branch: u32) -> Result<&[u8], Halt> {
+        let result = self.given.and_then(|given| given.results.get(branch as usize));
+        Ok(result.ok_or_else(|| Halt::violation("that branch was not read"))?)
+    }
+
+    /// Whether the view has used the actor's totals.
+    pub fn was_asked(&self) -> bool {
+        self.was_asked.get()
+    }
+
+    /// What the run was ended for, if it was.
+    pub fn into_wanted(self) -> Option<BranchRead> {
+        self.wanted.into_inner()
+    }
+}
+
+impl State {
+    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status, until it is to recover.
+    /// It is not there for a sender whose messages are written for code without an escrow.
+    pub fn nearest(&self, sender: &Program, actor: Address<'_>) -> (Location, Option<VatId>) {
+        let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
+            return (Location::Absent, None);
+        };
+        let name = |vat, id: &str| ActorName::new(vat, Address { id, ..actor });
+        if self.actors.may_have_branch(actor)
+            && self.apps.addressee(sender, actor).is_some_and(|it| it.has_escrow(actor.actor_type))
+        {
+            let branch = branch_id(actor.id, self.id.0);
+            let vat = rule.vat_of(&branch);
+            if Rows::new(&self.actors, &name(vat, &branch)).has_status()
+                && !self.is_to_recover(Address { id: &branch, ..actor })
+            {
+                return (Location::Branch(self.id.0), Some(vat));
+            }
+        }
+        let vat = rule.vat_of(actor.id);
+        let location = match self.mail.slots.owner(vat) == self.id {
+            false => Location::Elsewhere,
+            true if self.actors.exists(&name(vat, actor.id)) => Location::Here,
+            true => Location::Absent,
+        };
+        (location, Some(vat))
+    }
+
+    /// Whether a branch may be open only because this kernel has lost its merge. Its actor may have been destroyed since,
+    /// and the timers that it would set for a successor would be dropped.
+    fn is_to_recover(&self, branch: Address<'_>) -> bool {
+        let has_heard = || matches!(self.escrow_status(branch), Ok(Some(it)) if it.is_recovering());
+        !self.eras.recoveries.is_empty()
+            && (has_heard() || matches!(self.has_yet_to_hear_of_loss(branch), Ok(true)))
+    }
+
+    /// The status of a part on this kernel, if it has one.
+    pub fn escrow_status(&self, part: Address<'_>) -> Result<Option<Status>, Fault> {
+        let Some(vat) = self.apps.vat_of(part) else { return Ok(None) };
+        Rows::new(&self.actors, &ActorName::new(vat, part)).status()
+    }
+
+    /// Whether an actor's type has an escrow, in any module that is kept.
+    pub fn has_escrow(&self, actor: Address<'_>) -> bool {
+        self.apps.with_escrow(actor.actor_type).is_some()
+    }
+
+    /// Code without an escrow cannot see an actor's amounts, branches or holds, so it may not drop them.
+    pub fn check_destroy(&self, actor: Address<'_>) -> Result<(), Halt> {
+        let books = Books::open(self, actor, 0)?;
+        if books.status().has_split() || books.status().holds() != 0 || books.owns_any()? {
+            return Err(Halt::violation(
+                "this version of the app has no escrow, so it cannot destroy an actor that has \
+                 ever split, or has amounts or an open hold; use a version with `split`",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Sends a message to a part on this kernel, in that part's own name, ahead of all that waits for its vat.
+    pub fn tell_part(
+        &mut self,
+        to: Address<'_>,
+        news: &escrow::Message,
+        at: Attempt,
+        work: &mut Work,
+    ) {
+        if let Some(message) = self.message_to_part(to, news, Source::Request(at), work) {
+            self.mail
+                .post(Message { lane: Lane { from: Sender::Kernel, ..message.lane }, ..message });
+        }
+    }
+
+    /// Such a message, unless the type has no escrow.
+    pub(super) fn message_to_part(
+        &self,
+        to: Address<'_>,
+        message: &escrow::Message,
+        source: Source,
+        work: &mut Work,
+    ) -> Option<Message> {
+        let vat = self.apps.vat_of(to).filter(|_| self.has_escrow(to))?;
+        let envelope = Envelope { to, method: ESCROW, argument: &wire::write(message) };
+        let start = Start::new(Caller::Actor(to), envelope, Manner::OneWay);
+        let letter = Letter { source, body: Body::Start(start) };
+        Some(Message::new(Lane { to: vat, from: Sender::Clock }, &letter, &mut work.scratch))
+    }
+}
+
+/// What a part knows of its actor.
+pub(crate) fn standing(rows: Rows<'_>, id: &str) -> Result<Standing, Fault> {
+    if home_id(id) != id {
+        let Heard { split, ended } = rows.heard()?;
+        let is_destroyed = is_predecessors(split, ended);
+        return Ok(Standing { is_destroyed, is_split: true, has_holds: false });
+    }
+    let status = rows.status()?.unwrap_or_default();
+    Ok(Standing {
+        is_destroyed: false,
+        is_split: status.branches() > 0,
+        has_holds: status.holds() != 0,
+    })
+}
+
+/// Why an id that comes from outside the runtime may not be used, if it is a branch's.
+#[inline(always)]
+pub(crate) fn refuse_branch(Address { actor_type, id }: Address<'_>) -> Option<String> {
+    let home = home_id(id);
+    (home.len() != id.len()).then(|| {
+        std::hint::cold_path();
+        format!("{actor_type}/{id} is the name of a branch; address {actor_type}/{home} instead")
+    })
+}

@@ -1,0 +1,133 @@
+//! The holds that a task leaves behind.
+//!
+//! A hold is one of its task's [claims](crate::parts::claims). A task that ends with one is listed as stalled. The hold then
+//! becomes a row of its actor, under a name that begins with the task's number, and to close the incident ends it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_abi::HoldId;
+
+use crate::actors::ActorName;
+use crate::admin::incident::OpenHold;
+use crate::api::id::{InVat, TaskId};
+use crate::crank::work::Work;
+use crate::escrow::{Held, Message};
+use crate::messages::message::Start;
+use crate::parts::claims::Claims;
+use crate::parts::rows::{LEFT_HOLDS, Rows, key_of, read_value, text_of};
+use crate::parts::{to_cbor, wire};
+use crate::state::State;
+use crate::tasks::task::{Phase, Task, open_start};
+use crate::{Attempt, Fault, Incident};
+
+/// The hex digits of a task's number, in a name.
+const TASK_DIGITS: usize = 16;
+
+impl State {
+    /// Makes rows of the holds of a task that is ending. No crank may have writes that are still provisional.
+    #[cold]
+    pub fn leave_holds(&mut self, task: &mut Task) -> Result<(), Fault> {
+        let part = part_of(task)?;
+        for hold in task.claims.holds() {
+            let (id, held) = hold?;
+            self.put_hold(&part, &name_of(task.id, id), Some(held));
+        }
+        self.actors.commit();
+        task.claims = Claims::left_behind();
+        Ok(())
+    }
+
+    /// Those rows.
+    pub fn holds_left_by(&self, task: &Task) -> Result<Vec<OpenHold>, Fault> {
+        if !task.claims.has_left_holds() {
+            return Ok(Vec::new());
+        }
+        let (part, first) = (part_of(task)?, name_of(task.id, HoldId(0)));
+        let rows = Rows::new(&self.actors, &part).scan(LEFT_HOLDS, first.as_bytes(), TASK_DIGITS);
+        let read =
+            |(key, row)| Ok(OpenHold { name: text_of(key)?, row: Bytes::copy_from_slice(row) });
+        rows.map(|row| row.and_then(read)).collect()
+    }
+
+    /// All open holds of a part's tasks and incidents, by name. It takes a look at every task.
+    pub(super) fn holds_at(&self, part: &ActorName) -> Result<BTreeMap<String, Held>, Fault> {
+        let mut holds = BTreeMap::new();
+        for row in Rows::new(&self.actors, part).scan(LEFT_HOLDS, &[], 0) {
+            let (key, row) = row?;
+            holds.insert(text_of(key)?, read_value(row)?);
+        }
+        for task in self.tasks.values().filter(|task| task.claims.has_holds()) {
+            let is_its = match &task.phase {
+                Phase::Waiting { actor, .. } => actor == part,
+                _ => part_of(task)? == *part,
+            };
+            for hold in task.claims.holds().filter(|_| is_its) {
+                let (id, held) = hold?;
+                holds.insert(name_of(task.id, id), held);
+            }
+        }
+        Ok(holds)
+    }
+
+    /// Has one of them count under another recovery or, with none, drops it. Only a crank with no guest does this, and
+    /// none of those is taken back.
+    pub(super) fn renew_hold(
+        &mut self,
+        part: &ActorName,
+        name: &str,
+        recovery: Option<u64>,
+    ) -> Result<(), Fault> {
+        let row = Rows::new(&self.actors, part).value::<Held>(LEFT_HOLDS, &key_of(&[], name))?;
+        if let Some(held) = row {
+            self.put_hold(part, name, recovery.map(|recovery| Held { recovery, ..held }));
+        } else if let Some((task, hold)) = parse_name(name)
+            && let Some(mut task) = self.tasks.remove(&InVat(task, part.vat()))
+        {
+            Arc::make_mut(&mut task).claims.renew(hold, recovery);
+            self.tasks.insert(task);
+        }
+        Ok(())
+    }
+
+    /// Has the holds of an incident that is being closed committed, or released.
+    pub fn end_holds(&mut self, incident: &Incident, commits: bool, at: Attempt, work: &mut Work) {
+        let Some(task) = &incident.invocation else { return };
+        for hold in &incident.holds {
+            let (to, end) =
+                (task.actor.address(), Message::Abandon { name: hold.name.clone(), commits });
+            if let Some(message) = self.message_to_part(to, &end, incident.source(at), work) {
+                work.remedies.push((incident.number, message.clone()));
+                self.mail.post(message);
+            }
+        }
+    }
+
+    fn put_hold(&mut self, part: &ActorName, name: &str, held: Option<Held>) {
+        let (key, row) = (key_of(&[], name), held.map(|it| to_cbor(&it)));
+        self.actors.write_row(part, (LEFT_HOLDS, &key), row.as_deref());
+    }
+}
+
+/// The task whose hold a message is to end, if it is one that [`State::end_holds`] has made.
+pub(crate) fn abandoned_task(start: Start<'_>) -> Option<TaskId> {
+    start.is_between_parts().then_some(())?;
+    match wire::read(start.envelope.argument)? {
+        Message::Abandon { name, .. } => parse_name(&name).map(|(task, _)| task),
+        _ => None,
+    }
+}
+
+fn part_of(task: &Task) -> Result<ActorName, Fault> {
+    Ok(ActorName::new(task.start.lane.to, open_start(&task.start)?.envelope.to))
+}
+
+fn name_of(task: TaskId, hold: HoldId) -> String {
+    format!("{:016x}{:08x}", task.0, hold.0)
+}
+
+fn parse_name(name: &str) -> Option<(TaskId, HoldId)> {
+    let (task, hold) = name.split_at_checked(TASK_DIGITS)?;
+    Some((TaskId(u64::from_str_radix(task, 16).ok()?), HoldId(u32::from_str_radix(hold, 16).ok()?)))
+}

@@ -1,0 +1,313 @@
+//! The protocol's [`Store`], for the part that a crank runs. All that it writes and sends is provisional, like a guest's.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use crank_abi::{Address, CallId, Envelope, branch_id, home_id};
+use serde::Serialize;
+
+use crate::api::id::{InVat, TaskId};
+use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
+use crate::crank::Crank;
+use crate::crank::writer::Writer;
+use crate::escrow::{
+    Account, Change, Heard, Held, Message, Page, Share, Shares, Status, Store, Ticket,
+};
+use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
+use crate::parts::rows::{
+    ACCOUNTS, EMPTY_ACCOUNTS, HEARD, Key, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES, STATUS,
+    WAITERS, damaged, key_of, read_account, read_value, text_of,
+};
+use crate::parts::{ESCROW, to_cbor, wire};
+use crate::streams::parcel::Frame;
+use crate::{Fault, KernelId, Source, Time};
+
+/// How the keys of the waits for the end of a merge or a recovery begin. No asset's name begins so.
+const FOR_WHOLE: u8 = 0xff;
+/// A checksum takes one unit of fuel for so many bytes.
+const CHECKED_BYTES_PER_FUEL: usize = 2;
+const TICKET_BYTES: usize = 12;
+
+/// The protocol's steps cannot fail, so a damaged row reads as an empty one here, and [`Self::finish`] reports it.
+pub(super) struct PartStore<'w, 'a, 'k> {
+    writer: &'w mut Writer<'a, 'k>,
+    fuel: Cell<u64>,
+    fault: Cell<Option<Box<Fault>>>,
+}
+
+impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
+    pub fn new(writer: &'w mut Writer<'a, 'k>) -> Self {
+        Self { writer, fuel: Cell::new(0), fault: Cell::new(None) }
+    }
+
+    /// Gives the fuel that its rows and messages have taken.
+    pub fn finish(self) -> Result<u64, Fault> {
+        self.fault.take().map_or(Ok(self.fuel.get()), |fault| Err(*fault))
+    }
+
+    pub fn writer(&mut self) -> &mut Writer<'a, 'k> {
+        self.writer
+    }
+
+    pub fn charge(&self, fuel: u64) {
+        self.fuel.set(self.fuel.get() + fuel);
+    }
+
+    pub fn charge_message(&self, argument: &[u8]) {
+        self.charge(EFFECT_FUEL + BYTE_FUEL * argument.len() as u64);
+    }
+
+    /// Has a call of the running task ended when the change can be decided or, with none, when a merge or a recovery has moved on.
+    pub fn add_waiter(&mut self, change: Option<Change<'_>>, call: CallId) {
+        let key = waiter_key(change, (self.writer.task.id.0, call.0));
+        self.put_value(WAITERS, &key, Some(&{ self.writer.crank.id }));
+    }
+
+    pub fn put_value(&mut self, map: &str, key: &[u8], value: Option<&impl Serialize>) {
+        let row = value.map(to_cbor);
+        self.charge(BYTE_FUEL * row.as_ref().map_or(0, Vec::len) as u64);
+        self.put(map, key, row.as_deref());
+    }
+
+    #[inline]
+    fn put(&mut self, map: &str, key: &[u8], row: Option<&[u8]>) {
+        self.charge(ASK_FUEL + BYTE_FUEL * key.len() as u64);
+        self.writer.crank.state.actors.write_row(self.writer.name, (map, key), row);
+    }
+
+    #[inline]
+    fn rows(&self) -> Rows<'_> {
+        Rows::new(&self.writer.crank.state.actors, self.writer.name)
+    }
+
+    /// Pays for one row that was read.
+    #[inline]
+    fn checked<T>(&self, read: Result<T, Fault>) -> Option<T> {
+        self.charge(ASK_FUEL);
+        read.map_err(|fault| self.fault.set(Some(Box::new(fault)))).ok()
+    }
+
+    fn scan<T, R: Fn(&[u8], &[u8]) -> Result<T, Fault>>(
+        &self,
+        (map, first, prefix_bytes): (&'static str, &[u8], usize),
+        read: R,
+    ) -> impl Iterator<Item = T> + use<'_, 'w, 'a, 'k, T, R> {
+        let rows = self.rows().scan(map, first, prefix_bytes);
+        rows.map_while(move |row| self.checked(row.and_then(|(key, row)| read(key, row))))
+    }
+
+    fn send(&mut self, id: &str, argument: &[u8]) {
+        self.charge_message(argument);
+        let to = Address { id, ..self.writer.actor };
+        self.writer.send(Envelope { to, method: ESCROW, argument }, Manner::OneWay);
+    }
+
+    /// The wake comes from the crank that began to wait, as a sleep's does. So it is part of that request's trace.
+    fn end_wait(&mut self, key: &[u8], (task, call): Ticket) {
+        let waiter = self.checked(self.rows().value(WAITERS, key)).flatten();
+        self.put(WAITERS, key, None);
+        let Some(waiter) = waiter else { return };
+        let Crank { work, vat, .. } = self.writer.crank;
+        let body = Body::Wake(TaskId(task), CallId(call));
+        let letter = Letter { source: Source::Delivery(waiter), body };
+        // The rights are there now. In the clock's lane it could wait behind the app's timers.
+        let lane = Lane { to: *vat, from: Sender::Vat(*vat) };
+        let mut wake = message::Message::new(lane, &letter, &mut work.scratch);
+        wake.is_urgent = true;
+        work.effects.messages.push(wake);
+    }
+}
+
+impl Store for PartStore<'_, '_, '_> {
+    #[inline]
+    fn status(&self) -> Option<Status> {
+        self.checked(self.rows().status())?
+    }
+
+    #[inline]
+    fn set_status(&mut self, status: Option<&Status>) {
+        let mut row = [0; _];
+        self.put(STATUS, ONLY_KEY, status.map(|status| status.write(&mut row)));
+    }
+
+    #[inline]
+    fn account(&self, asset: &str) -> Account {
+        self.checked(self.rows().account(asset)).unwrap_or_default()
+    }
+
+    #[inline]
+    fn set_account(&mut self, asset: &str, account: &Account) {
+        let (key, mut row) = (key_of(&[], asset), [0; _]);
+        let row = account.write(&mut row);
+        self.put(ACCOUNTS, &key, (account.owned() != 0).then_some(row));
+        if account.owned() == 0 {
+            self.put(EMPTY_ACCOUNTS, &key, (*account != Account::default()).then_some(row));
+        }
+    }
+
+    fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
+        let read = |key: &[u8], row: &[u8]| Ok((text_of(key)?, read_account(row)?));
+        let scan = |map| self.scan((map, &key_of(&[], first), 0), read).peekable();
+        let (mut owning, mut empty) = (scan(ACCOUNTS), scan(EMPTY_ACCOUNTS));
+        std::iter::from_fn(move || {
+            let Some((next, _)) = owning.peek() else { return empty.next() };
+            let earlier = empty.next_if(|(asset, _)| asset <= next);
+            earlier.filter(|(asset, _)| asset != next).or_else(|| owning.next())
+        })
+    }
+
+    #[inline(never)]
+    fn share(&self, asset: &str) -> Share {
+        let Some(table) = self.checked(self.rows().shares()).flatten() else {
+            return Share::UNLISTED;
+        };
+        self.charge((table.len() / CHECKED_BYTES_PER_FUEL) as u64);
+        self.checked(Shares::find(table, asset).ok_or_else(damaged)).unwrap_or(Share::WITHHELD)
+    }
+
+    fn set_shares(&mut self, shares: Option<&Shares>) {
+        let table = shares.and_then(|it| self.checked(it.checked_bytes().ok_or_else(damaged)));
+        self.charge(BYTE_FUEL * table.map_or(0, <[u8]>::len) as u64);
+        self.put(SHARES, ONLY_KEY, table);
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Page> {
+        self.scan((PAGES, &[], 0), |_, row| read_value(row))
+    }
+
+    fn set_page(&mut self, number: u32, page: Option<&Page>) {
+        self.put_value(PAGES, &number.to_be_bytes(), page);
+    }
+
+    fn moved(&self, ended: u64, asset: &str) -> i64 {
+        let key = key_of(&ended.to_be_bytes(), asset);
+        self.checked(self.rows().value(MOVED, &key)).flatten().unwrap_or(0)
+    }
+
+    fn set_moved(&mut self, ended: u64, asset: &str, amount: i64) {
+        let key = key_of(&ended.to_be_bytes(), asset);
+        self.put_value(MOVED, &key, Some(&amount).filter(|it| **it != 0));
+    }
+
+    fn moved_from(&self, ended: u64, first: &str) -> impl Iterator<Item = (String, i64)> {
+        let (first, prefix_bytes) = (key_of(&ended.to_be_bytes(), first), size_of::<u64>());
+        self.scan((MOVED, &first, prefix_bytes), move |key, row| {
+            Ok((text_of(&key[prefix_bytes..])?, read_value(row)?))
+        })
+    }
+
+    fn name_bytes(&self, ended: u64) -> u32 {
+        self.checked(self.rows().value(NAMES, &ended.to_be_bytes())).flatten().unwrap_or(0)
+    }
+
+    fn set_name_bytes(&mut self, ended: u64, bytes: u32) {
+        self.put_value(NAMES, &ended.to_be_bytes(), Some(&bytes).filter(|it| **it != 0));
+    }
+
+    fn heard(&self) -> Heard {
+        self.checked(self.rows().heard()).unwrap_or_default()
+    }
+
+    fn set_heard(&mut self, heard: Heard) {
+        self.put_value(HEARD, ONLY_KEY, Some(&heard));
+    }
+
+    fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)> {
+        let state = &*self.writer.crank.state;
+        let mut holds = self.checked(state.holds_at(self.writer.name)).unwrap_or_default();
+        self.charge(ASK_FUEL * holds.len() as u64);
+        holds.split_off(first).into_iter()
+    }
+
+    fn renew_hold(&mut self, name: &str, recovery: Option<u64>) {
+        let renewed = self.writer.crank.state.renew_hold(self.writer.name, name, recovery);
+        self.checked(renewed);
+    }
+
+    fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)> {
+        let mut prefix = key_of(&[], asset);
+        prefix.push(adds.into());
+        let read = |key: &[u8], _: &[u8]| {
+            let size = u64::from_be_bytes(*key[prefix.len()..].first_chunk().ok_or_else(damaged)?);
+            let change = if adds { size } else { size.wrapping_neg() }.cast_signed();
+            Ok((change, ticket_of(key)?))
+        };
+        self.scan((WAITERS, &prefix, prefix.len()), read).next()
+    }
+
+    fn wake(&mut self, asset: &str, change: i64, ticket: Ticket) -> bool {
+        self.end_wait(&waiter_key(Some((asset, change)), ticket), ticket);
+        let task =
+            self.writer.crank.state.tasks.get(&InVat(TaskId(ticket.0), self.writer.crank.vat));
+        task.is_some_and(|task| task.find_call(CallId(ticket.1)).is_some())
+    }
+
+    fn wake_all(&mut self) {
+        let read = |key: &[u8], _: &[u8]| Ok((ticket_of(key)?, Key::from(key)));
+        let mut waiters = Vec::from_iter(self.scan((WAITERS, &[], 0), read));
+        // The oldest first.
+        waiters.sort_unstable();
+        waiters.into_iter().for_each(|(ticket, key)| self.end_wait(&key, ticket));
+    }
+
+    fn send_home(&mut self, message: &Message) {
+        self.send(home_id(self.writer.actor.id), &wire::write(message));
+    }
+
+    fn send_branches(&mut self, branches: Range<u32>, message: &Message) {
+        let (home, argument) = (home_id(self.writer.actor.id), wire::write(message));
+        branches.for_each(|number| self.send(&branch_id(home, number), &argument));
+    }
+
+    fn set_timer(&mut self, at_ms: u64, message: &Message) {
+        let argument = &wire::write(message);
+        let envelope = Envelope { to: self.writer.actor, method: ESCROW, argument };
+        let timer = self.writer.set_timer(Time(at_ms), envelope);
+        self.checked(timer);
+    }
+
+    /// Only a crank with no guest does this, and none of those is taken back.
+    fn ping(&mut self, kernel: u32) -> u64 {
+        let (state, peer) = (&mut *self.writer.crank.state, KernelId(kernel));
+        if peer != state.id && state.mail.streams.unacknowledged_by(peer) == 0 {
+            state.mail.streams.send(peer, Frame::Ping);
+        }
+        u64::from(peer != state.id) + self.heard_from(kernel)
+    }
+
+    fn heard_from(&self, kernel: u32) -> u64 {
+        let streams = &self.writer.crank.state.mail.streams;
+        let position = (kernel < self.kernels()).then(|| streams.position_with(KernelId(kernel)));
+        position.map_or(0, |it| it.acked + it.received)
+    }
+
+    #[inline]
+    fn now_ms(&self) -> u64 {
+        self.writer.crank.state.head.time.0
+    }
+
+    #[inline]
+    fn kernels(&self) -> u32 {
+        self.writer.crank.state.mail.slots.kernels
+    }
+
+    fn backlog(&self) -> u64 {
+        self.writer.crank.state.mail.backlog(self.writer.crank.vat)
+    }
+}
+
+/// The waits for one asset lie together, and those in one direction in the order of their sizes.
+fn waiter_key(change: Option<Change<'_>>, (task, call): Ticket) -> Key {
+    let mut key = change.map_or(Key::from(&[FOR_WHOLE][..]), |(asset, _)| key_of(&[], asset));
+    if let Some((_, change)) = change {
+        key.push((change > 0).into());
+        key.extend(change.unsigned_abs().to_be_bytes());
+    }
+    key.extend(task.to_be_bytes().into_iter().chain(call.to_be_bytes()));
+    key
+}
+
+fn ticket_of(key: &[u8]) -> Result<Ticket, Fault> {
+    let [task @ .., a, b, c, d] = *key.last_chunk::<TICKET_BYTES>().ok_or_else(damaged)?;
+    Ok((u64::from_be_bytes(task), u32::from_be_bytes([a, b, c, d])))
+}

@@ -1,0 +1,134 @@
+//! Answers clients' reads between two batches.
+
+use bytes::Bytes;
+use crank_abi::{Address, Caller, Cause, Envelope, MethodKind, branch_id};
+
+use crate::actors::ActorName;
+use crate::admission::keys::Owner;
+use crate::api::rules::SPLIT_VIEW_FUEL;
+use crate::apps::Target;
+use crate::crank::admit::door::{check_sizes, finished};
+use crate::crank::lens::Lens;
+use crate::crank::parts::books::Books;
+use crate::crank::parts::branches::{BranchRead, BranchResults, Branches};
+use crate::crank::parts::totals::{MADE, OWNED};
+use crate::guest::check_size;
+use crate::state::State;
+use crate::{
+    Answer, Code, Fault, NAME_BYTES_MAX, Problem, RequestId, RequestState, VALUE_BYTES_MAX,
+};
+
+impl State {
+    /// Runs a view for a client.
+    pub fn view(
+        &self,
+        principal: &str,
+        envelope: Envelope<'_>,
+        given: Option<&BranchResults>,
+        fuel: &mut u64,
+    ) -> Result<Answer, Fault> {
+        let (caller, Envelope { to, method, argument }) = (Caller::Client(principal), envelope);
+        let target = check_sizes(principal, argument)
+            .and_then(|()| self.resolve_public(caller, to, method, MethodKind::View));
+        let target = match target {
+            Ok(target) => target,
+            Err(problem) => return Ok(Answer::Refused(problem)),
+        };
+        let branches = Branches::new(given);
+        let answer = self.run_view(&target, caller, envelope, &branches, fuel)?;
+        if branches.was_asked() && self.eras.is_reconciling() {
+            let detail = "this kernel was reopened, and the actor has yet to recover; retry later";
+            return Ok(Answer::Refused(Problem::new(Code::Unavailable, detail)));
+        }
+        Ok(branches.into_wanted().map_or(answer, Answer::NeedsBranches))
+    }
+
+    /// Runs a view between two batches.
+    pub fn run_view(
+        &self,
+        target: &Target<'_>,
+        caller: Caller<'_>,
+        Envelope { to, method, argument }: Envelope<'_>,
+        branches: &Branches<'_>,
+        fuel: &mut u64,
+    ) -> Result<Answer, Fault> {
+        let (mut entry, name) = (Vec::with_capacity(256), ActorName::new(target.vat, to));
+        let cause = Cause::Start { caller, method, argument };
+        let lens = Lens { state: self, program: target.program, actor: to, name: &name };
+        let (spent, result) = lens.view(&mut entry, cause, None, Some(branches))?;
+        *fuel += spent;
+        Ok(Answer::View(result.map(Bytes::from)))
+    }
+
+    pub fn request_state(
+        &self,
+        request: RequestId,
+        principal: &str,
+    ) -> Result<RequestState, Fault> {
+        let owner = Owner::of(principal);
+        if let Some(decision) = self.logbook.decision_on(request).filter(|it| it.owner == owner) {
+            return Ok(RequestState::Finished(decision.finished.clone()));
+        }
+        let known = self.keys.find(request.key, self.head.time)?;
+        let known = known.filter(|known| known.owner == owner);
+        Ok(match known.filter(|known| self.request_id(request.key, known.admitted) == request) {
+            Some(known) => {
+                finished(request, known).map_or(RequestState::Running, RequestState::Finished)
+            }
+            None => RequestState::Absent,
+        })
+    }
+
+    /// Runs a view for a client with the results of the branches, after it has read the one on this kernel.
+    pub fn combine(
+        &self,
+        principal: &str,
+        envelope: Envelope<'_>,
+        given: &BranchResults,
+        fuel: &mut u64,
+    ) -> Result<Answer, Fault> {
+        let mut given = given.clone();
+        if let Some(own) = given.results.get_mut(self.id.0 as usize).filter(|it| it.is_empty()) {
+            let BranchRead { view, argument, .. } = &given.read;
+            match self.view_branch(Envelope { method: view, argument, ..envelope }, fuel)? {
+                Answer::Branch(result) => *own = result,
+                failed => return Ok(failed),
+            }
+        }
+        self.view(principal, envelope, Some(&given), fuel)
+    }
+}
+
+/// A branch keeps its amounts to half of this, but it also has the pages of a merge.
+const RESULT_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
+
+impl State {
+    /// Answers a view of an actor's branch on this kernel.
+    pub fn view_branch(&self, home: Envelope<'_>, fuel: &mut u64) -> Result<Answer, Fault> {
+        let id = branch_id(home.to.id, self.id.0);
+        let branch = Address { id: &id, ..home.to };
+        if id.len().max(branch.actor_type.len()) > NAME_BYTES_MAX || !self.has_escrow(branch) {
+            let problem = Problem::new(Code::UnknownMethod, "that actor has no branches");
+            return Ok(Answer::Refused(problem));
+        }
+        let ended = home.method.strip_prefix(MADE).and_then(|ended| ended.parse().ok());
+        if home.method != OWNED && ended.is_none() {
+            let problem = Problem::new(Code::UnknownMethod, "a branch has no such view");
+            return Ok(Answer::Refused(problem));
+        }
+        let only = serde_cbor_2::from_slice::<&str>(home.argument).ok();
+        let result = Books::open(self, branch, SPLIT_VIEW_FUEL).and_then(|mut books| {
+            let part = match ended {
+                Some(ended) => books.made(ended, only),
+                None => books.owned(only),
+            };
+            *fuel += SPLIT_VIEW_FUEL - books.fuel_left();
+            let result = postcard::to_extend(&part?, Vec::new()).expect("a part always encodes");
+            check_size("a branch's result", &result, RESULT_BYTES_MAX).map(|()| result)
+        });
+        Ok(match result {
+            Ok(result) => Answer::Branch(Bytes::from(result)),
+            Err(halt) => Answer::View(Err(halt.into_failure()?)),
+        })
+    }
+}

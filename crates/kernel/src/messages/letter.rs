@@ -1,0 +1,314 @@
+//! How a [`Letter`] is laid out.
+//!
+//! ```text
+//! letter = kind (1), source: kernel (4), batch (8), position (4); then by its kind
+//! start  = lineage (8), written for (8), account (12), mark (4), flags (1); [trail]; manner; caller; envelope; undos
+//! return = task (8), call (4), stamp (4), account (12), flags (1); result; undos
+//! other  = any body, as postcard
+//! ```
+//!
+//! Numbers are little-endian, and names and values follow their length. Starts and returns are nearly all that a kernel
+//! ever sends, and with these fixed headers each is written in a few stores and read in a few loads.
+
+use crank_abi::{CallId, Caller, Envelope, VatId};
+use serde_bytes::ByteArray;
+
+use crate::api::id::{ModuleTag, TaskId};
+use crate::api::origin::{Account, Origin};
+use crate::collections::encoding::{NUMBER_BYTES_MAX, Pen, Reader, append, decode, write_within};
+use crate::guest::wire::{caller_bytes, read_address, read_envelope, write_caller};
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{
+    Body, CallName, Handle, Handover, Letter, Manner, Stamp, Start, Verdict, Waiter,
+};
+use crate::{Attempt, BatchIndex, DeliveryId, KernelId, Source};
+
+const START: u8 = 0;
+const RETURN: u8 = 1;
+const OTHER: u8 = 2;
+
+/// In place of a kernel's number: the source is an input of the log.
+const NO_KERNEL: u32 = u32::MAX;
+
+const HAS_EFFECTS: u8 = 1;
+const IS_MARKED: u8 = 2;
+const IS_UNDO: u8 = 4;
+const HAS_TRAIL: u8 = 8;
+const IS_FROM_CLIENT: u8 = 16;
+/// The manner is a call from a task: its vat (8), task (8), call (4) and stamp (4). Any other is postcard.
+const IS_TASKS_CALL: u8 = 32;
+const HAS_CHANGED_ESCROW: u8 = 64;
+
+/// Writes fields of fixed sizes in one piece.
+macro_rules! put {
+    ($pen:expr, $size:literal: $($field:expr),+) => {{
+        let (mut piece, mut at) = ([0; $size], 0);
+        $(let field = $field; piece[at..at + field.len()].copy_from_slice(&field); at += field.len();)+
+        assert!(at == $size);
+        $pen.raw(&piece)
+    }};
+}
+
+/// More than the fixed fields and the lengths that are written together.
+const FIXED_BYTES_MAX: usize = 24 + 7 * NUMBER_BYTES_MAX;
+
+/// How every letter begins.
+struct Head {
+    kind: u8,
+    kernel: u32,
+    batch: BatchIndex,
+    position: u32,
+}
+
+impl Head {
+    #[inline(always)]
+    fn write(self, pen: Pen<'_>) -> Pen<'_> {
+        put!(pen, 17: [self.kind], self.kernel.to_le_bytes(), self.batch.0.to_le_bytes(), self.position.to_le_bytes())
+    }
+}
+
+impl<'a> Start<'a> {
+    /// Reads a letter that is a start, but not its source.
+    #[inline(never)]
+    pub fn read(letter: &'a [u8]) -> Option<Self> {
+        let ([START, ..], rest) = letter.split_first_chunk::<17>()? else { return None };
+        read_start(&mut Reader(rest))
+    }
+}
+
+impl<'a> Letter<'a> {
+    #[inline(always)]
+    pub fn is_start(letter: &[u8]) -> bool {
+        letter.first() == Some(&START)
+    }
+
+    #[inline(always)]
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        let (kernel, batch, position) = match self.source {
+            Source::Request(Attempt { batch, position }) => (NO_KERNEL, batch, position),
+            Source::Delivery(DeliveryId { kernel, batch, position }) => (
+                kernel.0,
+                batch,
+                u32::try_from(position).expect("no batch has four billion cranks"),
+            ),
+        };
+        let head = |kind| Head { kind, kernel, batch, position };
+        match &self.body {
+            Body::Start(start) => write_start(head(START), start, bytes),
+            Body::Reply(
+                Waiter::Task(task, call),
+                Verdict::Returned { result, handover, account },
+            ) => {
+                write_within(bytes, FIXED_BYTES_MAX + result.len() + handover.undos.len(), |pen| {
+                    let pen = head(RETURN).write(pen);
+                    let pen = put!(pen, 29: call_bytes(*task, *call), account_bytes(*account), [flags_of(handover)]);
+                    pen.bytes(result).bytes(handover.undos)
+                })
+            }
+            other => {
+                write_within(bytes, FIXED_BYTES_MAX, |pen| head(OTHER).write(pen));
+                append(bytes, other);
+            }
+        }
+    }
+
+    /// Reads a letter that fills the bytes exactly, and trusts none of them.
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Option<Self> {
+        let (head, rest) = bytes.split_first_chunk::<17>()?;
+        let (mut head, mut rest) = (Reader(head), Reader(rest));
+        let [kind] = head.fixed()?;
+        let kernel = u32::from_le_bytes(head.fixed()?);
+        let batch = BatchIndex(u64::from_le_bytes(head.fixed()?));
+        let position = u32::from_le_bytes(head.fixed()?);
+        let source = match kernel {
+            NO_KERNEL => Source::Request(Attempt { batch, position }),
+            _ => Source::Delivery(DeliveryId {
+                kernel: KernelId(kernel),
+                batch,
+                position: position.into(),
+            }),
+        };
+        let body = match kind {
+            START => return Some(Self { source, body: Body::Start(Start::read(bytes)?) }),
+            RETURN => {
+                let (waiter, account) = (read_call(&mut rest)?, read_account(&mut rest)?);
+                let ([flags], result) = (rest.fixed()?, rest.bytes().ok()?);
+                let handover = read_handover(flags, &mut rest)?;
+                rest.0.is_empty().then_some(())?;
+                Body::Reply(waiter, Verdict::Returned { result, handover, account })
+            }
+            OTHER => return Some(Self { source, body: read_other(rest.0)? }),
+            _ => return None,
+        };
+        Some(Self { source, body })
+    }
+}
+
+#[inline(always)]
+fn write_start(head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
+    let Start { caller, envelope, manner, lineage, handover, written_for, origin } = start;
+    let Origin { account, is_undo, trail, mark } = origin;
+    let is_tasks_call = matches!(manner, Manner::Call(Handle { waiter: Waiter::Task(..), .. }));
+    let flags = flags_of(handover)
+        | flag(IS_UNDO, *is_undo)
+        | flag(HAS_TRAIL, trail.is_some())
+        | flag(IS_FROM_CLIENT, matches!(caller, Caller::Client(_)))
+        | flag(IS_TASKS_CALL, is_tasks_call);
+    write_within(
+        bytes,
+        FIXED_BYTES_MAX,
+        |pen| put!(head.write(pen), 33: lineage.to_bytes(), written_for.0, account_bytes(*account), mark.to_le_bytes(), [flags]),
+    );
+    trail.inspect(|trail| append(bytes, trail));
+    if !is_tasks_call {
+        append(bytes, manner);
+    }
+    let Envelope { to, method, argument } = envelope;
+    let names = caller_bytes(caller) + to.actor_type.len() + to.id.len() + method.len();
+    write_within(
+        bytes,
+        FIXED_BYTES_MAX + names + argument.len() + handover.undos.len(),
+        |mut pen| {
+            if let Manner::Call(Handle { vat, waiter: Waiter::Task(task, call) }) = manner {
+                pen = put!(pen, 24: vat.0.to_le_bytes(), call_bytes(*task, *call));
+            }
+            let pen = write_caller(pen, caller).text(to.actor_type).text(to.id);
+            pen.text(method).bytes(argument).bytes(handover.undos)
+        },
+    );
+}
+
+/// A start has its own layout, and no other.
+#[inline(never)]
+fn read_other(bytes: &[u8]) -> Option<Body<'_>> {
+    decode(bytes).filter(|body| !matches!(body, Body::Start(_)))
+}
+
+#[inline(always)]
+fn read_start<'a>(rest: &mut Reader<'a>) -> Option<Start<'a>> {
+    let head = rest.fixed::<33>()?;
+    let mut head = Reader(&head);
+    let (lineage, written_for) = (Lineage::from_bytes(head.fixed()?), ModuleTag(head.fixed()?));
+    let (account, mark) = (read_account(&mut head)?, u32::from_le_bytes(head.fixed()?));
+    let [flags] = head.fixed()?;
+    let trail = if flags & HAS_TRAIL == 0 { None } else { Some(rest.value()?) };
+    let manner = match flags & IS_TASKS_CALL {
+        0 => rest.value()?,
+        _ => Manner::Call(Handle {
+            vat: VatId(u64::from_le_bytes(rest.fixed()?)),
+            waiter: read_call(rest)?,
+        }),
+    };
+    let caller = match flags & IS_FROM_CLIENT {
+        0 => Caller::Actor(read_address(rest)?),
+        _ => Caller::Client(rest.text().ok()?),
+    };
+    let envelope = read_envelope(rest)?;
+    let origin = Origin { account, is_undo: flags & IS_UNDO != 0, trail, mark };
+    let handover = read_handover(flags, rest)?;
+    rest.0.is_empty().then_some(())?;
+    Some(Start { caller, envelope, manner, lineage, handover, written_for, origin })
+}
+
+#[inline(always)]
+fn flag(bit: u8, is_set: bool) -> u8 {
+    bit * u8::from(is_set)
+}
+
+#[inline(always)]
+fn flags_of(handover: &Handover<'_>) -> u8 {
+    flag(HAS_EFFECTS, handover.has_effects)
+        | flag(IS_MARKED, handover.is_marked)
+        | flag(HAS_CHANGED_ESCROW, handover.has_changed_escrow)
+}
+
+#[inline(always)]
+fn read_handover<'a>(flags: u8, rest: &mut Reader<'a>) -> Option<Handover<'a>> {
+    let (has_effects, is_marked) = (flags & HAS_EFFECTS != 0, flags & IS_MARKED != 0);
+    let has_changed_escrow = flags & HAS_CHANGED_ESCROW != 0;
+    Some(Handover { has_effects, is_marked, has_changed_escrow, undos: rest.bytes().ok()? })
+}
+
+#[inline(always)]
+fn account_bytes(account: Account) -> [u8; 12] {
+    ByteArray::from(account).into_array()
+}
+
+#[inline(always)]
+fn read_account(rest: &mut Reader<'_>) -> Option<Account> {
+    Some(ByteArray::new(rest.fixed()?).into())
+}
+
+#[inline(always)]
+fn call_bytes(task: TaskId, CallName { id, stamp }: CallName) -> [u8; 16] {
+    let stamp = u32::from_le_bytes(stamp.0);
+    (u128::from(task.0) | u128::from(id.0) << 64 | u128::from(stamp) << 96).to_le_bytes()
+}
+
+#[inline(always)]
+fn read_call(rest: &mut Reader<'_>) -> Option<Waiter> {
+    let all = u128::from_le_bytes(rest.fixed()?);
+    let (id, stamp) = (CallId((all >> 64) as u32), Stamp(((all >> 96) as u32).to_le_bytes()));
+    Some(Waiter::Task(TaskId(all as u64), CallName { id, stamp }))
+}
+
+#[cfg(test)]
+mod tests {
+    use crank_abi::{Address, Failure, FailureKind, TimerId};
+
+    use super::*;
+    use crate::KeyDigest;
+
+    fn bodies() -> Vec<Body<'static>> {
+        let actor =
+            Address { actor_type: "firm", id: "é, and then far more than thirty-two bytes" };
+        let envelope = Envelope { to: actor, method: "decide", argument: &[7; 300] };
+        let account = Account::new(5, envelope, KeyDigest([9; 16]));
+        let task = Waiter::Task(
+            TaskId(u64::MAX - 1),
+            CallName { id: CallId(3), stamp: Stamp::of_batch(77) },
+        );
+        let handover = Handover {
+            has_effects: true,
+            is_marked: false,
+            has_changed_escrow: true,
+            undos: b"undos",
+        };
+        let mut bodies = vec![Body::Wake(TaskId(1), CallId(2))];
+        for waiter in [task, Waiter::Client(KeyDigest([1; 16]))] {
+            bodies
+                .push(Body::Reply(waiter, Verdict::Returned { result: b"yes", handover, account }));
+            bodies
+                .push(Body::Reply(waiter, Verdict::Failed(Failure::new(FailureKind::Error, "no"))));
+            let call = Manner::Call(Handle { vat: VatId(8), waiter });
+            for manner in [call, Manner::OneWay, Manner::Timer(TimerId(4), 0)] {
+                let origin = Origin { account, is_undo: true, trail: None, mark: 6 };
+                let (lineage, written_for) = (Lineage::MAX, ModuleTag([2; 8]));
+                let start = Start::new(Caller::Actor(actor), envelope, manner);
+                bodies.push(Body::Start(Start { origin, lineage, written_for, handover, ..start }));
+                let start = Start::new(Caller::Client("ada"), envelope, manner);
+                bodies.push(Body::Start(Start { handover: Handover::MARKED, ..start }));
+            }
+        }
+        bodies
+    }
+
+    #[test]
+    fn every_kind_of_letter_is_read_as_it_was_written_and_only_from_all_of_its_bytes() {
+        let batch = BatchIndex(1 << 40);
+        let delivery = DeliveryId { kernel: KernelId(3), batch, position: 9 };
+        for source in
+            [Source::Delivery(delivery), Source::Request(Attempt { batch, position: u32::MAX })]
+        {
+            for body in bodies() {
+                let (letter, mut bytes) = (Letter { source, body }, Vec::new());
+                letter.write(&mut bytes);
+                assert_eq!(format!("{:?}", Letter::read(&bytes).unwrap()), format!("{letter:?}"));
+                assert!((0..bytes.len()).all(|end| Letter::read(&bytes[..end]).is_none()));
+                bytes.push(0);
+                assert!(Letter::read(&bytes).is_none());
+            }
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! What waits in lanes and travels on streams.
+//!
+//! A message is encoded once, by the crank that sends it. From then on queues, packets and
+//! checkpoints share or copy those bytes, and only the crank that delivers it reads them.
+
+use crank_abi::{CallId, Caller, Cause, Envelope, Failure, TimerId, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::admission::keys::Claim;
+use crate::api::id::{ModuleTag, TaskId};
+use crate::api::origin::{Account, Origin};
+use crate::api::slots::Slots;
+use crate::checkpoint::stored::Stored;
+use crate::messages::lineage::Lineage;
+use crate::parts::{ESCROW, wire};
+use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
+
+/// Names the FIFO from one sender to one vat.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Lane {
+    pub to: VatId,
+    pub from: Sender,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Sender {
+    /// All clients of one principal, by its hash.
+    Client(u64),
+    Vat(VatId),
+    /// The vat's own timers, sleeps and timeouts, and answers from the world outside.
+    Clock,
+    /// News of lost batches. This lane goes before all others of its vat.
+    Kernel,
+}
+
+impl Sender {
+    /// The kernel of a vat.
+    pub fn kernel(self, slots: Slots) -> Option<KernelId> {
+        if let Self::Vat(vat) = self { Some(slots.owner(vat)) } else { None }
+    }
+}
+
+/// An encoded [`Letter`], and the lane that it belongs in.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub lane: Lane,
+    pub letter: Stored,
+    /// While it is the first of its lane, that lane goes before the others of its vat.
+    pub is_urgent: bool,
+}
+
+impl Message {
+    pub fn new(lane: Lane, letter: &Letter<'_>, scratch: &mut Vec<u8>) -> Self {
+        // What the parts of a split actor say to each other relieves its load, or ends work that was admitted.
+        let is_urgent = matches!(&letter.body, Body::Start(start) if start.is_escrows());
+        scratch.clear();
+        letter.write(scratch);
+        Self { lane, letter: Stored::new(&scratch[..]), is_urgent }
+    }
+
+    pub fn open(&self) -> Result<Letter<'_>, Fault> {
+        Letter::read(self.letter.read()?).ok_or_else(not_a_letter)
+    }
+
+    /// The batch of the crank that sent it, if that ran on the given kernel.
+    pub fn batch_on(&self, kernel: KernelId) -> Option<BatchIndex> {
+        let Source::Delivery(id) = self.open().ok()?.source else { return None };
+        (id.kernel == kernel).then_some(id.batch)
+    }
+
+    /// How much backlog it makes: one, and one more for each KiB, so that quotas bound memory.
+    pub fn weight(&self) -> u64 {
+        1 + self.letter.len() as u64 / 1024
+    }
+}
+
+#[cold]
+pub(crate) fn not_a_letter() -> Fault {
+    Fault::Damaged("not a valid letter".into())
+}
+
+/// What a message says.
+#[derive(Debug)]
+pub(crate) struct Letter<'a> {
+    pub source: Source,
+    pub body: Body<'a>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body<'a> {
+    /// Run a method.
+    Start(#[serde(borrow)] Start<'a>),
+    /// A method has ended.
+    Reply(Waiter, #[serde(borrow)] Verdict<'a>),
+    /// A task's sleep is over, or its call has timed out.
+    Wake(TaskId, CallId),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Start<'a> {
+    #[serde(borrow)]
+    pub caller: Caller<'a>,
+    #[serde(borrow)]
+    pub envelope: Envelope<'a>,
+    pub manner: Manner,
+    pub lineage: Lineage,
+    /// What the handler that forwarded it has left.
+    #[serde(borrow)]
+    pub handover: Handover<'a>,
+    /// The module whose method its sender had in mind.
+    pub written_for: ModuleTag,
+    pub origin: Origin,
+}
+
+impl<'a> Start<'a> {
+    /// A message for the active module, which comes after no effects and from no request.
+    pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
+        let (lineage, handover, written_for, origin) = Default::default();
+        Self { caller, envelope, manner, handover, lineage, written_for, origin }
+    }
+}
+
+/// How a method comes to be run.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Manner {
+    /// A client asks, and is not admitted yet. The time is that of its arrival, by the keys' clock.
+    Request(Attempt, Claim, Time),
+    Call(Handle),
+    OneWay,
+    /// With the split in which a branch has set it, or 0.
+    Timer(TimerId, u64),
+    /// A timer has fallen due at a branch after that split, and [is passed to its home](crate::crank::parts::branch_timers).
+    BranchTimer(u64),
+}
+
+impl Manner {
+    /// An actor's timer may run any of its methods.
+    pub fn is_timer(self) -> bool {
+        matches!(self, Self::Timer(..) | Self::BranchTimer(_))
+    }
+}
+
+/// The right to answer once. Guests never see one, so they can neither forge nor copy it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Handle {
+    pub vat: VatId,
+    pub waiter: Waiter,
+}
+
+/// Who waits for an answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Waiter {
+    Client(KeyDigest),
+    Task(TaskId, CallName),
+    /// An incident, by its number, and which of its repairs.
+    Repair(u64, u32, Stamp),
+}
+
+/// Which of a task's calls a reply is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CallName {
+    pub id: CallId,
+    pub stamp: Stamp,
+}
+
+/// Tells a call from one with the same numbers that lost batches have made, and whose reply may yet come.
+///
+/// It is part of the random seed of the batch that made the call. What no other kernel can answer has the default.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp(pub(super) [u8; 4]);
+
+impl Stamp {
+    pub fn of_batch(seed: u64) -> Self {
+        Self((seed as u32).to_le_bytes())
+    }
+}
+
+/// The name of a sleep, or of a call to the outside.
+impl From<CallId> for CallName {
+    fn from(id: CallId) -> Self {
+        Self { id, stamp: Stamp::default() }
+    }
+}
+
+/// What a handler that has succeeded leaves to whoever goes on with its request, for [undo](crate::tasks::undo).
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Handover<'a> {
+    /// Whether anything may have changed, with or without an undo.
+    pub has_effects: bool,
+    /// Whether something may have changed that has no undo.
+    pub is_marked: bool,
+    /// Whether an escrow may have changed. A close [waits](crate::inspect::in_flight) for such a request.
+    pub has_changed_escrow: bool,
+    /// The encoded undos, or no bytes.
+    #[serde(with = "serde_bytes")]
+    pub undos: &'a [u8],
+}
+
+impl Handover<'_> {
+    /// Effects that cannot be taken back.
+    pub const MARKED: Self =
+        Self { has_effects: true, is_marked: true, has_changed_escrow: false, undos: &[] };
+}
+
+/// How a method ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Verdict<'a> {
+    Returned {
+        #[serde(with = "serde_bytes")]
+        result: &'a [u8],
+        #[serde(borrow)]
+        handover: Handover<'a>,
+        /// Whom it counts against while it waits.
+        account: Account,
+    },
+    Failed(Failure),
+    Stalled(Failure),
+    /// A repair has failed before it sent anything, so its lineage can be used again.
+    FailedAtOnce(Failure, Lineage),
+}
+
+impl Verdict<'_> {
+    /// Whether the method has succeeded, and may have changed something.
+    pub fn tells_of_effects(&self) -> bool {
+        matches!(self, Self::Returned { handover, .. } if handover.has_effects)
+    }
+}
+
+impl<'a> Start<'a> {
+    /// Whether this is from one part of an actor to another, or to itself.
+    #[inline]
+    pub fn is_escrows(&self) -> bool {
+        self.envelope.method == ESCROW
+    }
+
+    /// Whether such a message is a branch's that leaves a change to the home.
+    pub fn asks_for_change(&self) -> bool {
+        matches!(wire::read(self.envelope.argument), Some(escrow::Message::Change { .. }))
+    }
+
+    /// Whether it is between parts, and one-way. After lost batches, the actor's recovery takes the place of such messages.
+    pub fn is_between_parts(&self) -> bool {
+        self.is_escrows() && matches!(self.manner, Manner::OneWay)
+    }
+
+    pub fn cause(&self) -> Cause<'a> {
+        let Envelope { method, argument, .. } = self.envelope;
+        Cause::Start { caller: self.caller, method, argument }
+    }
+}

@@ -1,0 +1,55 @@
+//! The numbers of [timers](crate::crank::parts::branch_timers), which name the part that has set them.
+
+use crank_abi::{SLOTS, TimerId};
+use serde::{Deserialize, Serialize};
+
+/// A branch's timer has an odd number, whose next bits name the branch. Every other actor's are even, since its type may come to split.
+const BRANCH_BITS: u32 = SLOTS.ilog2() + 1;
+
+/// How many of them a reopening skips for each era, which is a second.
+const TIMERS_PER_ERA: u64 = 1 << 15;
+
+/// Numbers the timers of a kernel's branches.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BranchTimers {
+    count: u64,
+    /// The last number that format 5 gave out, and how many kernels there were. Actors may still hold such numbers,
+    /// which name their branch by a remainder.
+    converted: Option<(u64, u32)>,
+}
+
+impl BranchTimers {
+    pub fn converted(last: u64, kernels: u32) -> Self {
+        Self { count: last >> BRANCH_BITS, converted: Some((last, kernels)) }
+    }
+
+    /// Passes all numbers that lost batches may have given out.
+    pub fn skip(&mut self, eras: u64) {
+        self.count += eras * TIMERS_PER_ERA;
+    }
+
+    pub fn next(&mut self, branch: u32) -> TimerId {
+        self.count += 1;
+        TimerId(self.count << BRANCH_BITS | u64::from(branch % SLOTS) << 1 | 1)
+    }
+
+    /// Whether a timer's number is one of this branch's or, with none, of the home's.
+    pub fn is_of(&self, TimerId(number): TimerId, branch: Option<u32>) -> bool {
+        let Some(branch) = branch else { return number % 2 == 0 };
+        let branches = self.converted.filter(|it| number <= it.0).map_or(SLOTS, |it| it.1);
+        number % (2 * u64::from(branches)) == 2 * u64::from(branch % branches) + 1
+    }
+}
+
+#[test]
+fn a_number_names_its_part_whether_it_was_given_before_or_after_a_conversion() {
+    // On three kernels, format 5 gave branch 1 the numbers 3, 9, 15 and so on.
+    let mut timers = BranchTimers::converted(600_003, 3);
+    let parts = [None, Some(0), Some(1), Some(2)];
+    for timer in [TimerId(9), TimerId(600_003), timers.next(1), timers.next(1)] {
+        assert_eq!(parts.map(|part| timers.is_of(timer, part)), [false, false, true, false]);
+    }
+    let of_new_kernel = timers.next(4);
+    assert!(timers.is_of(of_new_kernel, Some(4)) && !timers.is_of(of_new_kernel, Some(1)));
+    assert!(timers.is_of(TimerId(8), None) && !timers.is_of(TimerId(8), Some(1)));
+}

@@ -1,0 +1,132 @@
+//! Looking in a kernel's history for the messages of a peer's lost batches that its state has forgotten.
+//!
+//! No bounded state can name all the requests that any number of lost batches have passed on. But the peer's history has every
+//! packet that it took in. So a reopened kernel names the requests that it would have to write off, and asks which of them are in
+//! the forgotten frames. The peer's node answers, not its kernel. The answer is logged like any packet, so replicas agree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::collections::encoding::{append, decode, take};
+use crate::streams::era::Tally;
+use crate::streams::evidence::{ENTRIES_MAX, Sign};
+use crate::streams::parcel::Frame;
+use crate::{Batch, BatchIndex, Era, Input, KernelId, Packet};
+
+/// Some frames of a reopened kernel that a peer has taken in, and could not name.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unnamed {
+    pub after: u64,
+    pub last: u64,
+    /// By number, the checksums of those that surviving batches have made. The peer may have had others in their place.
+    pub own: BTreeMap<u64, u64>,
+    /// The era of the last surviving batch.
+    pub era: Era,
+    /// No batch before this has made any of them.
+    pub since: BatchIndex,
+}
+
+/// The reopened kernel's era, the frames, and the suspects.
+type Question = (Era, Unnamed, BTreeSet<Sign>);
+
+/// A hash of the question, and the suspects that were found. Nothing, if some of the frames were not.
+pub(crate) type Finding = (u64, Option<BTreeSet<Sign>>);
+
+/// A reopened kernel's question to a peer's history, and how far that has been read.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Search {
+    asker: KernelId,
+    question: u64,
+    unnamed: Unnamed,
+    suspects: BTreeSet<Sign>,
+    found: BTreeSet<Sign>,
+    /// The stretches of numbers that are still to be seen, each from its first to its last.
+    unseen: Vec<(u64, u64)>,
+    /// It has read back to where the stream had not reached these frames.
+    has_passed: bool,
+}
+
+impl Search {
+    /// The search that a packet asks for, if it does.
+    pub fn asked_by(packet: &Packet) -> Option<Self> {
+        (packet.is_search() && packet.probe).then_some(())?;
+        let (_, unnamed, suspects) = decode::<Question>(&packet.messages)?;
+        let unseen = vec![(unnamed.after.checked_add(1)?, unnamed.last)];
+        let (asker, question, found) = (packet.from, xxh3_64(&packet.messages), BTreeSet::new());
+        Some(Self { asker, question, unnamed, suspects, found, unseen, has_passed: false })
+    }
+
+    /// The kernel that asks.
+    pub fn asker(&self) -> KernelId {
+        self.asker
+    }
+
+    /// Whether the two are for one question.
+    pub fn asks_the_same(&self, other: &Self) -> bool {
+        (self.asker, self.question) == (other.asker, other.question)
+    }
+
+    /// Reads the stretch of history before the last that it has read. `heard` is the asker's latest batch before that stretch.
+    pub fn read(&mut self, heard: Option<(Era, BatchIndex)>, batches: impl Iterator<Item = Batch>) {
+        let (mut era, _) = heard.unwrap_or_default();
+        for input in batches.flat_map(|batch| batch.inputs) {
+            let Input::Packet(packet) = input else { continue };
+            if packet.from == self.asker && packet.era >= era {
+                era = packet.era;
+                self.read_packet(&packet);
+            }
+        }
+        self.has_passed = heard.is_none_or(|(_, batch)| batch < self.unnamed.since);
+    }
+
+    /// Whether earlier batches are of no use to it.
+    pub fn is_over(&self) -> bool {
+        self.unseen.is_empty() || self.has_passed
+    }
+
+    /// What the [answer](Packet::with_finding) carries. Unless all the frames were seen, it clears no request.
+    pub fn finding(&self) -> Bytes {
+        let mut bytes = Vec::new();
+        append(&mut bytes, &(self.question, self.unseen.is_empty().then_some(&self.found)));
+        bytes.into()
+    }
+
+    fn read_packet(&mut self, packet: &Packet) {
+        if packet.is_tally() && !packet.is_search() && !packet.probe {
+            // It names the frames that the history has lost.
+            let tally = take::<(Era, Tally)>(&packet.messages);
+            for (number, sign) in tally.into_iter().flat_map(|((_, it), _)| it.testimony.lost) {
+                self.note(packet.era, number, sign);
+            }
+        }
+        for (number, bytes) in packet.frames() {
+            let Some(frame) = decode::<Frame>(bytes) else { continue };
+            let Ok(sign) = Sign::of_frame(&frame) else { continue };
+            let is_own = self.unnamed.own.get(&number) == Some(&frame.checksum());
+            self.note(packet.era, number, sign.filter(|_| !is_own));
+        }
+    }
+
+    fn note(&mut self, era: Era, number: u64, sign: Option<Sign>) {
+        if self.unnamed.after < number && number <= self.unnamed.last {
+            self.found.extend(sign.filter(|it| self.suspects.contains(it)));
+            // A reopening that was lost may have sent its own frame again, though the peer had taken another for that number.
+            let own = &self.unnamed.own;
+            if era <= self.unnamed.era || (own.len() < ENTRIES_MAX && !own.contains_key(&number)) {
+                self.see(number);
+            }
+        }
+    }
+
+    fn see(&mut self, number: u64) {
+        let at = self.unseen.partition_point(|(_, last)| *last < number);
+        if let Some(&(first, last)) = self.unseen.get(at).filter(|(first, _)| *first <= number) {
+            let before = (first < number).then(|| (first, number - 1));
+            let after = (number < last).then(|| (number + 1, last));
+            self.unseen.splice(at..=at, before.into_iter().chain(after));
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The waiting tasks, and how many of them each module has.
+
+pub mod alarms;
+pub mod effects;
+pub mod isolation;
+pub mod live;
+pub mod task;
+pub mod undo;
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use crank_abi::VatId;
+use crank_sandbox::Image;
+use smallvec::SmallVec;
+
+use crate::actors::ActorName;
+use crate::admission::usage::Usage;
+use crate::api::id::{InVat, TaskId};
+use crate::api::origin::{Account, Origin};
+use crate::checkpoint::table::HashedTable;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::messages::message::{Body, Message, Waiter};
+use crate::tasks::isolation::WriteCounters;
+use crate::tasks::task::{Phase, Task};
+use crate::{Fault, Hash};
+
+/// A few dozen tasks.
+const UNCOUNTED_BYTES: u64 = 64 << 10;
+
+type Counts = SmallVec<[(Hash, u64); 1]>;
+
+pub(crate) struct Tasks {
+    table: HashedTable<InVat<TaskId>, Arc<Task>>,
+    write_counters: WriteCounters,
+    /// Derived. There are seldom more than two.
+    counts: Counts,
+    /// Derived: the sum of their weights.
+    bytes: u64,
+    /// What that was at the last checkpoint. It changes no result.
+    saved_bytes: u64,
+    /// Derived: the same by account. Only a kernel that holds much asks for it, so it is worked out when that first happens,
+    /// and kept up until little is left.
+    usage: OnceCell<Box<Usage>>,
+    /// Derived. By vat, those that [wait for an escrow](Task::awaits_escrow).
+    undecided: BTreeMap<VatId, u64>,
+}
+
+impl Tasks {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        let table = HashedTable::<InVat<TaskId>, Arc<Task>>::restore(Section::Tasks, saved)?;
+        let (mut counts, mut bytes, mut undecided) = (Counts::new(), 0, BTreeMap::new());
+        for (_, task) in table.sorted() {
+            count(&mut counts, task, 1);
+            count_undecided(&mut undecided, task, 1);
+            bytes += task.weight();
+        }
+        let (write_counters, usage) = (WriteCounters::restore(saved)?, OnceCell::new());
+        Ok(Self { table, write_counters, counts, bytes, saved_bytes: bytes, usage, undecided })
+    }
+
+    /// Adds a task that is new, or was removed to run.
+    pub fn insert(&mut self, mut task: Arc<Task>) {
+        if let Some(actor) = watched_by(&task) {
+            Arc::make_mut(&mut task).isolation = self.write_counters.begin_wait(actor);
+        }
+        count(&mut self.counts, &task, 1);
+        count_undecided(&mut self.undecided, &task, 1);
+        self.weigh(task.origin, task.weight().cast_signed());
+        self.table.add(&task.name(), task);
+    }
+
+    pub fn remove(&mut self, id: &InVat<TaskId>) -> Option<Arc<Task>> {
+        let mut task = self.table.remove(id)?;
+        if let Some(actor) = watched_by(&task) {
+            Arc::make_mut(&mut task).isolation =
+                self.write_counters.end_wait(actor, task.isolation);
+        }
+        count(&mut self.counts, &task, -1);
+        count_undecided(&mut self.undecided, &task, -1);
+        self.weigh(task.origin, -task.weight().cast_signed());
+        Some(task)
+    }
+
+    pub fn write_counters(&self) -> &WriteCounters {
+        &self.write_counters
+    }
+
+    pub fn write_counters_mut(&mut self) -> &mut WriteCounters {
+        &mut self.write_counters
+    }
+
+    /// Saves what a [live](crate::tasks::live) task waits in.
+    pub fn give_image(&mut self, id: InVat<TaskId>, image: Image) {
+        let mut task = self.table.remove(&id).expect("a live task is in the table");
+        self.weigh(task.origin, image.0.len() as i64);
+        Arc::make_mut(&mut task).set_image(image);
+        self.table.insert(&id, task);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// By how much that has grown since the last checkpoint.
+    pub fn grown_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(self.saved_bytes)
+    }
+
+    pub fn usage(&self) -> &Usage {
+        self.usage.get_or_init(|| {
+            let mut usage = Box::new(Usage::new());
+            self.table.values().for_each(|task| usage.add(task.origin, task.weight()));
+            usage
+        })
+    }
+
+    /// Stops counting by account, if there is so little that to begin again is cheap.
+    pub fn end_batch(&mut self) {
+        if self.bytes < UNCOUNTED_BYTES {
+            self.usage.take();
+        }
+    }
+
+    #[inline]
+    fn weigh(&mut self, origin: Origin, bytes: i64) {
+        self.bytes = self.bytes.strict_add_signed(bytes);
+        if let Some(usage) = self.usage.get_mut() {
+            usage.change(origin.account, bytes);
+        }
+    }
+
+    /// The request for which a message would run a handler, or the default. Damage is reported by its delivery.
+    pub fn account_of(&self, message: &Message) -> Account {
+        match message.open().map(|letter| letter.body) {
+            Ok(Body::Start(start)) => start.origin.account,
+            Ok(Body::Reply(Waiter::Task(id, _), _) | Body::Wake(id, _)) => self
+                .table
+                .get(&InVat(id, message.lane.to))
+                .map(|task| task.origin.account)
+                .unwrap_or_default(),
+            _ => Account::default(),
+        }
+    }
+
+    /// How many would resume on a module. One that has failed runs no more code.
+    pub fn waiting_on(&self, module: Hash) -> u64 {
+        self.counts.iter().find(|(other, _)| *other == module).map_or(0, |(_, count)| *count)
+    }
+
+    /// How many changes wait in a vat for their actor's other parts.
+    pub fn undecided_in(&self, vat: VatId) -> u64 {
+        self.undecided.get(&vat).copied().unwrap_or(0)
+    }
+
+    pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
+        self.table.scrub(budget, |task| task.check())
+    }
+}
+
+fn watched_by(task: &Task) -> Option<&ActorName> {
+    match &task.phase {
+        Phase::Waiting { actor, .. } if task.isolation.is_watching() => Some(actor),
+        _ => None,
+    }
+}
+
+fn count(counts: &mut Counts, task: &Task, change: i64) {
+    let Phase::Waiting { module, .. } = &task.phase else { return };
+    match counts.iter().position(|(other, _)| other == module) {
+        Some(place) if counts[place].1 == 1 && change < 0 => _ = counts.swap_remove(place),
+        Some(place) => counts[place].1 = counts[place].1.strict_add_signed(change),
+        None => counts.push((*module, 1)),
+    }
+}
+
+#[inline(always)]
+fn count_undecided(undecided: &mut BTreeMap<VatId, u64>, task: &Task, change: i64) {
+    if task.awaits_escrow() {
+        std::hint::cold_path();
+        let vat = task.start.lane.to;
+        let count = undecided.remove(&vat).unwrap_or(0).strict_add_signed(change);
+        undecided.extend((count > 0).then_some((vat, count)));
+    }
+}
+
+impl Deref for Tasks {
+    type Target = HashedTable<InVat<TaskId>, Arc<Task>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.table
+    }
+}
+
+impl Part for Tasks {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.saved_bytes = self.bytes;
+        self.table.checkpoint(delta);
+        self.write_counters.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self { table, write_counters, counts, bytes, saved_bytes: _, usage: _, undecided } =
+            self;
+        table.list(listing);
+        write_counters.list(listing);
+        listing.unsaved("Tasks::usage", || (bytes, self.usage().describe()));
+        listing.unsaved("Tasks::undecided", || undecided);
+        listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));
+    }
+}

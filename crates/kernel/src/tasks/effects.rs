@@ -1,0 +1,91 @@
+//! What a crank leaves behind, held back until it is committed.
+
+use std::ops::Range;
+
+use crank_abi::VatId;
+
+use crate::api::id::Due;
+use crate::messages::lineage::Offspring;
+use crate::messages::message::{Message, Waiter};
+use crate::parts::claims::CrankClaims;
+use crate::tasks::isolation::Access;
+use crate::tasks::task::OpenCall;
+use crate::tasks::undo::CrankUndos;
+use crate::{Event, Fetch};
+
+/// What the crank under way has asked for, apart from its writes, which `Actors` journals.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub messages: Vec<Message>,
+    /// Alarms to set or, with no message, to cancel.
+    pub alarms: Vec<(Due, Option<Message>)>,
+    pub events: Vec<Event>,
+    pub fetches: Vec<(Fetch, Waiter)>,
+    pub offspring: Offspring,
+    pub calls: Vec<OpenCall>,
+    /// The ids of the calls that were last said to be awaited together.
+    pub party: Range<u32>,
+    pub undos: CrankUndos,
+    pub claims: CrankClaims,
+    /// Whether it delivers a message between the parts of an actor. Its reply is then as urgent as that was.
+    pub has_no_guest: bool,
+    /// Whether it has sent a one-way message that could become a dead letter.
+    pub has_fallible_send: bool,
+    /// Whether the answer is `Undone`.
+    pub is_undone: bool,
+    /// The vats that the handler has looked for, and so will probably cause messages to.
+    pub located: Vec<VatId>,
+    /// The encoded `Return` or `Forward`, or nothing. It becomes a message only at the commit,
+    /// since it must say whether the handler had effects.
+    pub answer: Vec<u8>,
+    /// The vat that a `Forward` is for.
+    pub forwarded_to: Option<VatId>,
+    /// How many of `messages` were sent before the answer.
+    pub sent_before_answer: usize,
+    /// How many random numbers were drawn.
+    pub draws: u64,
+    pub access: Access,
+}
+
+impl Effects {
+    pub fn emit(&mut self, event: Event) {
+        self.undos.note_event();
+        self.events.push(event);
+    }
+
+    /// About how much memory it keeps for later cranks.
+    pub fn room_bytes(&self) -> usize {
+        let Self { messages, alarms, events, fetches, calls, located, answer, .. } = self;
+        let lists = [
+            messages.capacity(),
+            alarms.capacity(),
+            events.capacity(),
+            fetches.capacity(),
+            calls.capacity(),
+            located.capacity(),
+        ];
+        answer.capacity() + size_of::<Message>() * lists.iter().sum::<usize>()
+    }
+
+    /// Forgets everything, but keeps the buffers.
+    #[inline(never)]
+    pub fn clear(&mut self) {
+        // A commit has taken all these.
+        if self.messages.len() | self.alarms.len() | self.events.len() | self.fetches.len() != 0 {
+            std::hint::cold_path();
+            self.messages.clear();
+            self.alarms.clear();
+            self.events.clear();
+            self.fetches.clear();
+        }
+        self.access = Access::default();
+        self.offspring = Offspring::default();
+        self.calls.clear();
+        self.undos = CrankUndos::default();
+        self.answer.clear();
+        self.located.clear();
+        (self.forwarded_to, self.is_undone, self.has_fallible_send) = (None, false, false);
+        (self.claims, self.has_no_guest) = Default::default();
+        (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
+    }
+}

@@ -1,0 +1,359 @@
+//! The rule for undo: which calls a failed task sends, and whether they take back all that it did.
+//!
+//! 1. Whoever makes a change registers its undo in the same step. The undo covers that step's own fields and rows, or one
+//!    escrow change, or one request to the outside. It exists exactly if that was committed.
+//! 2. A handler that succeeds hands its undos over with its reply, or with its forward.
+//! 3. A handler that fails waits for its open calls, and then [sends](crate::crank::unwind) every undo that it has.
+//! 4. Any other effect *marks* the task, unless it is waived. The mark is handed over too.
+//! 5. A marked task is `stalled`, and any other is `failed`. The mark never sends or withholds an undo.
+//!
+//! When a branch asks its home for a change, the home's reply brings an undo like any other. The crank that hears that
+//! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
+//! the actor were whole.
+
+use crank_abi::{CallId, Envelope};
+use serde::{Deserialize, Serialize};
+
+use crate::api::fault::decode_own;
+use crate::api::id::ModuleTag;
+use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::append;
+use crate::collections::prefetch::prefetch;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Handover, Verdict};
+use crate::tasks::task::{OpenCall, Purpose};
+use crate::{Fault, VALUE_BYTES_MAX};
+
+/// A call that an actor has written to itself, to take one of its changes back.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Undo {
+    /// The encoded [`Envelope`].
+    pub message: Stored,
+    pub written_for: ModuleTag,
+    /// It is fixed when the undo is registered, since the order of replies may differ after a restore.
+    pub lineage: Lineage,
+    pub status: Status,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Status {
+    /// Its change is committed.
+    Due,
+    /// It is not sent unless this request to the outside turns out to have had an effect.
+    AwaitsFetch(CallId),
+    /// The home has made a change for this call, and no crank that heard of that has been committed.
+    UnheardChange(CallId),
+    /// The same for a hold. Nobody could end that, so this is sent even if the handler succeeds.
+    UnheardHold(CallId),
+    /// Another task has committed its change, and has handed it over.
+    Received,
+    /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
+    Old(Option<CallId>),
+}
+
+impl Undo {
+    pub fn envelope(&self) -> Result<Envelope<'_>, Fault> {
+        decode_own(self.message.read()?)
+    }
+
+    fn is_unheard(&self) -> bool {
+        matches!(self.status, Status::UnheardChange(_) | Status::UnheardHold(_))
+    }
+
+    fn is_for_unheard_hold(&self) -> bool {
+        matches!(self.status, Status::UnheardHold(_))
+    }
+}
+
+/// The undos and the mark of the crank under way.
+#[derive(Default)]
+pub(crate) struct CrankUndos {
+    list: Vec<Undo>,
+    heard: Vec<CallId>,
+    has_effects: bool,
+    has_changed_escrow: bool,
+    is_marked: bool,
+    is_final: bool,
+    step_has_writes: bool,
+    step_has_undo: bool,
+    is_bookkeeping: bool,
+    /// How many waivers are open.
+    waivers: u32,
+}
+
+impl CrankUndos {
+    pub fn list(&self) -> &[Undo] {
+        &self.list
+    }
+
+    pub fn register(&mut self, undo: Undo) {
+        self.step_has_undo |= undo.status == Status::Due && self.waivers == 0;
+        self.has_effects |= undo.status == Status::Due;
+        self.list.push(undo);
+    }
+
+    /// Notes a write to the actor's own fields or rows, which an undo of the same step covers.
+    pub fn note_write(&mut self) {
+        self.has_effects |= !self.is_bookkeeping;
+        self.step_has_writes |= !self.is_bookkeeping && self.waivers == 0;
+    }
+
+    /// Notes an effect that no step's undo covers.
+    pub fn note_effect(&mut self) {
+        if !self.is_bookkeeping {
+            self.note_event();
+        }
+    }
+
+    /// The same for an event, which the world outside sees, and which is thus never bookkeeping.
+    pub fn note_event(&mut self) {
+        self.has_effects = true;
+        self.is_marked |= self.waivers == 0;
+    }
+
+    pub fn end_step(&mut self) {
+        self.is_marked = self.is_marked();
+        (self.step_has_writes, self.step_has_undo) = (false, false);
+    }
+
+    /// Notes a change to the escrow. It is covered if it has an undo of its own, or needs none. If the home has made it
+    /// for a call, it becomes this crank's own.
+    pub fn note_escrow_change(&mut self, is_covered: bool, call: Option<CallId>) {
+        self.heard.extend(call);
+        (self.has_effects, self.has_changed_escrow) = (true, true);
+        self.is_marked |= !is_covered && self.waivers == 0;
+    }
+
+    /// Notes a change to the escrow that has no undo, such as a deposit.
+    pub fn note_deposit(&mut self) {
+        self.has_changed_escrow = true;
+        self.note_effect();
+    }
+
+    pub fn waive(&mut self, begins: bool) {
+        self.waivers = self.waivers.saturating_add_signed(if begins { 1 } else { -1 });
+    }
+
+    pub fn set_bookkeeping(&mut self, is_on: bool) {
+        self.is_bookkeeping = is_on;
+    }
+
+    pub fn is_bookkeeping(&self) -> bool {
+        self.is_bookkeeping
+    }
+
+    /// Passes the point of no return.
+    pub fn make_final(&mut self) {
+        self.is_final = true;
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.is_final
+    }
+
+    fn is_marked(&self) -> bool {
+        self.is_marked || self.step_has_writes && !self.step_has_undo
+    }
+}
+
+/// The undos and the mark of a task: those of its committed cranks, and those that were handed to it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Undos {
+    /// Oldest first.
+    list: Vec<Undo>,
+    has_effects: bool,
+    has_changed_escrow: bool,
+    is_marked: bool,
+    /// Whether the task has passed the point of no return. It then keeps only the undos of unheard changes.
+    is_final: bool,
+    is_list_only: bool,
+}
+
+impl Undos {
+    /// Format 5 did not tell a change to an escrow from other effects, so in an app that has one, any may be.
+    pub fn of_old_task(
+        list: Vec<Undo>,
+        (has_effects, is_marked): (bool, bool),
+        app_has_escrow: bool,
+    ) -> Self {
+        let has_changed_escrow = has_effects && app_has_escrow;
+        Self { list, has_effects, is_marked, has_changed_escrow, ..Self::default() }
+    }
+
+    /// Has the task send and hand over no undo, so that any effect marks it. This is for code that was built for format 5. It
+    /// takes back its callees' changes itself, and their own undos would do that a second time.
+    pub fn list_only(&mut self) {
+        self.is_list_only = true;
+    }
+
+    pub fn is_list_only(&self) -> bool {
+        self.is_list_only
+    }
+
+    pub fn list(&self) -> &[Undo] {
+        &self.list
+    }
+
+    /// Whether the task has changed anything, itself or through its calls, with or without an undo.
+    pub fn has_effects(&self) -> bool {
+        self.has_effects
+    }
+
+    /// Whether it has changed or held an amount, itself or through its calls.
+    pub fn has_changed_escrow(&self) -> bool {
+        self.has_changed_escrow
+    }
+
+    /// Whether its undos would leave an effect behind.
+    pub fn is_marked(&self) -> bool {
+        self.is_marked || self.is_list_only && self.has_effects
+    }
+
+    pub fn mark(&mut self) {
+        (self.has_effects, self.is_marked) = (true, true);
+    }
+
+    pub fn has_unheard_hold(&self) -> bool {
+        self.list.iter().any(Undo::is_for_unheard_hold)
+    }
+
+    /// Whether the task could keep these undos as well.
+    pub fn has_room_for(&self, more: &[Undo]) -> bool {
+        // The change of a split actor must not need room that it would not need if the actor were whole.
+        let count_max = TASK_CALLS_MAX * if more.iter().all(Undo::is_unheard) { 2 } else { 1 };
+        // A handler cannot see its callees' undos, so those must not make it fail for want of room for its own.
+        let is_received = |undo: &Undo| undo.status == Status::Received;
+        let counts_received = more.first().is_some_and(is_received);
+        let kept = self.list.iter().filter(|undo| counts_received || !is_received(undo));
+        let sizes = kept.chain(more).map(|undo| undo.message.len());
+        sizes.clone().count() <= count_max && sizes.sum::<usize>() <= UNDO_BYTES_MAX
+    }
+
+    /// Takes over from a crank that is being committed.
+    pub fn commit(&mut self, crank: &mut CrankUndos) {
+        if !crank.heard.is_empty() {
+            std::hint::cold_path();
+            crank.heard.sort_unstable();
+            self.list.retain(|undo| match undo.status {
+                Status::UnheardChange(call) | Status::UnheardHold(call) => {
+                    crank.heard.binary_search(&call).is_err()
+                }
+                Status::Due | Status::Received | Status::AwaitsFetch(_) | Status::Old(_) => true,
+            });
+        }
+        if !crank.list.is_empty() {
+            self.list.append(&mut crank.list);
+        }
+        self.has_effects |= crank.has_effects;
+        self.has_changed_escrow |= crank.has_changed_escrow;
+        self.is_marked |= crank.is_marked() || crank.is_final;
+        self.is_final |= crank.is_final;
+        if self.is_final {
+            self.list.retain(Undo::is_unheard);
+        }
+    }
+
+    /// Takes over from a call that has ended.
+    pub fn end_call(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
+        if self.is_list_only
+            && !verdict.tells_of_effects()
+            && !matches!(verdict, Verdict::Stalled(_))
+        {
+            self.list.retain(|undo| undo.status != Status::Old(Some(call.id)));
+        }
+        let handover = match verdict {
+            Verdict::Returned { handover, .. } => *handover,
+            Verdict::Failed(_) | Verdict::FailedAtOnce(..) => Handover::default(),
+            Verdict::Stalled(_) => return self.mark(),
+        };
+        self.has_changed_escrow |= call.purpose.is_escrows() && handover.has_effects;
+        match call.purpose {
+            Purpose::HeldBack => {}
+            Purpose::Plain => self.receive(handover, Status::Received),
+            Purpose::EscrowChange => self.receive(handover, Status::UnheardChange(call.id)),
+            Purpose::EscrowHold => self.receive(handover, Status::UnheardHold(call.id)),
+            Purpose::UndoableFetch => {
+                self.has_effects |= handover.has_effects;
+                let is_its = |undo: &Undo| undo.status == Status::AwaitsFetch(call.id);
+                match self.list.iter().position(is_its) {
+                    Some(place) if handover.has_effects => self.list[place].status = Status::Due,
+                    Some(place) => _ = self.list.remove(place),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    /// Takes what another task has handed over. Undos for which there is no room are dropped, and mark the task.
+    #[inline(always)]
+    pub fn receive(&mut self, handover: Handover<'_>, status: Status) {
+        self.has_effects |= handover.has_effects;
+        self.has_changed_escrow |= handover.has_changed_escrow;
+        self.is_marked |= handover.is_marked;
+        if !handover.undos.is_empty() {
+            self.receive_undos(handover.undos, status);
+        }
+    }
+
+    #[inline(never)]
+    fn receive_undos(&mut self, undos: &[u8], status: Status) {
+        if self.is_final && status == Status::Received {
+            return;
+        }
+        let Ok(mut undos) = decode_own::<Vec<Undo>>(undos) else { return self.mark() };
+        undos.iter_mut().for_each(|undo| undo.status = status);
+        if self.has_room_for(&undos) { self.list.append(&mut undos) } else { self.mark() }
+    }
+
+    /// Gives up the undos of a task that answers. They are encoded into `buffer` if anybody is there to take them.
+    pub fn hand_over<'b>(&mut self, buffer: Option<&'b mut Vec<u8>>) -> Handover<'b> {
+        let Self { has_effects, is_marked, has_changed_escrow, .. } = *self;
+        if self.is_list_only {
+            return Handover {
+                has_effects,
+                is_marked: has_effects,
+                has_changed_escrow,
+                undos: &[],
+            };
+        }
+        // A point of no return after which nothing was changed does not concern the caller.
+        let mut handover = Handover {
+            has_effects,
+            is_marked: is_marked && has_effects,
+            has_changed_escrow,
+            undos: &[],
+        };
+        // A handler that goes on can no longer take back what it has answered for.
+        self.is_marked |= has_effects;
+        if self.list.is_empty() {
+            return handover;
+        }
+        let is_due = |undo: &mut Undo| matches!(undo.status, Status::Due | Status::Received);
+        let due = Vec::from_iter(self.list.extract_if(.., is_due));
+        handover.is_marked |= !self.list.is_empty();
+        self.list.retain(Undo::is_for_unheard_hold);
+        if let Some(buffer) = buffer {
+            append(buffer, &due);
+            if buffer.len() <= VALUE_BYTES_MAX {
+                return Handover { undos: buffer, ..handover };
+            }
+        }
+        Handover { has_changed_escrow, ..Handover::MARKED }
+    }
+
+    /// Takes the handler's word that it has itself taken back all that it knows of.
+    pub fn forget(&mut self) {
+        self.is_list_only = false;
+        self.list.retain(Undo::is_unheard);
+        self.is_marked = self.list.iter().any(|undo| !undo.is_for_unheard_hold());
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.list[..]);
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        self.list.iter().try_for_each(|undo| undo.message.check())
+    }
+}
