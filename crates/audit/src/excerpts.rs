@@ -7,7 +7,7 @@ use crate::cursor::Cursor;
 use crate::{Auditor, Finding};
 
 /// Enough that the restore is a small part of the work.
-const CHECKPOINTS_BACK: usize = 16;
+const CHECKPOINTS_BACK_MAX: usize = 16;
 
 impl<'a> Auditor<'a> {
     /// The excerpts of a kernel's batches after one and up to another. Of a long stretch it gives only the end, from a
@@ -19,8 +19,10 @@ impl<'a> Auditor<'a> {
         until: BatchIndex,
     ) -> impl Iterator<Item = Result<Excerpt, Finding>> + use<'a> {
         let mut cursor = Some(self.history.outline(kernel).and_then(|outline| {
-            let start =
-                (0..CHECKPOINTS_BACK).fold(until, |batch, _| outline.checkpoint_before(batch));
+            // Each stretch is about as long as all that follows it, so the latest batches come soon.
+            let later = outline.checkpoints.iter().filter(|&&it| it > until).count();
+            let start = (0..later.clamp(1, CHECKPOINTS_BACK_MAX))
+                .fold(until, |batch, _| outline.checkpoint_before(batch));
             self.cursor_after(kernel, start.max(after))
         }));
         std::iter::from_fn(move || {

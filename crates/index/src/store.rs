@@ -70,7 +70,8 @@ impl Store {
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
             .max_cached_files(Some(OPEN_FILES))
-            .worker_threads(2)
+            // Of two, one spins for as long as the other compacts.
+            .worker_threads(1)
             .open()?;
         // Pages lie apart from their keys, so compaction rewrites only pointers. No read asks for a key that is absent.
         let options = || {

@@ -10,7 +10,7 @@ use crank_storage::segment::Span;
 use memchr::memmem::Finder;
 
 use crate::sweep::in_turns;
-use crate::{AuditError, Auditor, Finding};
+use crate::{AuditError, Auditor, Finding, Outline};
 
 impl Auditor<'_> {
     /// The last request to an actor that had a key. A principal must be named only if several have used that key.
@@ -21,7 +21,8 @@ impl Auditor<'_> {
         principal: Option<&str>,
     ) -> Result<RequestId, AuditError> {
         let (_, kernel) = self.locate(actor)?;
-        let (spans, mut attempts) = (self.history.outline(kernel)?.spans, Vec::new());
+        let (Outline { spans, seam, .. }, mut attempts) =
+            (self.history.outline(kernel)?, Vec::new());
         let search = |&span: &Span| self.attempts_in((kernel, span), actor, key);
         for found in in_turns(&spans, self.budget.jobs.get(), search) {
             attempts
@@ -33,7 +34,11 @@ impl Auditor<'_> {
                 format!("several principals have used that key; name one of {principals:?}");
             return Err(AuditError::Absent(words));
         }
-        let mut words = format!("in this history no request to {actor} has the key `{key}`");
+        let searched = match seam {
+            BatchIndex(0) => "in this history",
+            _ => "the history before the upgrade cannot be searched, and since then",
+        };
+        let mut words = format!("{searched} no request to {actor} has the key `{key}`");
         for (number, (attempt, _)) in attempts.into_iter().rev().enumerate() {
             match self.notice_of(kernel, attempt)? {
                 Some(Notice::Saved(_, request)) => return Ok(request),

@@ -1,6 +1,7 @@
 //! `/v1/feeds` and `/v1/keys`: a firm finds its trades, whatever has happened to the cluster since.
 
 use std::fs;
+use std::process::Command;
 
 use crank_client::api::Outcome::Refused;
 use crank_client::{Method, Request};
@@ -40,13 +41,13 @@ impl Market {
         json!(cluster.send(&settle.args(&json!({"qty": qty, "price": 1})).unwrap()).unwrap())
     }
 
-    fn look_up(&self, cluster: &Cluster, qty: usize) -> Value {
+    pub fn look_up(&self, cluster: &Cluster, qty: usize) -> Value {
         let (contract, key) = (self.contract(qty), format!("ref/{qty}"));
         json!(cluster.with_client(async |it| it.look_up("contract", contract, &key).await).unwrap())
     }
 }
 
-fn feed(cluster: &Cluster, firm: &str, after: &Value) -> Result<Vec<Value>, String> {
+pub fn feed(cluster: &Cluster, firm: &str, after: &Value) -> Result<Vec<Value>, String> {
     cluster.with_client(async |client| {
         let mut feed = client.feed("firm", firm).after(after.as_str().unwrap()).so_far();
         let mut events = Vec::new();
@@ -57,7 +58,7 @@ fn feed(cluster: &Cluster, firm: &str, after: &Value) -> Result<Vec<Value>, Stri
     })
 }
 
-fn quantities(events: &[Value]) -> Vec<u64> {
+pub fn quantities(events: &[Value]) -> Vec<u64> {
     events.iter().map(|event| event["data"]["qty"].as_u64().unwrap()).collect()
 }
 
@@ -108,6 +109,20 @@ fn trades_are_heard_through_failovers_and_found_after_every_index_was_lost() {
         let trace = passes(&cluster, &["trace", source, "--actor", &actor, "--key", "ref/7"]);
         assert_eq!(trace["request"], answers[6]["request"]);
     }
+
+    let tables = path(&cluster, "tables");
+    passes(&cluster, &["history", "parquet", &export, &tables]);
+    let query = "with deliveries as (from 'deliveries/*.parquet')
+        select events.data ->> 'qty', recipients from deliveries asked
+        join deliveries ended on ended.answered = asked.request
+        join 'events/*.parquet' events on events.delivery = ended.delivery where asked.key = 'ref/7'";
+    let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb");
+    let rows = Command::new(duckdb)
+        .args(["-noheader", "-list", "-c", query])
+        .current_dir(tables)
+        .output()
+        .unwrap();
+    assert_eq!(rows.stdout, b"7|[\"firm/ada\",\"firm/bob\"]\n", "{rows:?}");
 }
 
 #[test]

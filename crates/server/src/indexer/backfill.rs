@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 
 use bytes::Bytes;
-use crank_audit::{Auditor, Budget, Finding, Live, Origin, Progress};
+use crank_audit::{Auditor, Budget, Finding, History, Live, Origin, Progress};
 use crank_index::Gap;
 use crank_kernel::{KernelId, Memory, Sandbox};
 use crank_node::NodeId;
@@ -62,6 +62,7 @@ impl Backfill {
                     Err(finding) => obstacle = Some(finding),
                 }
             }
+            self.indexer.attempt(|index| self.indexer.kernels().try_for_each(|it| index.sweep(it)));
             // A replica that has just loaded a checkpoint is still fetching its history.
             pause =
                 if obstacle.is_some() { (pause * 2).min(BACKFILL_PAUSE_MAX) } else { IDLE_PAUSE };
@@ -86,7 +87,6 @@ impl Backfill {
             });
         }
         self.metrics.unindexed_batches.store(batches, Relaxed);
-        self.indexer.attempt(|index| self.indexer.kernels().try_for_each(|it| index.sweep(it)));
         latest
     }
 
@@ -95,11 +95,18 @@ impl Backfill {
         let Some(reader) = self.histories.get(kernel) else { return Ok(false) };
         let (own, mut filled) = (OwnHistory { backfill: self, kernel, reader }, Ok(false));
         let (history, progress) = (Live::open(&own)?, Progress::default());
+        let seam = history.outline(kernel)?.seam;
+        if gap.after < seam {
+            self.indexer.attempt(|index| index.set_origin(kernel, seam));
+        }
         let budget = Budget { jobs: std::num::NonZeroUsize::MIN, ..Budget::default() };
         let auditor = Auditor { budget, ..Auditor::new(&history, &self.sandbox, &progress) };
         self.indexer.attempt(|index| {
             let excerpts = auditor.excerpts(kernel, gap.after, gap.until).map_while(|excerpt| {
                 filled = excerpt.as_ref().map(|_| true).map_err(Finding::clone);
+                // Only the next count may say that nothing is left.
+                let missing = &self.metrics.unindexed_batches;
+                missing.store(missing.load(Relaxed).saturating_sub(1).max(1), Relaxed);
                 excerpt.ok().filter(|_| self.has_room() && self.is_wanted(kernel))
             });
             index.fill(kernel, excerpts.map(Arc::new))

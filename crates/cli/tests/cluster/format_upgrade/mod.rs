@@ -1,5 +1,6 @@
 //! `crank upgrade`, on what the last build of format 5 writes. That program is built from this repository's history.
 
+mod feeds;
 mod market;
 
 use std::fs;

@@ -1,0 +1,26 @@
+//! The index begins at the upgrade.
+
+use std::path::Path;
+
+use serde_json::json;
+
+use super::{new_setup, old_setup, passes, tidewater, upgrade};
+use crate::feeds::{Market, feed, quantities};
+use crate::stage::{CALM, body};
+
+#[test]
+fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
+    let mut old = old_setup("tidewater", 1, 2).start().unwrap();
+    let market = Market::open(&old);
+    market.trade(&old, 1);
+    old.close().unwrap();
+    let prepare =
+        |folder: &Path| drop(passes(upgrade(&old, old.folder(), folder).args(tidewater())));
+    let new = new_setup(1, 2).flags(CALM).start_after(prepare).unwrap();
+
+    let answer = market.trade(&new, 2);
+    assert_eq!(quantities(&feed(&new, "ada", &json!("0")).unwrap()), [2]);
+    assert_eq!(market.look_up(&new, 2), answer);
+    let earlier = new.get(1, &format!("/v1/keys/contract/{}/ref%2F1", market.contract(1)));
+    assert_eq!(body(&earlier.unwrap(), 410)["code"], "not_indexed");
+}
