@@ -33,7 +33,7 @@ const TABLES: [(&str, &str); 3] = [
          optional binary method (STRING); optional binary argument (JSON);
          optional binary reply (JSON); optional binary status (STRING);
          optional binary result (JSON); optional binary failure (STRING); required int64 fuel;
-         optional binary key (STRING); optional binary answered (STRING);",
+         optional binary idempotency_key (STRING); optional binary answered (STRING);",
     ),
     (
         "writes",

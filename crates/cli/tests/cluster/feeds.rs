@@ -115,7 +115,8 @@ fn trades_are_heard_through_failovers_and_found_after_every_index_was_lost() {
     let query = "with deliveries as (from 'deliveries/*.parquet')
         select events.data ->> 'qty', recipients from deliveries asked
         join deliveries ended on ended.answered = asked.request
-        join 'events/*.parquet' events on events.delivery = ended.delivery where asked.key = 'ref/7'";
+        join 'events/*.parquet' events on events.delivery = ended.delivery
+        where asked.idempotency_key = 'ref/7'";
     let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb");
     let rows = Command::new(duckdb)
         .args(["-noheader", "-list", "-c", query])
