@@ -22,6 +22,8 @@ use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, T
 
 /// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
+/// Pauses shrink to this as a request's time runs out.
+const LAST_PAUSE: Duration = Duration::from_millis(600);
 /// Describing the cluster takes a node no durable step, so it is soon worth asking another.
 const GET_LIMIT: Duration = Duration::from_secs(3);
 
@@ -291,7 +293,9 @@ impl Client {
             self.throttle.note_overload(now);
         }
         for pauses in attempts.total().. {
-            let due = now + backoff(&problem, pauses).mul_f64(rand::random_range(0.5..1.0));
+            // Or a request would be given up with seconds left, in which the trouble may pass.
+            let longest = backoff(&problem, pauses).min(((end - now) / 2).max(LAST_PAUSE));
+            let due = now + longest.mul_f64(rand::random_range(0.5..1.0));
             if !problem.is_transient() || due >= end {
                 break;
             }
