@@ -130,6 +130,35 @@ pub enum Reply {
     Combined(Combined),
 }
 
+/// Whom a leader refuses for load.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Overload {
+    /// Whoever has too much waiting for one actor, method or view.
+    Sender,
+    /// All calls and linearizable views that this principal sends to actors of this type.
+    Kernel,
+}
+
+impl Overload {
+    fn detail(self) -> &'static str {
+        match self {
+            Self::Sender => "too many requests like this one are waiting; retry after a pause",
+            Self::Kernel => "this actor's kernel has too much waiting; retry after a pause",
+        }
+    }
+
+    /// Whether this is what a refusal was made from.
+    pub fn is(self, problem: &Problem) -> bool {
+        problem.code == Code::Overloaded && problem.detail == self.detail()
+    }
+}
+
+impl From<Overload> for Problem {
+    fn from(overload: Overload) -> Self {
+        Self::new(Code::Overloaded, overload.detail())
+    }
+}
+
 /// The end of a combined read. Identical reads that shared a pass get the same.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Combined {

@@ -43,7 +43,7 @@ mod views;
 mod way;
 
 pub use build_id::Build;
-pub use client::{Combined, Freshness, Operation, Reply, Ticket, Until};
+pub use client::{Combined, Freshness, Operation, Overload, Reply, Ticket, Until};
 pub use config::{Config, Limits};
 pub use crank_kernel::{Members, NodeId};
 pub use effect::Effect;

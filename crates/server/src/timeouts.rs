@@ -378,6 +378,8 @@ pub mod http_stream {
 
     /// After lines that were over the allowance or came too late, so that being refused is not free.
     pub const PENALTY: Duration = Duration::from_millis(10);
+    /// A stream repeats a full kernel's refusal for this long. That kernel has over three times as much waiting, so it never runs dry.
+    pub const REFUSAL_LASTS: Duration = Duration::from_millis(30);
     /// How long lines are still told that their token has lapsed, before the stream is ended.
     pub const LAPSE_NOTICE: Duration = Duration::from_secs(2);
 }

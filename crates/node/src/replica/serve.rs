@@ -17,7 +17,7 @@ use crate::date::Date;
 use crate::message::{Forward, Response, Slip};
 use crate::revocations::is_missed_by;
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
-use crate::{Freshness, Instant, NodeId, Operation, Remark, Reply, Until};
+use crate::{Freshness, Instant, NodeId, Operation, Overload, Remark, Reply, Until};
 
 /// The forwards seen in the last term in which this replica led.
 ///
@@ -60,18 +60,16 @@ impl Replica {
         patience: Duration,
     ) -> Option<Problem> {
         let intake = &mut self.role.lead_mut()?.intake;
-        let is_refused = intake.is_crowded()
-            && !intake.is_known_repeat(operation)
-            && !intake.admits(operation, patience, &cx.config.limits, cx.now.steady);
-        is_refused.then(|| self.overloaded(cx))
+        if !intake.is_crowded() || intake.is_known_repeat(operation) {
+            return None;
+        }
+        let overload = intake.admit(operation, patience, &cx.config.limits, cx.now.steady).err()?;
+        Some(self.overloaded(cx, overload))
     }
 
-    fn overloaded(&self, cx: &mut Context) -> Problem {
+    fn overloaded(&self, cx: &mut Context, overload: Overload) -> Problem {
         cx.remark(self.id, Remark::Overloaded);
-        Problem::new(
-            Code::Overloaded,
-            "this actor's kernel has too much waiting; retry after a pause",
-        )
+        overload.into()
     }
 
     pub fn take_forward(&mut self, cx: &mut Context, from: NodeId, forward: Forward) {
@@ -188,9 +186,11 @@ impl Replica {
             return Ok(());
         }
         let (patience, limits) = (origin.until - since, &cx.config.limits);
-        if has_too_many_reads || !intake.admits(&operation, patience, limits, since) {
-            return Err(self.overloaded(cx));
-        }
+        let admission = match has_too_many_reads {
+            true => Err(Overload::Sender),
+            false => intake.admit(&operation, patience, limits, since),
+        };
+        admission.map_err(|overload| self.overloaded(cx, overload))?;
 
         let last = self.consensus.last().index;
         let lead = self.role.lead_mut().expect("only a leader admits");
@@ -211,7 +211,7 @@ impl Replica {
             Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),
             Operation::Read(query, Freshness::Cutting { number, hold }) => {
                 lead.intake.push_sequel(Input::Command(Command::Cut { number }));
-                lead.intake.hold_for(hold, since, limits);
+                lead.intake.hold_for(hold, since, &cx.config.limits);
                 lead.reads.push(query, origin);
             }
             Operation::Read(

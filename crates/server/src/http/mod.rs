@@ -13,6 +13,7 @@ mod error;
 mod events;
 mod explain;
 mod feeds;
+mod full_kernels;
 mod gathering;
 mod guard;
 mod history;

@@ -21,6 +21,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use crank_kernel::ActorId;
+use crank_node::{Overload, Reply};
 use crank_trust::Need;
 use futures_util::future::OptionFuture;
 use http_body_util::BodyExt;
@@ -30,9 +31,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::actors::{Action, ActorRequest};
-use super::answer::{Success, interpret, request_of, result_of, withheld, write_line};
+use super::answer::{Success, interpret, request_of, result_of, turned_away, withheld, write_line};
 use super::body::{JSON_BYTES_MAX, chunk_holding};
 use super::error::ApiError;
+use super::full_kernels::{FullKernels, hash_type};
 use super::gathering::{ENOUGH_BYTES, Gathering};
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
@@ -41,7 +43,7 @@ use super::route::{Route, number, object, shared};
 use super::wake::when_woken;
 use super::{ApiState, Pass, Shared};
 use crate::absence::Arrival;
-use crate::runtime::inbox::{Errand, LineReply, ReplyTo};
+use crate::runtime::inbox::{Errand, LineReply, LineTag, ReplyTo};
 use crate::runtime::packed::Packed;
 use crate::timeouts::http_stream::{LAPSE_NOTICE, PENALTY};
 use crank_json::Argument;
@@ -89,6 +91,7 @@ struct Stream {
     came: Instant,
     arrival: Arrival,
     visit: Arc<Visit>,
+    full: FullKernels,
     next_index: u64,
     unanswered: usize,
     /// What the stream and its unanswered lines hold.
@@ -132,6 +135,7 @@ async fn open(
         came: Instant::now(),
         arrival: visit.arrival(),
         visit,
+        full: FullKernels::default(),
         next_index: 0,
         unanswered: 0,
         places,
@@ -220,12 +224,14 @@ impl Stream {
             std::hint::black_box(result_of(&reply.reply).and_then(|it| it.first().copied()));
         }
         let (now, gathers) = (Instant::now(), self.api.metrics.is_contended.load(Relaxed));
-        for LineReply { index, came, kernel, reply } in replies.drain(..) {
+        for LineReply { line, kernel, reply } in replies.drain(..) {
+            let LineTag { index, came, type_hash } = line;
             if gathers && self.api.settings.limits.trial & 16 == 0 {
                 self.gathering.note_answer(came, now);
             }
             self.api.metrics.reply(&reply, now - came);
             self.pass.allowance().charge_for_refusal(&reply);
+            self.full.note((kernel, type_hash), &reply, now);
             self.answer(index, &interpret(kernel, reply));
         }
     }
@@ -233,7 +239,7 @@ impl Stream {
     /// Takes note that lines have their replies.
     fn settle(&mut self, replies: &[LineReply]) {
         self.unanswered -= replies.len();
-        let weights = replies.iter().map(|reply| self.heavy.remove(&reply.index).unwrap_or(1));
+        let weights = replies.iter().map(|reply| self.heavy.remove(&reply.line.index).unwrap_or(1));
         self.places.give_back(weights.sum());
     }
 
@@ -243,6 +249,7 @@ impl Stream {
         let (known, mut errands) =
             (self.api.catalog.known(), Vec::with_capacity(self.lines.count_hint(STRIDE)));
         let (has_lapsed, mut is_penalised) = (self.pass.check().is_err(), false);
+        let now = Instant::now();
         for _ in 0..STRIDE {
             let mut held = 0;
             let admit = |line: Result<&[u8], TooLong>| {
@@ -265,7 +272,16 @@ impl Stream {
                     Some(vats) => vats,
                     None => self.api.catalog.vats(&request.actor.actor_type, self.came).await?,
                 };
-                Ok((self.api.kernel_of(&request.actor, vats), request))
+                let kernel = self.api.kernel_of(&request.actor, vats);
+                let type_hash = hash_type(&request.actor.actor_type);
+                let needs_leader =
+                    !matches!(request.action, Action::Read { min_batch: Some(_), .. });
+                if needs_leader && self.full.refuses((kernel, type_hash), now) {
+                    let refusal = Reply::Refused(Overload::Kernel.into());
+                    self.api.metrics.reply(&refusal, now - self.came);
+                    return Err(turned_away(refusal));
+                }
+                Ok((kernel, type_hash, request))
             };
             let routed = routed.await;
             match &routed {
@@ -274,12 +290,15 @@ impl Stream {
                 Err(_) => self.places.give_back(held),
             }
             match routed {
-                Ok((kernel, request)) => errands.push(Errand {
+                Ok((kernel, type_hash, request)) => errands.push(Errand {
                     kernel,
                     operation: Packed::new(request.into_operation(&self.pass)),
                     arrival: self.arrival,
                     patience: self.api.settings.request_timeout,
-                    reply_to: ReplyTo::Line(self.reply_to.clone(), index, self.came),
+                    reply_to: ReplyTo::Line(
+                        self.reply_to.clone(),
+                        LineTag { index, came: self.came, type_hash },
+                    ),
                 }),
                 Err(error) => self.answer(index, &Err(error)),
             }
@@ -288,7 +307,7 @@ impl Stream {
         if let Err(refusal) = self.pass.check() {
             let refusal = Err(refusal);
             for errand in errands.drain(..) {
-                if let ReplyTo::Line(_, index, _) = errand.reply_to {
+                if let ReplyTo::Line(_, LineTag { index, .. }) = errand.reply_to {
                     self.places.give_back(self.heavy.remove(&index).unwrap_or(1));
                     self.answer(index, &refusal);
                 }

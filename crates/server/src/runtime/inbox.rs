@@ -59,14 +59,20 @@ pub enum ReplyTo {
     /// One request.
     Caller(oneshot::Sender<Reply>),
     /// A line of a `/v1/batch` stream, whose window bounds the channel.
-    Line(UnboundedSender<LineReply>, u64, tokio::time::Instant),
+    Line(UnboundedSender<LineReply>, LineTag),
+}
+
+/// What a stream must know of a line when its reply comes.
+pub struct LineTag {
+    pub index: u64,
+    /// When the line was read.
+    pub came: tokio::time::Instant,
+    pub type_hash: u64,
 }
 
 /// The reply to one line of a stream.
 pub struct LineReply {
-    pub index: u64,
-    /// When the line was read.
-    pub came: tokio::time::Instant,
+    pub line: LineTag,
     pub kernel: KernelId,
     pub reply: Reply,
 }
@@ -249,9 +255,7 @@ impl ReplyTo {
     pub fn send(self, kernel: KernelId, reply: Reply) {
         match self {
             Self::Caller(caller) => drop(caller.send(reply)),
-            Self::Line(stream, index, came) => {
-                drop(stream.send(LineReply { index, came, kernel, reply }))
-            }
+            Self::Line(stream, line) => drop(stream.send(LineReply { line, kernel, reply })),
         }
     }
 }

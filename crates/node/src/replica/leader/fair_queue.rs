@@ -49,6 +49,11 @@ impl<T> FairQueue<T> {
         self.root.ahead_of(&flow)
     }
 
+    /// Whether a flow has something here.
+    pub fn has(&self, flow: Flow) -> bool {
+        flow.iter().try_fold(&self.root, |branch, name| branch.children.get(name)).is_some()
+    }
+
     pub fn push(&mut self, flow: Flow, item: T) {
         let mut branch = &mut self.root;
         for name in flow {

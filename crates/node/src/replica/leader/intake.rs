@@ -18,7 +18,7 @@ use crate::date::Date;
 use crate::message::Slip;
 use crate::replica::stopwatch::Waits;
 use crate::sizes::encoded_bytes;
-use crate::{Freshness, Instant, Limits, NodeId, Operation, Reply, Until};
+use crate::{Freshness, Instant, Limits, NodeId, Operation, Overload, Reply, Until};
 
 /// What an input costs beyond its encoding, roughly.
 const INPUT_OVERHEAD_BYTES: usize = 48;
@@ -93,14 +93,14 @@ impl Intake {
         self.packet_bytes + self.room.bytes()
     }
 
-    /// Whether an operation may come in, whose client waits for so long.
-    pub fn admits(
+    /// Fails unless an operation may come in, whose client waits for so long.
+    pub fn admit(
         &mut self,
         operation: &Operation,
         patience: Duration,
         limits: &Limits,
         now: Instant,
-    ) -> bool {
+    ) -> Result<(), Overload> {
         // A client's view takes the kernel's time as a call does. Other reads are an operator's, or carry on what was admitted.
         let is_new_work = match operation {
             Operation::Read(query, freshness) => {
@@ -110,13 +110,14 @@ impl Intake {
         };
         let next_batch = self.full_batch.unwrap_or(self.credits.for_flows(self.room.flows()));
         let ahead = Batches { next: next_batch, unreleased: self.credits.used() };
-        let admits = !is_new_work
-            || (!self.has_filled_kernel(operation, limits)
-                && self.room.admits(operation, patience, ahead, limits, now));
-        if !admits {
-            self.refusals.count_by_leader();
-        }
-        admits
+        let admission = if !is_new_work {
+            Ok(())
+        } else if self.has_filled_kernel(operation, limits) {
+            Err(Overload::Sender)
+        } else {
+            self.room.admit(operation, patience, ahead, limits, now)
+        };
+        admission.inspect_err(|_| self.refusals.count_by_leader())
     }
 
     /// Whether more wait than there are credits.

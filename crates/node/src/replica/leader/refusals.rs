@@ -56,7 +56,7 @@ impl Refusals {
         let (longest, stage) = stages.into_iter().max()?;
         (*by_leader > 0).then(|| {
             format!(
-                "it refuses {by_leader} requests a second, while {} wait, {whom}; its batches wait {} ms for {stage}",
+                "it refuses {by_leader} or more requests a second, while {} wait, {whom}; its batches wait {} ms for {stage}",
                 room.len(),
                 longest.as_millis()
             )

@@ -13,7 +13,7 @@ use crank_kernel::{DRAIN_TIME_MS, Input};
 use super::fair_queue::FairQueue;
 use super::intake::Waiter;
 use super::sender::{flow_of, flow_of_input};
-use crate::{Instant, Limits, Operation};
+use crate::{Instant, Limits, Operation, Overload};
 
 /// Half of what a vat gets, since the news of this queue need not travel.
 const DRAIN_TIME: Duration = Duration::from_millis(DRAIN_TIME_MS / 2);
@@ -68,31 +68,37 @@ impl WaitingRoom {
         self.crowd.len() > 4 * self.crowd.flows()
     }
 
-    /// Whether an operation may come in, whose client waits for so long.
-    pub fn admits(
+    /// Fails unless an operation may come in, whose client waits for so long.
+    pub fn admit(
         &mut self,
         operation: &Operation,
         patience: Duration,
         batches: Batches,
         limits: &Limits,
         now: Instant,
-    ) -> bool {
+    ) -> Result<(), Overload> {
         if self.crowd.len() == 0 {
             let room =
                 batches.next.min(limits.queued_requests.saturating_sub(batches.unreleased).max(1));
             if self.line.len() < room && self.bytes < limits.queued_bytes() {
-                return true;
+                return Ok(());
             }
             self.drained = (0, now);
             self.line.drain(..).for_each(|it| self.crowd.push(flow_of_input(&it.input), it));
         }
-        let (len, ahead) = (self.crowd.len() as f64, self.crowd.ahead_of(flow_of(operation)));
+        let flow = flow_of(operation);
+        let (len, ahead) = (self.crowd.len() as f64, self.crowd.ahead_of(flow));
         let fullness = ((len + batches.unreleased as f64) / limits.queued_requests as f64)
             .max(self.bytes as f64 / limits.queued_bytes() as f64);
         // The rest of a client's patience is for running the request.
-        self.time_to_drain(ahead, batches.next, now) <= DRAIN_TIME.min(patience / 3)
+        let has_room = self.time_to_drain(ahead, batches.next, now) <= DRAIN_TIME.min(patience / 3)
             && fullness * (ahead as f64) < len
-            && fullness < FULLNESS_MAX
+            && fullness < FULLNESS_MAX;
+        match has_room {
+            true => Ok(()),
+            false if self.crowd.has(flow) => Err(Overload::Sender),
+            false => Err(Overload::Kernel),
+        }
     }
 
     /// How long so many take to leave, at the pace so far. That is at least as if the next batch were cut now.
