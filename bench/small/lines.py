@@ -34,7 +34,8 @@ def read(line: str, shared: Record) -> Record:
     """`shared` has the figures that the line may leave out."""
     workload, *words = line.split()
     named = (word.split("=") for word in words if "=" in word)
-    run = shared | {"workload": workload} | {name: json.loads(value) for name, value in named}
+    run: Record = {**shared, "workload": workload}
+    run |= {name: json.loads(value) for name, value in named}
     if series := [word for word in words if "=" not in word]:
         p99s, settled = ([CHARACTERS.index(it) for it in word] for word in series)
         run |= {
