@@ -78,4 +78,4 @@ Only a short run was made: 150 s at 6,000 a second, with keys kept for 60 s. Mem
 The slope gave 415 B a key, far above the kernel's own 50 to 100 B, because logs and checkpoints were still growing to their usual size: it takes the full half
 hour to mean anything. p99 rose from 23 to 66 ms, but a test suite started on the same machine meanwhile, so flat latency is not shown.
 
-The full half hour has since been run, and gave 94 B a key: see [performance.md](../docs/performance.md#over-time).
+The full half hour has since been run, and gave 94 B a key: see [earlier-figures.md](earlier-figures.md#over-time).

@@ -5,7 +5,7 @@ a trade only with the rights that it holds. This entry compares ways to give it 
 
 Every run had 20 separate machines of 8 cores, 64 kernels of five replicas, TLS and tokens, 2,000,000 contracts and six generators, with default
 flags unless noted. Each figure is one run, and every answer was checked. There were four such clusters, A to D, whose speed
-[differed by a factor of two](../docs/performance.md#split-firms), so compare only within one. [The summaries](../bench/results/split-firms.jsonl) have every run.
+[differed by a factor of two](earlier-figures.md#split-firms), so compare only within one. [The summaries](../bench/results/split-firms.jsonl) have every run.
 
 ## Three ways, on cluster A
 

@@ -5,7 +5,7 @@ Each [bug's file](bugs/README.md) has its own cost. This is their sum, against `
 ## Speed
 
 Three alternating runs on one machine of 32 cores that ran nothing else, with three nodes. All three figures are given, in order. Both builds are `cargo xtask build --quick`, since the counts that
-the full build optimises by are older than the fixes. So the figures are lower than those of [performance.md](../docs/performance.md), and only their ratios mean much. There were three such
+the full build optimises by are older than the fixes. So the figures are lower than those of [earlier-figures.md](earlier-figures.md), and only their ratios mean much. There were three such
 comparisons: with `190d043`, which has most fixes of lost data and wrong answers, with `bb79001`, which also has those of work that stops, and with `6fe546c`, which lacks only the last few. Every answer was right in every run.
 
 | `bench/run` | Figure | `72f2b53` | `190d043` | `72f2b53` again | `bb79001` | `72f2b53` again | `6fe546c` |

@@ -1,7 +1,7 @@
 # Where the time goes
 
 With five deliveries and split firms, the peak was carried, but some seconds were ten times slower than the rest, and a settlement cost 215 µs of CPU.
-This entry follows the limit as it moved. Each step has an entry of its own, and [performance.md](../docs/performance.md) has the final figures.
+This entry follows the limit as it moved. Each step has an entry of its own, and [earlier-figures.md](earlier-figures.md) has the final figures.
 
 | The limit, and how we knew | What was done | Gain |
 |---|---|---|

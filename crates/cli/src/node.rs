@@ -44,7 +44,7 @@ pub struct Options {
     #[arg(long, env = "CRANK_CLUSTER", value_name = "NAME", default_value = "crankworks")]
     cluster: String,
     // Gains replicas that outlast a rack or a site: when one of three sites was lost, the longest
-    // wait was 1,614 ms (docs/scale.md; no run without zones is given). Off because only the
+    // wait was 1,614 ms (journal/first-runs-on-320-machines.md; no run without zones is given). Off because only the
     // operator knows what fails together. Set it if there are such groups, best three or more. See
     // journal/control-plane.md.
     /// What this node may fail together with, such as its rack. Replicas are spread over zones
