@@ -50,6 +50,15 @@ No copy starts until every node in the map holds the lock on its old folder.
 
 Tidewater's full population (2,000,000 contracts and 30,000 firms, with their keys, and 180,000 trades) on 3 nodes and 8 kernels was killed, and then upgraded.
 That took 20 s in a debug build, on 32 cores with a load average of 28: 9 s for the old cluster to recover, 5 s to convert, and 6 s to write the folders.
+A second run, at a load average of 55 and a low priority, took 32 s. The new cluster served 3 s after its start. Its export of 372 MB replayed across the seam in 15 s on 8 threads, and a trace
+from before the seam took 4 s. No release build and no separate machines were timed.
+
+Building the old program and two of its apps takes 34 core-minutes, once for each machine.
+
+## What went wrong
+
+- **The old nodes of an upgrade that was killed take seconds to stop.** The next run tried to delete their copies while they still wrote there, and failed. It now waits for their locks.
+- **An old folder was known by its node's last start.** A snapshot of a running node has the same, so a conversion of snapshots would have passed for one of the real folders. The fingerprint now covers the log.
 
 ## Still open
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crank_audit::Export;
 use crank_control::Map;
-use crank_kernel::{KernelId, Sandbox};
+use crank_kernel::{Hash, KernelId, Sandbox};
 use crank_node::{NodeId, SavedLog};
 use crank_storage::{
     Archive, ArchiveConfig, Claim, FolderError, Identity, KEY_FILE, ObjectStore, OnDamage,
@@ -32,6 +32,7 @@ pub struct OldFolder {
     map: Map,
     own: Incarnation,
     latest: Latest,
+    fingerprint: Hash,
     _lock: File,
 }
 
@@ -46,10 +47,11 @@ impl OldFolder {
             TryLockError::Error(error) => failed(error),
         })?;
         let Some((node, map, own, latest)) = format5::read_memo(&path).map_err(failed)? else {
-            let why = format!("has no intact cluster map of format {}", format5::FORMAT);
+            let why = format!("is not in format {}, or has lost its cluster map", format5::FORMAT);
             return Err(FolderError::Foreign(path, why));
         };
-        Ok(Self { path, node, map, own, latest, _lock: lock })
+        let fingerprint = fingerprint(&path, &own).map_err(failed)?;
+        Ok(Self { path, node, map, own, latest, fingerprint, _lock: lock })
     }
 
     /// Where it is.
@@ -67,9 +69,9 @@ impl OldFolder {
         &self.map
     }
 
-    /// A random number that changes whenever a node starts on the folder.
-    pub fn boot(&self) -> u64 {
-        self.own.boot
+    /// Changes whenever a node starts on the folder, or saves anything in it.
+    pub fn fingerprint(&self) -> Hash {
+        self.fingerprint
     }
 
     /// Where its node's peers dialled it.
@@ -126,6 +128,16 @@ impl OldFolder {
         log.write(&writes)?;
         Ok(log.close()?)
     }
+}
+
+/// The start alone would not tell a folder from a snapshot that was taken while its node ran on.
+fn fingerprint(folder: &Path, start: &Incarnation) -> io::Result<Hash> {
+    // A log that is lost is for the old program to judge.
+    let files = fs::read_dir(folder.join("log")).into_iter().flatten();
+    let paths = files.map(|file| Ok(file?.path())).collect::<io::Result<BTreeSet<_>>>()?;
+    paths.iter().try_fold(Hash::of(&start.boot.to_le_bytes()), |before, path| {
+        Ok(Hash::of([before.0, Hash::of(&fs::read(path)?).0].as_flattened()))
+    })
 }
 
 /// Whether a cluster has ever had a shared store.

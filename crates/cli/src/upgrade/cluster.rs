@@ -85,10 +85,11 @@ fn attempt(
     let urls = roster.nodes.iter().map(|(&node, seat)| (node, seat.listeners.url.as_str()));
     let since = registrations.values().map(|it| it.time).min().expect("a cluster has a node");
     OldCluster::new(urls, admin, since, watchdog)?.convert(job, exchange.store())?;
-    let boots = registrations.values().filter_map(|it| Some((it.node, it.disk.as_ref()?.boot)));
+    let fingerprints =
+        registrations.values().filter_map(|it| Some((it.node, it.disk.as_ref()?.fingerprint)));
     Ok(Converted {
         map: latest_map(roster.map, exchange)?,
-        boots: boots.collect(),
+        fingerprints: fingerprints.collect(),
         apps: job.apps.iter().map(|app| Hash::of(app)).collect(),
         archive: job.archive.clone(),
     })

@@ -61,7 +61,7 @@ pub struct Registration {
 #[derive(Serialize, Deserialize)]
 pub struct Disk {
     /// Tells whether a node has run on the old folder since.
-    pub boot: u64,
+    pub fingerprint: Hash,
     pub map: Map,
     /// Where its peers dialled it.
     pub address: String,
@@ -92,7 +92,7 @@ pub struct Seat {
 pub struct Converted {
     pub map: Map,
     /// Of each old folder that took part.
-    pub boots: BTreeMap<NodeId, u64>,
+    pub fingerprints: BTreeMap<NodeId, Hash>,
     /// The hashes of the apps' files.
     pub apps: Vec<Hash>,
     pub archive: Option<String>,

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result, bail, ensure};
 use crank_client::CredentialFlags;
 use crank_control::Map;
-use crank_kernel::NodeId;
+use crank_kernel::{Hash, NodeId};
 use crank_server::OldFolder;
 use rayon::prelude::*;
 
@@ -34,8 +34,9 @@ pub fn upgrade(old: &OldProgram, job: &Job, source: &Path, path: &Path) -> Resul
     let folders = open_folders(source)?;
     let map = folders.values().map(OldFolder::map).max_by_key(|map| map.version());
     let map = map.with_context(|| format!("{} holds no node's data", source.display()))?;
-    let boots: BTreeMap<_, _> = folders.iter().map(|(&node, it)| (node, it.boot())).collect();
-    let fingerprint = serde_json::to_string(&boots)?;
+    let fingerprints: BTreeMap<_, _> =
+        folders.iter().map(|(&node, it)| (node, it.fingerprint())).collect();
+    let fingerprint = Hash::of(&serde_json::to_vec(&fingerprints)?).to_string();
     let Some(destination) = Destination::claim(path, (source, &fingerprint), Some(EXCHANGE))?
     else {
         // A crash may have come just before the last step.
@@ -49,7 +50,9 @@ pub fn upgrade(old: &OldProgram, job: &Job, source: &Path, path: &Path) -> Resul
         Ok(Some(Attempt { phase: Phase::Converted(converted), .. })) => Some(converted),
         _ => None,
     };
-    if !converted(&open()?).is_some_and(|it| it.boots == boots && cluster::is_result_of(&it, job)) {
+    if !converted(&open()?)
+        .is_some_and(|it| it.fingerprints == fingerprints && cluster::is_result_of(&it, job))
+    {
         fs::remove_dir_all(&location)?;
     }
     let exchange = open()?;

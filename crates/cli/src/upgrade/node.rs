@@ -72,7 +72,7 @@ impl Options {
             return Ok(());
         };
         let folder = OldFolder::open(source)?;
-        let (fingerprint, mut was_check) = (folder.boot().to_string(), false);
+        let (fingerprint, mut was_check) = (folder.fingerprint().to_string(), false);
         if let Some(destination) = Destination::claim(path, (source, &fingerprint), None)? {
             match self.take_part(folder.node(), Some(&folder), destination.scratch()) {
                 Ok(Some(converted)) => {
@@ -150,7 +150,7 @@ impl Participant<'_> {
 
     fn registration(&self) -> Registration {
         let disk = self.folder.map(|folder| Disk {
-            boot: folder.boot(),
+            fingerprint: folder.fingerprint(),
             map: folder.map().clone(),
             address: folder.address().to_owned(),
         });
@@ -200,10 +200,10 @@ pub fn write_folder(
     folder: &OldFolder,
     path: &Path,
     exchange: &Exchange,
-    Converted { map, boots, archive, .. }: &Converted,
+    Converted { map, fingerprints, archive, .. }: &Converted,
 ) -> Result<()> {
     ensure!(
-        boots.get(&folder.node()) == Some(&folder.boot()),
+        fingerprints.get(&folder.node()) == Some(&folder.fingerprint()),
         "{} did not take part in that conversion, or its node has run since; upgrade all nodes \
          again, with another --exchange",
         folder.path().display()

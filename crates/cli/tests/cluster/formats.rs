@@ -42,7 +42,7 @@ pub fn read(root: &Path) -> Files {
     files
 }
 
-fn write(root: &Path, files: &Files) {
+pub fn write(root: &Path, files: &Files) {
     for (name, bytes) in files {
         fs::create_dir_all(root.join(name).parent().unwrap()).unwrap();
         fs::write(root.join(name), bytes).unwrap();

@@ -12,12 +12,15 @@ use std::sync::LazyLock;
 use crank_client::Method;
 use crank_forge::OldRelease;
 use crank_harness::{Cluster, Setup};
+use crank_kernel::{Hash, KernelId};
+use crank_storage::envelope;
+use crank_storage::segment::Segment;
 use serde_json::{Value, json};
 use tidewater::actors;
 
 use self::market::Market;
 use crate::events::perform;
-use crate::formats::read;
+use crate::formats::{read, write};
 use crate::outbound::Server;
 use crate::stage::{CALM, body, crank, expect_notices, setup};
 
@@ -98,6 +101,23 @@ fn audit(cluster: &mut Cluster, market: &Market) -> PathBuf {
     export
 }
 
+/// Makes an export that ends at the seam say that kernel 0 was converted with another module, and mends its checksums.
+fn swap_module_at_seam(export: &Path, module: Vec<u8>) {
+    let (kernel, index_file) = (KernelId(0), export.join("index.json"));
+    let mut index: Value = envelope::unwrap_json(&fs::read(&index_file).unwrap()).unwrap();
+    let mut files = index["kernels"][0]["files"].as_object_mut().unwrap().iter_mut();
+    let (name, hash) = files.rfind(|(name, _)| name.starts_with("history/")).unwrap();
+    let path = export.join("kernels/0").join(name);
+    let segment = Segment::decode(kernel, &fs::read(&path).unwrap()).unwrap();
+    let mut earlier = segment.earlier().unwrap().clone();
+    earlier.seam.as_mut().unwrap().apps = vec![module.into()];
+    let file = Segment::wrapping(kernel, earlier).unwrap().encode();
+    *hash = Hash::of(&file).to_string().into();
+    fs::write(path, file)
+        .and_then(|()| fs::write(index_file, envelope::wrap_json(&index)))
+        .unwrap();
+}
+
 #[test]
 fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     let mut old = old_setup("tidewater", 3, 3).start().unwrap();
@@ -143,6 +163,11 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
         new.restart(&[node]).and_then(|()| new.wait_until_serving()).unwrap();
     }
     market.check(&new);
+    let look_up = |new: &Cluster| {
+        new.get(1, "/v1/keys/contract/c1/unused").ok().filter(|response| response.status < 500)
+    };
+    // The index begins at the seam, so it cannot say that a key was never used.
+    body(&new.wait_for("the index to be whole", look_up).unwrap(), 410);
     let export = audit(&mut new, &market);
     fails(new.crank().arg("replay").arg(&export), "--old PROGRAM");
     for answer in [&old_answer, &market.last_answer()] {
@@ -150,6 +175,10 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
         let trace = passes(trace.arg(&export).arg(answer["request"].as_str().unwrap()));
         assert_eq!(trace["outcome"]["result"], answer["result"], "{trace}");
     }
+    let (kernel, batch) = (&old_answer["kernel"], &old_answer["batch"]);
+    let mut list = with_old(&new, &["deliveries", "--latest", "--limit=1"]);
+    list.arg(&export).args([format!("--kernel={kernel}"), format!("--until={batch}")]);
+    assert_eq!(passes(&mut list)["deliveries"][0]["batch"], *batch);
     let (mut forged, file) = (old_answer, new.folder().join("forged"));
     forged["result"] = json!({"status": "unheard of"});
     fs::write(&file, forged.to_string()).unwrap();
@@ -260,6 +289,12 @@ fn an_export_that_was_cut_under_load_can_be_restored() {
     market.forget_all_but(answers);
 
     passes(upgrade(&old, &export, &converted).args(tidewater()));
+    passes(with_old(&old, &["replay"]).arg(&converted));
+    let forged = old.folder().join("forged");
+    write(&forged, &read(&converted));
+    swap_module_at_seam(&forged, crank_forge::app("tidewater-faulty"));
+    fails(with_old(&old, &["replay"]).arg(forged), "converting again gives hash");
+
     let mut new = new_setup(3, 2).flags(["--restore".into(), converted]).start().unwrap();
     market.check(&new);
     audit(&mut new, &market);
@@ -306,9 +341,9 @@ fn an_open_call_to_the_outside_stands_in_the_way_and_a_waiting_task_is_traced_ac
 }
 
 #[test]
-fn a_gap_in_the_history_must_be_accepted() {
+fn a_secure_folder_with_a_gap_in_its_history_is_upgraded_once_that_is_accepted() {
     let old = Setup::new(OLD.crank()).inside(env!("CARGO_TARGET_TMPDIR")).shape(3, 1, 3);
-    let mut old = old.flags(["--checkpoint-bytes", "1"]).flags(CALM).start().unwrap();
+    let mut old = old.flags(["--secure", "--checkpoint-bytes", "1"]).flags(CALM).start().unwrap();
     for backlog in 1000..1008 {
         let quotas = json!({"vat_backlog": backlog}).to_string();
         body(&old.http(1, (Method::POST, "/v1/kernels/0/quotas"), &[], quotas).unwrap(), 200);
@@ -330,6 +365,7 @@ fn a_gap_in_the_history_must_be_accepted() {
         passes(upgrade(&old, old.folder(), folder).arg("--accept-gaps"));
     };
     let new = new_setup(3, 1).flags(CALM).start_after(prepare).unwrap();
+    assert!(new.node(1).url.starts_with("https:"));
     let standing = body(&new.get(1, "/v1/kernels/0/standing").unwrap(), 200);
     assert_eq!(standing["quotas"]["vat_backlog"], 1007);
 }
