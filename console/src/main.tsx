@@ -12,6 +12,7 @@ import { AppsPage } from "./pages/Apps";
 import { ExportPage } from "./pages/Export";
 import { IncidentsPage } from "./pages/Incidents";
 import { KernelPage } from "./pages/Kernel";
+import { KeyPage } from "./pages/Key";
 import { LogsPage } from "./pages/Logs";
 import { NodePage } from "./pages/Node";
 import { OverviewPage } from "./pages/Overview";
@@ -83,7 +84,8 @@ function Guarded({ place }: { place: string[] }) {
   return <Trouble problem={problem} again={again} />;
 }
 
-function Page({ place: [page = "", first, second, third] }: { place: string[] }) {
+function Page({ place }: { place: string[] }) {
+  const [page = "", first, second, third] = place;
   const [isLive, isNumber] = [!useExport(), /^\d+$/.test(first)];
   if (page === "") return isLive ? <OverviewPage /> : <ExportPage />;
   if (page === "kernels" && isNumber) return <KernelPage id={+first} />;
@@ -91,6 +93,7 @@ function Page({ place: [page = "", first, second, third] }: { place: string[] })
   if (page === "requests" && first) return <RequestPage subject={first} />;
   if (page === "nodes" && isNumber && isLive) return <NodePage id={+first} />;
   if (page === "actors" && isLive) return <ActorsPage type={first} />;
+  if (page === "keys" && third && isLive) return <KeyPage place={place.slice(1)} />;
   if (page === "tasks" && isLive) return <TasksPage />;
   if (page === "logs" && isLive) return <LogsPage of={first} />;
   if (page === "incidents" && isLive) return <IncidentsPage />;

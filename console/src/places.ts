@@ -21,6 +21,8 @@ export function splitActor(name: string): [string, string] {
 
 /** Where the words in the search box lead, if anywhere. */
 export function placeOf(words: string): string | null {
+  const keyed = /^([^/]+)\/(.+?) key (.+?)(?: of (\S+))?$/.exec(words);
+  if (keyed) return path`#/keys/${keyed[1]}/${keyed[2]}/${keyed[3]}/${keyed[4] ?? ""}`;
   if (/^[^/]+\/./.test(words)) return to.actor(words);
   if (/^\d+-\d+-[0-9a-f]+$|^\d+\.\d+\.\d+$/.test(words)) return to.request(words);
   const [, what, number] = /^(k|kernel|n|node|)\s*(\d+)$/i.exec(words) ?? [];

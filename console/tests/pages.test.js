@@ -285,3 +285,11 @@ test("actors, tasks and log lines are listed", async () => {
     await shows(page.locator("tr"), /puppet\/speaker.*just now/);
   });
 });
+
+test("the search box finds a trade by its key", async () => {
+  await cluster.crank(["call", contract, "settle", '{"qty": 1, "price": 1}', "--key", "PO 7/a"]);
+  await visit(browser, cluster.url(2), async (page) => {
+    await search(page, `${contract} key PO 7/a`);
+    await shows(page.getByRole("listbox", { name: "Deliveries" }), `${seller} decide`);
+  });
+});

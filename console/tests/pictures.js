@@ -68,6 +68,8 @@ await take(page, "no-actor", "#/actors/nothing/here");
 const waits = JSON.stringify([{ Emit: "waiting" }, { Call: ["d", [{ Sleep: 3600000 }]] }]);
 await cluster.crank(["call", "puppet/c", "perform", waits, "--async"]);
 for (const list of ["tasks", "logs"]) await take(page, list, `#/${list}`);
+await cluster.crank(["call", contract, "settle", '{"qty": 1, "price": 9}', "--key", "PO-1042"]);
+await take(page, "key", `#/keys/${contract}/PO-1042`);
 await take(page, "actors", "#/actors/firm");
 await take(page, "incidents", "#/incidents");
 await page.getByRole("button", { name: "Make a call" }).click();

@@ -90,7 +90,9 @@ function Search() {
       input.value = "";
       document.querySelector("main")!.focus({ preventScroll: true });
     } else {
-      input.setCustomValidity("Try firm/f1, a request, a delivery (3.812.0), kernel 3 or node 2.");
+      input.setCustomValidity(
+        "Try firm/f1, contract/c1 key K, a request, a delivery (3.812.0), kernel 3 or node 2.",
+      );
       input.reportValidity();
     }
   };
@@ -100,7 +102,7 @@ function Search() {
         ref={box}
         type="search"
         aria-label="Go to an actor, request, kernel or node"
-        placeholder="Actor, request, kernel or node"
+        placeholder="Actor, key, request, kernel, node"
         spellcheck={false}
         onInput={() => box.current!.setCustomValidity("")}
       />
