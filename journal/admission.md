@@ -50,7 +50,7 @@ The earlier figures are those of [overload.md](overload.md) and [rig.md](rig.md)
 
 The share is over 100% because saturation is found with 128 requests in flight for each kernel, and a full queue makes larger batches.
 
-## Why the rest is missed
+## Why the rest was missed
 
 - **The hot contract.** Its node was saturated: 35% of it went to the HTTP thread, which refused 6,700 requests a second, and 31% to the kernel. Fair turns then gave what was left to the neighbours first. Under a target of 20 ms, a closed loop got
   30% less, and its neighbours gained little. The cure is a refusal that costs the node nothing, such as a client that holds back calls to an actor that has just refused. The Rust client has since been taught that.
@@ -60,16 +60,55 @@ The share is over 100% because saturation is found with 128 requests in flight f
 - **The slow seconds after a surge** were not profiled. The rate also sank during the surge, from 46,000 to 32,000. With checkpoints put off, the short runs were usual in the first second after it, so checkpoints are the suspect.
 - **A kernel's credits know nothing of its peers.** In the simulator, after a stall, one kernel went on admitting at full speed while its peer took 350 ms for each batch of its packets. Taking credits for late acks would
   also refuse the calls that do not need that peer, so it was not built. A batch could instead name the late peers, for the kernel to refuse what needs them.
-  Refusing calls after two thirds of their time was tried, and did not help. [The bug](bugs/slow-to-recover-from-a-stall.md) is open.
+  Refusing calls after two thirds of their time was tried, and did not help. [The causes](bugs/slow-to-recover-from-a-stall.md) turned out to be others.
 
-## What stays
+[rig.md](rig.md) has the figures after the changes below.
 
-The kernel's jams and warnings stay. They say *whom* a full queue refuses, on other kernels and some hops earlier, and the tests of outages need that. Only *when* a vat is full has changed. A limit on unfinished requests
-would replace them, but requests that wait for a dead kernel would fill it.
+## One rule in the kernel
+
+The kernel had three ways to say that something was full: warnings of a busy vat with two levels, reports of a jam, and a mark for a home whose changes wait. Each began and ended in its own way, in six tables and two frames.
+They are now one rule over one kind of queue (`admission/backpressure.rs`), with three tables and one frame, and 138 lines fewer. No test of outages, pauses or floods changed.
+
+Two holes closed with that. A kernel's whole run queue is now such a queue, so one that cannot keep up tells its peers. And a peer that has lost batches is told again of a busy vat.
+
+| Not done | Why |
+|---|---|
+| A limit on unfinished requests, in place of trails | A chain of one-way messages has no unfinished request, and those that wait for a dead kernel would fill it |
+| Telling all kernels of every full queue | Simpler, but a hot actor fills and drains several times a second, and would send to 1,023 peers each time |
+| Judging a live peer by how late its acks are | That cannot tell distance from load. And a real kernel acks what it has queued, so its backlog shows in its run queue |
+| Deleting `floods.rs` and `suspects.rs` | Neither refuses anything. They order and pace work that is already admitted, where admission has no say: [one message can set off twelve costly cranks](bugs/first-cranks-starve-neighbours.md), and [a flood whose target keeps pace](floods-and-neighbours.md) fills no queue |
+
+## Beside a hot actor
+
+A neighbour waited for the hot actor's batches at each hop, and those took the whole 40 ms. The target is now 10 ms while most of what waits is for a few actors. The Rust client also sends such an actor nine attempts for eight answers, and no longer three for two.
+They were measured only together: `small-hot-contract` on 18 nodes of a crowded machine, one run each.
+
+| | Best rate | Share of it | Others' worst p99 |
+|---|---|---|---|
+| Before | 5,198 | 77% | 6.2 times usual, and 3 before any checkpoint |
+| After | 3,392 | 85% | 1.9 times |
+
+So the hot actor pays: it settled 2,900 a second against 4,000, and its share rose only because its best rate fell further. Its kernel's part of the node's CPU fell by about 15%, and the rest may be the machine.
+
+## What a refusal costs
+
+A stream now repeats a leader's refusal for 30 ms without asking the node's thread, if that refusal held for every actor of a type (`server/src/http/full_kernels.rs`). Two kernels were offered 42,000 requests a second, about seven times
+what they can do, in one run each on a crowded machine.
+
+| | Settled a second | A leader's HTTP and node threads, for each request offered |
+|---|---|---|
+| Before | 4,100 | 6.5 µs |
+| After | 5,000 | 5.6 µs |
+
+At three times saturation the gain was within the noise. A refused line is still read, parsed and answered. Only a client that does not send it could save that, and it would have to be told that the refusal is for the whole kernel.
+
+**Refusals are not what loses the target.** The CPU of each thread was read every second of `small-overload` on 18 nodes. In the surge's first five seconds the nodes settled up to 24,700 a second, against a saturation of 18,600.
+Then the archives' threads took up to a quarter of all CPU, and in single seconds two thirds of one node's. The rate sank to 15,300 in step with that.
 
 ## Wrong guesses
 
 - That the door and intake make up most of the node's thread. In one profile at saturation on three nodes, their symbols and the streams' were about an eighth, and a fifth with the copying and allocation that may be theirs. The rest is paid for each batch and packet.
   Their ordered maps became hashed ones, which was not measured by itself.
+- That a swamped peer was why the simulator was slow after a stall.
 - That credits may fall to one while a kernel is behind. With batches of 50 ms, that starved every neighbour.
 - That the first runs showed the nodes' limit. With eight kernels on eight cores, the generator probably had too few of them.

@@ -25,6 +25,7 @@ The guess had found a real hole too. A kernel whose run queue grew refused its o
 ## Test
 
 That story, unchanged. Of ten seeds (`SURGE_SEED`), six passed with the first fix alone. With both, all did, and the longest wait in the third second was 1.2 times usual.
+A later build passed all of 40.
 
 ## Cost
 
