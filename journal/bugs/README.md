@@ -88,6 +88,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [fresh-command-called-overtaken](fresh-command-called-overtaken.md): A new command was refused as overtaken, long after its node had been stopped.
 - [fuel-lasts-minutes](fuel-lasts-minutes.md): One crank's fuel lasted for minutes.
 - [full-disk-never-pruned](full-disk-never-pruned.md): A disk that was quite full was not pruned when the shared store returned.
+- [full-disk-stops-an-erasure](full-disk-stops-an-erasure.md): A replica that left a node with a full disk left its history there.
 - [full-disks-look-well](full-disks-look-well.md): The status looked well while full disks refused every call.
 - [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
 - [gap-stops-healing](gap-stops-healing.md): A kernel with a gap in its history could not replace a dead member.
@@ -385,7 +386,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [full-disk-stops-an-erasure](full-disk-stops-an-erasure.md): A replica that left a node with a full disk left its history there.
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
 - [split-firm-overloads-its-home](split-firm-overloads-its-home.md): A firm that was split by hand can still collapse at a slow home.

@@ -14,13 +14,12 @@ No answer is wrong and nothing is lost. The files take room on a disk that is sh
 
 ## Cause
 
-`Archive::erase` deletes the checkpoint, sets aside the segments that may be last copies, and then deletes the history. Setting aside takes room. Without any, it keeps the history and
-reports `Erased` all the same. The order is given again only at the next start, and a retired replica sends its archive no ticks (`Replica::tidy`). The rule is older than format 6.
+`Archive::erase` deleted the checkpoint, set aside the segments that may be last copies, and then deleted the history. Setting aside takes room. Without any, it kept the history and
+reported `Erased` all the same. The order was given again only at the next start, and a retired replica sent its archive no ticks.
 
-## Why repeating the order is not enough
+Repeating the order would not have been enough. The first attempt had deleted the manifest, so to a second one every segment lay beyond the checkpoint, and all would have moved to `given-up/`.
 
-This is from reading the code, and was not run. The first attempt has deleted the manifest, so to a second one every segment lies beyond the checkpoint, and it moves them all to `given-up/`.
-That would satisfy the simulator, which looks only in `history/`, and free no room. A restart does the same today.
+## Fix
 
-A fix must remember, until the erasure has ended, which segments the checkpoint had joined, and the replica must go on prompting its archive until then. The test demands both an empty history
-and that only the one unjoined segment is set aside. Both seeds wait in `crates/sim/failed-seeds.txt`.
+The pieces are deleted first, and the manifest only once the segments have been set aside. So a later attempt, also after a restart, knows which segments had joined. A retired replica goes on
+sending ticks, and each tries again.

@@ -303,7 +303,8 @@ impl Replica {
     /// Called about once a second.
     pub fn tidy(&mut self, cx: &mut Context) {
         if self.is_retired() {
-            return;
+            // Its erasure may be waiting for room.
+            return self.order(cx, crate::archive::Order::Tick);
         }
         self.name_donors(cx);
         self.order(cx, crate::archive::Order::Tick);

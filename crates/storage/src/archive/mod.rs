@@ -63,6 +63,7 @@ use landmarks::Landmarks;
 use loading::Loading;
 use mending::Mending;
 use message::{File, Message};
+use opening::Erasure;
 use searching::Searching;
 use serving::{Lease, Ration};
 
@@ -119,7 +120,7 @@ pub struct Archive {
     /// The folders that the disk failed to list when it was last asked.
     unlisted: BTreeSet<&'static str>,
     /// Whether it was erased and has had no `Load` since, so that nothing is on its way here.
-    erased: bool,
+    erasure: Option<Erasure>,
     /// The halt that it was told of since it started.
     halt: Option<Halt>,
     /// The evidence of a divergence, until there is room to write it.
@@ -198,7 +199,7 @@ impl Archive {
             opened: false,
             orders: VecDeque::new(),
             unlisted: BTreeSet::new(),
-            erased: false,
+            erasure: None,
             halt: None,
             evidence: None,
             damaged: BTreeSet::new(),
@@ -246,7 +247,7 @@ impl Archive {
     fn obey(&mut self, order: Order) -> Result {
         match order {
             Order::Load { at_least } => {
-                self.erased = false;
+                self.erasure = None;
                 match self.standing_halt()? {
                     Some(halt) => self.report(Report::Halted(halt)),
                     None => self.load(at_least)?,
@@ -273,6 +274,7 @@ impl Archive {
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
             Order::Peers { members, former } => self.meet(members, former)?,
             Order::Erase => self.erase()?,
+            Order::Tick if self.erasure == Some(Erasure::LacksRoom) => self.resume_erasure()?,
             Order::Tick => self.tick()?,
         }
         Ok(())

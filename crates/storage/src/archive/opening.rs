@@ -15,6 +15,13 @@ use crate::segment::{self, Span};
 use crate::stored::{STORED, Stored};
 use crate::{StoreError, UNREADABLE};
 
+/// How far an erasure has come.
+#[derive(PartialEq, Eq)]
+pub(super) enum Erasure {
+    LacksRoom,
+    Done,
+}
+
 impl Archive {
     /// Says whether it now knows what is on the disk.
     pub(super) fn open(&mut self) -> Result<bool> {
@@ -55,27 +62,44 @@ impl Archive {
         Ok(())
     }
 
-    /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
+    /// The pieces go first, which makes room to set segments aside. The manifest says which those are, so it stays until
+    /// that is done. If the room is too little, each tick tries again, and so does the next start.
     pub(super) fn erase(&mut self) -> Result {
         // Its replica waits for the end, so a panic must leave the order standing.
         self.orders.push_front(Order::Erase);
-        self.end_halt()?;
-        self.end_check()?;
-        self.delete_all(MANIFEST, &[PIECES, landmark::FOLDER, landmark::PIECES])?;
-        // Otherwise the history stays, until the order is given again at the next start.
-        if self.set_aside_unjoined()? && self.save_unconfirmed()? {
-            self.delete_all(STORED, &[segment::FOLDER])?;
-        }
+        let is_done = self.delete_everything()?;
         self.orders.pop_front();
-        self.forget();
-        self.erased = true;
+        self.note_erasure(is_done);
         self.report(Report::Erased);
         Ok(())
     }
 
-    fn delete_all(&mut self, file: &str, folders: &[&'static str]) -> Result {
-        if self.store.get(file)?.is_some() {
-            self.store.delete(file)?;
+    pub(super) fn resume_erasure(&mut self) -> Result {
+        self.delete_everything().map(|is_done| self.note_erasure(is_done))
+    }
+
+    fn note_erasure(&mut self, is_done: bool) {
+        self.forget();
+        self.erasure = Some(if is_done { Erasure::Done } else { Erasure::LacksRoom });
+    }
+
+    /// Says whether there was room.
+    fn delete_everything(&mut self) -> Result<bool> {
+        self.end_halt()?;
+        self.end_check()?;
+        self.delete_all(&[], &[landmark::FOLDER, landmark::PIECES, PIECES])?;
+        let room = self.set_aside_unjoined()? && self.save_unconfirmed()?;
+        if room {
+            self.delete_all(&[MANIFEST, STORED], &[segment::FOLDER])?;
+        }
+        Ok(room)
+    }
+
+    fn delete_all(&mut self, files: &[&str], folders: &[&'static str]) -> Result {
+        for file in files {
+            if self.store.get(file)?.is_some() {
+                self.store.delete(file)?;
+            }
         }
         for folder in folders {
             self.list(folder)?.iter().flatten().try_for_each(|name| self.store.delete(name))?;

@@ -83,7 +83,7 @@ impl Archive {
             None => {
                 let next = match file {
                     File::Piece(_) => None,
-                    File::Segment(_) if self.erased => None,
+                    File::Segment(_) if self.erasure.is_some() => None,
                     File::Segment(batch) if batch > self.kept.checkpoint.batch => Some(batch),
                     File::Segment(batch) => self.history.resumes_after(batch),
                 };

@@ -139,10 +139,20 @@ fn an_erasure_keeps_given_up_segments_that_the_new_history_has_not_reached() {
     assert!(planted.iter().all(|it| files.values().any(|file| *file == it.encode())));
 }
 
-/// An open bug: journal/bugs/full-disk-stops-an-erasure.md.
 #[test]
-#[should_panic(expected = "the history is still there")]
 fn an_erasure_that_found_no_room_ends_once_there_is_some() {
+    erase_on_a_full_disk(|group| group.order(0, Order::Tick));
+}
+
+#[test]
+fn an_erasure_that_found_no_room_sets_no_more_aside_after_a_restart() {
+    erase_on_a_full_disk(|group| {
+        group.boot(0);
+        group.order(0, Order::Erase);
+    });
+}
+
+fn erase_on_a_full_disk(once_there_is_room: fn(&mut Group)) {
     let mut group = Group::new(1);
     group.keep_until(0, 8);
     plant(&group, 0, &[12]);
@@ -151,7 +161,7 @@ fn an_erasure_that_found_no_room_ends_once_there_is_some() {
     disk.faults.lock().unwrap().fills_after = Some(0);
     group.order(0, Order::Erase);
     disk.faults.lock().unwrap().fills_after = None;
-    group.order(0, Order::Tick);
+    once_there_is_room(&mut group);
     assert!(group.files(0, "history").is_empty(), "the history is still there");
     assert_eq!(group.files(0, "given-up").len(), 1);
 }
