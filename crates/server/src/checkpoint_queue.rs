@@ -4,20 +4,24 @@
 //! does one at a time hardly delays its kernels or its log, and one that does eight at once stalls both.
 //! So the jobs run one after another, and more run at once only as the waits grow. Waits are measured
 //! against the time between that kernel's checkpoints, so none falls behind while a thread is free.
-//! A job that is alone [spreads its work](crate::runtime::pacer) over a part of that time.
+//! Each job has a [`Budget`] of a few times the CPU that checkpoints need on average, so that none comes as a burst.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crank_kernel::KernelId;
 
-use crate::timeouts::checkpoint_queue::PATIENCE_MAX;
+use crate::runtime::pacer::Budget;
+use crate::timeouts::checkpoint_queue::{INTERVAL_MAX, PATIENCE_MAX};
 
 /// For each job that is running, another waits for this part of the time between its kernel's checkpoints, up to a limit.
 const PARTS_OF_INTERVAL: u32 = 16;
 
-/// A job that is alone may take so many times as long as that wait.
-const SPREAD_FACTOR: u32 = 6;
+/// Checkpoints are under way for one part in so many of the time. Until one is written, a restart replays from the one before.
+const HEADROOM: u32 = 3;
+
+/// The mean work is that of about so many checkpoints, of which one has a merge.
+const CHECKPOINTS_AVERAGED: f64 = 8.0;
 
 /// Holds at most one job for each kernel, since a job owns its archive.
 pub struct CheckpointQueue<J> {
@@ -25,21 +29,27 @@ pub struct CheckpointQueue<J> {
     waiting: Vec<(KernelId, Instant, J)>,
     running: u32,
     running_max: usize,
-    /// When each kernel last took a checkpoint, and how long its jobs wait for each one that is running.
+    /// When each kernel last took a checkpoint, and how long after the one before.
     kernels: BTreeMap<KernelId, (Instant, Duration)>,
+    /// The seconds of CPU that recent jobs took, and their number. Both fade with each job.
+    recent: (f64, f64),
 }
 
 impl<J> CheckpointQueue<J> {
     pub fn new(running_max: usize) -> Self {
-        Self { waiting: Vec::new(), running: 0, running_max, kernels: BTreeMap::new() }
+        Self {
+            waiting: Vec::new(),
+            running: 0,
+            running_max,
+            kernels: BTreeMap::new(),
+            recent: (0.0, 0.0),
+        }
     }
 
     /// Notes that a kernel has taken a checkpoint.
     pub fn note_checkpoint(&mut self, kernel: KernelId, now: Instant) {
-        let patience = self.kernels.get(&kernel).map_or(PATIENCE_MAX, |&(last, _)| {
-            (now.saturating_duration_since(last) / PARTS_OF_INTERVAL).min(PATIENCE_MAX)
-        });
-        self.kernels.insert(kernel, (now, patience));
+        let since = self.kernels.get(&kernel).map(|&(last, _)| now.saturating_duration_since(last));
+        self.kernels.insert(kernel, (now, since.unwrap_or(INTERVAL_MAX).min(INTERVAL_MAX)));
     }
 
     pub fn push(&mut self, kernel: KernelId, now: Instant, job: J) {
@@ -59,22 +69,30 @@ impl<J> CheckpointQueue<J> {
         Some(self.waiting.remove(place).2)
     }
 
-    pub fn finish(&mut self) {
+    /// A job has ended, after so much CPU time.
+    pub fn finish(&mut self, work: Duration) {
         self.running -= 1;
+        let ((seconds, jobs), kept) = (self.recent, 1.0 - 0.5 / CHECKPOINTS_AVERAGED);
+        self.recent = (seconds * kept + work.as_secs_f64(), jobs * kept + 1.0);
     }
 
-    /// Over how long one of a kernel's jobs may spread its work.
-    pub fn time_for(&self, kernel: KernelId) -> Duration {
-        self.patience(kernel) * SPREAD_FACTOR
-    }
-
-    /// Whether more than one job waits or runs.
-    pub fn is_crowded(&self) -> bool {
-        self.waiting.len() + self.running as usize > 1
+    /// How fast one of a kernel's jobs may work.
+    pub fn budget(&self, kernel: KernelId, now: Instant) -> Budget {
+        let per_second = |&(last, interval): &(Instant, Duration)| {
+            1.0 / interval.max(now.saturating_duration_since(last)).as_secs_f64()
+        };
+        // One job seals a checkpoint, and another writes it.
+        let jobs_per_second = 2.0 * self.kernels.values().map(per_second).sum::<f64>();
+        let usual_share = jobs_per_second * self.recent.0 / self.recent.1.max(1.0);
+        Budget { share: usual_share * f64::from(HEADROOM), time: self.interval(kernel) / HEADROOM }
     }
 
     fn patience(&self, kernel: KernelId) -> Duration {
-        self.kernels.get(&kernel).map_or(PATIENCE_MAX, |&(_, patience)| patience)
+        (self.interval(kernel) / PARTS_OF_INTERVAL).min(PATIENCE_MAX)
+    }
+
+    fn interval(&self, kernel: KernelId) -> Duration {
+        self.kernels.get(&kernel).map_or(INTERVAL_MAX, |&(_, interval)| interval)
     }
 }
 
@@ -91,13 +109,30 @@ mod tests {
         let (mut queue, start) = (CheckpointQueue::new(5), Instant::now());
         (0..6).for_each(|kernel| queue.push(KernelId(kernel), start, kernel));
         assert_eq!(begun(&mut queue, start), [0]);
-        queue.finish();
+        queue.finish(Duration::ZERO);
         assert_eq!(begun(&mut queue, start), [1]);
         assert_eq!(begun(&mut queue, start + PATIENCE_MAX), [2]);
         assert_eq!(begun(&mut queue, start + PATIENCE_MAX * 3), [3, 4]);
         assert_eq!(begun(&mut queue, start + PATIENCE_MAX * 9), [5]);
         queue.push(KernelId(6), start, 6);
         assert_eq!(begun(&mut queue, start + PATIENCE_MAX * 9), [0; 0]);
+    }
+
+    #[test]
+    fn the_budget_follows_the_load_up_and_down() {
+        let (mut queue, mut now) = (CheckpointQueue::new(1), Instant::now());
+        let percents = [30, 30, 3, 30].map(|interval_s| {
+            now += Duration::from_secs(interval_s);
+            queue.note_checkpoint(KernelId(0), now);
+            let share = queue.budget(KernelId(0), now).share;
+            for _ in 0..2 {
+                queue.push(KernelId(0), now, 0);
+                assert_eq!(begun(&mut queue, now), [0]);
+                queue.finish(Duration::from_millis(150));
+            }
+            (100.0 * share).round()
+        });
+        assert_eq!(percents, [0.0, 3.0, 30.0, 3.0]);
     }
 
     #[test]

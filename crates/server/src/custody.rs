@@ -19,7 +19,7 @@ use tracing::Level;
 
 use crate::http::ApiState;
 use crate::runtime::driver::Hands;
-use crate::runtime::pacer;
+use crate::runtime::pacer::Budget;
 use crate::timeouts::custody::{MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
 
@@ -223,7 +223,8 @@ fn go_round(
     let tail = api.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
     let tail = || Handle::current().block_on(tail);
     let is_awaited = || TRIPS.available_permits() == 0;
-    let round = |()| pacer::spread(PACKING_TIME, is_awaited, || uploader.round(leads, tail));
+    let budget = Budget { share: 0.0, time: PACKING_TIME };
+    let round = |()| budget.spend(is_awaited, || uploader.round(leads, tail));
     let result = prepared.map_err(Into::into).and_then(round);
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());

@@ -34,6 +34,8 @@ pub mod checkpoint_queue {
 
     /// The longest that a checkpoint waits for each one that is running, however far apart its own are.
     pub const PATIENCE_MAX: Duration = Duration::from_millis(500);
+    /// Checkpoints that are further apart are paced as if they were this far, so that each is on disk within about ten seconds.
+    pub const INTERVAL_MAX: Duration = Duration::from_secs(30);
 }
 
 /// For `cluster/control/mod.rs`.
@@ -188,8 +190,8 @@ pub mod custody {
     pub const ROUND: Duration = Duration::from_secs(1);
     /// How long a node whose map names no store waits for a later map, before it uses the place that it was given.
     pub const MAP_PATIENCE: Duration = Duration::from_secs(3);
-    /// Over how long a round may spread the packing of a large part of a tail. The next rounds wait for it.
-    pub const PACKING_TIME: Duration = Duration::from_secs(3);
+    /// A round that packs a large part of a tail doubles its pace after this long, since the next rounds wait for it.
+    pub const PACKING_TIME: Duration = Duration::from_secs(1);
 }
 
 /// For `http/author.rs`.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crank_kernel::{KernelId, Memory, Sandbox};
 use crank_node::archive::{Order, Report};
@@ -22,7 +22,7 @@ use crate::crash::{catch_panic, fail};
 use crate::custody::Custody;
 use crate::metrics::Metrics;
 use crate::runtime::inbox::Inbox;
-use crate::runtime::pacer;
+use crate::runtime::pacer::{Budget, cpu_time};
 use crate::runtime::pool::Pool;
 use crate::{Settings, StartError};
 
@@ -170,12 +170,13 @@ impl Turn {
     fn take(self, pool: &Pool<Self>, queue: &Arc<Queue>, inbox: &Inbox, metrics: &Arc<Metrics>) {
         let was_queued = self.is_for_checkpoint();
         let Self { kernel, mut archive, order, seat } = self;
-        let time = if was_queued { queue.lock().time_for(kernel) } else { Duration::ZERO };
-        let (own, all, node) = (Arc::clone(&seat), Arc::clone(queue), Arc::clone(metrics));
+        let paced = was_queued.then(|| (queue.lock().budget(kernel, Instant::now()), cpu_time()));
+        let budget = paced.map_or(Budget::UNLIMITED, |(budget, _)| budget);
+        let (own, node) = (Arc::clone(&seat), Arc::clone(metrics));
         // A checkpoint holds memory until it is written.
         let is_short = move || node.memory.lock().0 != Memory::Enough;
-        let is_awaited = move || own.lock().is_awaited() || all.lock().is_crowded() || is_short();
-        let handle = || pacer::spread(time, is_awaited, || archive.handle(order));
+        let is_awaited = move || own.lock().is_awaited() || is_short();
+        let handle = || budget.spend(is_awaited, || archive.handle(order));
         let handled = match catch_panic(handle) {
             Ok(Ok(handled)) => handled,
             Ok(Err(error)) => fail(format_args!("kernel {kernel}'s archive: {error}")),
@@ -193,8 +194,8 @@ impl Turn {
         for report in handled.reports {
             inbox.report(kernel, Event::Archive(kernel, report));
         }
-        if was_queued {
-            queue.lock().finish();
+        if let Some((_, used)) = paced {
+            queue.lock().finish(cpu_time().saturating_sub(used));
         }
         let (mut waiting, mut next) = (seat.lock(), None);
         match waiting.orders.pop_front() {

@@ -3,45 +3,69 @@
 //! A lower priority would not do. Under a cgroup's quota, a thread that runs on an idle core still spends what the
 //! node's other threads need. So, like PostgreSQL's checkpointer, a job spreads itself over the time that it has.
 
-use std::thread::sleep;
+use std::sync::LazyLock;
+use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
 
-/// A job at first rests so many times as long as it works. That leaves most of even a quarter of a core to requests.
-const REST_FACTOR: f64 = 24.0;
+use rustix::time::{ClockId, clock_gettime};
 
-/// A longer step has waited for the disk or for a core, which is no reason to rest.
-const STEP_MAX: Duration = Duration::from_micros(500);
+/// A job may always use this share of the machine. That leaves nine tenths of even a quarter of a core to requests.
+const SHARE_MIN: f64 = 0.02;
 
-/// Does a job in steps. The rests between them shrink to nothing as `time` runs out, and end while it `is_awaited`.
-pub fn spread<T>(
-    time: Duration,
-    is_awaited: impl Fn() -> bool + 'static,
-    job: impl FnOnce() -> T,
-) -> T {
-    let began = Instant::now();
-    let mut woke = began;
-    let pause = move || {
-        let rest = rest(woke.elapsed(), began.elapsed(), time);
-        if !rest.is_zero() && !is_awaited() {
-            sleep(rest);
-        }
-        woke = Instant::now();
-    };
-    crank_storage::with_pauses(pause, job)
+/// A job that is suddenly awaited goes on after this long at the latest.
+const REST_MAX: Duration = Duration::from_millis(50);
+
+static CORES: LazyLock<f64> =
+    LazyLock::new(|| available_parallelism().map_or(1.0, |cores| cores.get() as f64));
+
+/// How fast a job may work.
+#[derive(Debug, Clone, Copy)]
+pub struct Budget {
+    /// The share of one core that it is expected to need.
+    pub share: f64,
+    /// It should end within this time. Whenever so much has passed, its share has doubled.
+    pub time: Duration,
 }
 
-fn rest(step: Duration, age: Duration, time: Duration) -> Duration {
-    if age >= time {
-        return Duration::ZERO;
+impl Budget {
+    /// For a job that must not rest.
+    pub const UNLIMITED: Self = Self { share: 1.0, time: Duration::MAX };
+
+    /// Does a job in steps, with rests between them unless it `is_awaited`.
+    pub fn spend<T>(self, is_awaited: impl Fn() -> bool + 'static, job: impl FnOnce() -> T) -> T {
+        let budget = Self { share: self.share.max(SHARE_MIN * *CORES), ..self };
+        if budget.share >= 1.0 {
+            return job();
+        }
+        let (began, mut used) = (Instant::now(), cpu_time());
+        let pause = move || {
+            let before = std::mem::replace(&mut used, cpu_time());
+            let rest = budget.rest(used.saturating_sub(before), began.elapsed());
+            if !rest.is_zero() && !is_awaited() {
+                sleep(rest);
+            }
+        };
+        crank_storage::with_pauses(pause, job)
     }
-    step.min(STEP_MAX).mul_f64(REST_FACTOR * (1.0 - age.div_duration_f64(time)))
+
+    fn rest(self, step: Duration, age: Duration) -> Duration {
+        let share = (self.share * age.div_duration_f64(self.time).exp2()).min(1.0);
+        step.mul_f64(1.0 / share - 1.0).min(REST_MAX)
+    }
+}
+
+/// The CPU time that this thread has used.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 #[test]
-fn rests_shrink_to_nothing_as_the_time_runs_out() {
-    let (step, time) = (Duration::from_micros(250), Duration::from_secs(4));
-    let rests = [0, 2, 4, 9].map(|age_s| rest(step, Duration::from_secs(age_s), time).as_millis());
-    assert_eq!(rests, [6, 3, 0, 0]);
-    assert_eq!(rest(time, Duration::ZERO, time).as_millis(), 12);
-    assert_eq!(rest(step, Duration::ZERO, Duration::ZERO), Duration::ZERO);
+fn rests_shrink_to_nothing_as_a_job_outlasts_its_time() {
+    let (step, time) = (Duration::from_millis(1), Duration::from_secs(4));
+    let budget = Budget { share: 0.125, time };
+    let rests = [0, 1, 2, 3, 9].map(|times| budget.rest(step, time * times).as_millis());
+    assert_eq!(rests, [7, 3, 1, 0, 0]);
+    assert_eq!(budget.rest(time, Duration::ZERO), REST_MAX);
+    let no_time = Budget { time: Duration::ZERO, ..budget };
+    assert_eq!(no_time.rest(step, Duration::ZERO), Duration::ZERO);
 }
