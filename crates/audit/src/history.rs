@@ -8,6 +8,7 @@ use crank_storage::checkpoint::{Manifest, PieceId, landmark};
 use crank_storage::segment::{Segment, Span};
 use crank_storage::{ObjectStore, Store, StoreError};
 
+use crate::files::FetchedFiles;
 use crate::index::{Index, Listing};
 use crate::{End, Finding, IndexError};
 
@@ -83,6 +84,15 @@ impl Export {
 
     pub(crate) fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError> {
         self.store.get(&self.listing(kernel).path(&id.name()))
+    }
+
+    pub(crate) fn fetched_files(&self, kernel: KernelId) -> FetchedFiles {
+        let (store, listing) = (Arc::clone(&self.store), self.listing(kernel));
+        let pieces = listing.files.keys().filter_map(|name| PieceId::parse(name));
+        let folder = listing.path("");
+        FetchedFiles::new(pieces.collect(), move |id| {
+            store.get(&format!("{folder}{}", id.name())).ok()?
+        })
     }
 
     pub(crate) fn listing(&self, kernel: KernelId) -> &Listing {

@@ -36,6 +36,7 @@ mod earlier;
 mod escrow;
 mod excerpts;
 mod export;
+mod files;
 mod history;
 mod index;
 mod keyring;

@@ -3,14 +3,15 @@
 //! Each kernel ends where it stood when it was first asked about, so the kernels are not cut at one
 //! instant. That suits a trace, which asks about a receiver after its sender, but not a proof of streams.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Kernel, KernelId, RootSum, Sandbox, Settings};
+use crank_kernel::{BatchIndex, Files, Kernel, KernelId, RootSum, Sandbox, Settings};
 use crank_storage::StoreError;
 use crank_storage::checkpoint::{Manifest, PieceId};
 use crank_storage::segment::{Segment, Span};
 
+use crate::files::FetchedFiles;
 use crate::source::{Source, first_copy};
 use crate::{Finding, History, Origin, Outline};
 
@@ -85,6 +86,15 @@ impl History for Live<'_> {
         source.piece(id).map_err(|error| StoreError::Failed(error.to_string()))
     }
 
+    fn files(&self, kernel: KernelId) -> Option<Arc<dyn Files>> {
+        let origin = self.origin.duplicate()?;
+        let fetch = move |id: PieceId| {
+            let copy = |node| origin.file(node, kernel, &id.name()).ok().filter(|it| id.names(it));
+            origin.replicas(kernel).into_iter().find_map(copy)
+        };
+        Some(Arc::new(FetchedFiles::new(Default::default(), fetch)))
+    }
+
     /// A checkpoint that is not kept for good may go while it is fetched. One that cannot be had, for
     /// that or any other reason, is made again from the one before.
     fn restore(
@@ -97,7 +107,9 @@ impl History for Live<'_> {
         let (source, outline) = self.surveyed(id)?;
         let restore = |manifest: Manifest| {
             let pieces = |piece| self.piece(id, piece);
-            manifest.restore_with_help(&self.settings, sandbox, &pieces, helpers).ok()
+            manifest
+                .restore_with_help(&self.settings, sandbox, &pieces, self.files(id), helpers)
+                .ok()
         };
         let earlier = outline.checkpoints.iter().rev().filter(|&&it| it <= batch);
         let restored = earlier.flat_map(|&it| source.manifests(it)).flatten().find_map(restore);

@@ -1,7 +1,9 @@
 //! What an auditor needs of a history, wherever it lies.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Kernel, KernelId, RootSum, Sandbox, Settings};
+use crank_kernel::{BatchIndex, Files, Kernel, KernelId, Restorer, RootSum, Sandbox, Settings};
 use crank_storage::StoreError;
 use crank_storage::checkpoint::{CheckpointError, Manifest, PieceId};
 use crank_storage::segment::{Segment, Span};
@@ -34,16 +36,20 @@ pub trait History: Sync {
     ) -> Result<(Kernel, RootSum), Finding> {
         let (outline, settings) = (self.outline(kernel)?, self.settings());
         if outline.seam == BatchIndex(0) {
-            return Ok((
-                Kernel::new(kernel, settings.clone(), sandbox.clone()),
-                RootSum::default(),
-            ));
+            let restorer = self.files(kernel).map(Restorer::with_files).unwrap_or_default();
+            let newborn = restorer.finish(kernel, settings, sandbox.clone());
+            return Ok((newborn.expect("no records, no damage"), RootSum::default()));
         }
         let span = outline.span(outline.seam).filter(|span| span.last == outline.seam);
         let stray = || Finding::in_index(kernel, outline.seam, "no segment ends at the upgrade");
         let span = span.ok_or_else(stray)?;
         let converted = self.segment(kernel, span)?.convert_again(settings, sandbox);
         converted.map_err(|damage| Finding::in_file(kernel, span.last, &span.name(), damage))
+    }
+
+    /// Where a kernel can read its files as it runs. Without that it holds them all in memory.
+    fn files(&self, _: KernelId) -> Option<Arc<dyn Files>> {
+        None
     }
 
     /// The kernel at a checkpoint, once its records are found to match the manifest's root. So many
@@ -57,7 +63,13 @@ pub trait History: Sync {
     ) -> Result<(Kernel, RootSum), Finding> {
         let manifest = self.manifest(kernel, batch)?;
         let pieces = |id| self.piece(kernel, id);
-        let restored = manifest.restore_with_help(self.settings(), sandbox, &pieces, helpers);
+        let restored = manifest.restore_with_help(
+            self.settings(),
+            sandbox,
+            &pieces,
+            self.files(kernel),
+            helpers,
+        );
         restored.map_err(|error| match error {
             CheckpointError::Piece(id) => Finding::in_piece(kernel, batch, id),
             error => Finding::in_checkpoint(kernel, batch, error),
@@ -128,5 +140,9 @@ impl History for Export {
 
     fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError> {
         self.piece(kernel, id)
+    }
+
+    fn files(&self, kernel: KernelId) -> Option<Arc<dyn Files>> {
+        Some(Arc::new(self.fetched_files(kernel)))
     }
 }

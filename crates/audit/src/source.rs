@@ -43,6 +43,11 @@ pub trait Origin: Sync {
     /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is `NotFound`.
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
 
+    /// Another way to the same cluster, for a kernel to keep, if that can be had.
+    fn duplicate(&self) -> Option<Box<dyn Origin + Send>> {
+        None
+    }
+
     /// How far one kernel's history here may be behind another's while all is well, if it is only a copy.
     fn lag_max_ms(&self) -> Option<u64> {
         None

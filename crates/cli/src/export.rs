@@ -43,6 +43,7 @@ pub struct Options {
 }
 
 /// A running cluster, as the origin of an export.
+#[derive(Clone)]
 pub struct Nodes {
     pub cluster: Cluster,
     endpoints: BTreeMap<NodeId, Endpoint>,
@@ -163,6 +164,10 @@ impl Nodes {
 }
 
 impl Origin for Nodes {
+    fn duplicate(&self) -> Option<Box<dyn Origin + Send>> {
+        Some(Box::new(self.clone()))
+    }
+
     fn kernels(&self) -> u32 {
         self.cluster.kernels.len() as u32
     }

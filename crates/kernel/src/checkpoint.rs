@@ -6,6 +6,7 @@
 pub mod chain;
 pub mod changes;
 mod delta;
+pub mod files;
 pub mod root;
 #[cfg(test)]
 pub mod shadow;
@@ -14,6 +15,7 @@ pub mod table;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -21,9 +23,9 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::delta::Sealer;
 pub use self::delta::{Delta, Records};
-use crate::Fault;
 use crate::api::fault::decode_own;
 use crate::collections::encoding::append;
+use crate::{Fault, Files, Hash, file_name};
 
 /// One piece of a kernel's state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,6 +48,10 @@ pub(crate) enum Section {
     RunningKeys = 8,
     KeyPages = 9,
     OpenKeyPage = 10,
+    KeyRuns = 100,
+    NextKeyRun = 101,
+    KeyCharges = 102,
+    Files = 103,
     Queues = 11,
     VatTurns = 12,
     LaneTurns = 13,
@@ -132,7 +138,11 @@ impl Listing {
 
 /// The records of a checkpoint, from which each part of a kernel takes its own.
 #[derive(Default)]
-pub(crate) struct Saved(BTreeMap<Option<u8>, Vec<Encoded>>);
+pub(crate) struct Saved {
+    sections: BTreeMap<Option<u8>, Vec<Encoded>>,
+    /// Where the files are that are not among them.
+    files: Option<Arc<dyn Files>>,
+}
 
 /// The length of a key, and that key and its value end to end.
 type Encoded = (usize, Box<[u8]>);
@@ -145,8 +155,16 @@ impl Saved {
         saved
     }
 
+    pub fn with_files(files: Arc<dyn Files>) -> Self {
+        Self { files: Some(files), ..Self::default() }
+    }
+
+    pub fn files(&self) -> Option<Arc<dyn Files>> {
+        self.files.clone()
+    }
+
     pub fn add(&mut self, key: &[u8], value: &[u8]) {
-        let section = self.0.entry(key.first().copied()).or_default();
+        let section = self.sections.entry(key.first().copied()).or_default();
         section.push((key.len(), [key, value].concat().into()));
     }
 
@@ -158,12 +176,30 @@ impl Saved {
         let decode = |(key_bytes, record): Encoded| {
             Ok((decode_own(&record[1..key_bytes])?, decode_own(&record[key_bytes..])?))
         };
-        self.0.remove(&Some(section as u8)).unwrap_or_default().into_iter().map(decode).collect()
+        self.sections
+            .remove(&Some(section as u8))
+            .unwrap_or_default()
+            .into_iter()
+            .map(decode)
+            .collect()
+    }
+
+    /// Takes the files that came as records. The root covers only their names.
+    pub fn take_files(&mut self) -> Result<BTreeMap<Hash, Bytes>, Fault> {
+        let check = |(key_bytes, record): Encoded| {
+            let name = Hash::of(&record[key_bytes..]);
+            if file_name(&record[..key_bytes]) != Some(name) {
+                return Err(Fault::Damaged("a file does not match its name".into()));
+            }
+            Ok((name, Bytes::from(record).slice(key_bytes..)))
+        };
+        let records = self.sections.remove(&Some(Section::Files as u8));
+        records.into_iter().flatten().map(check).collect()
     }
 
     /// Checks that no record is left over.
     pub fn finish(self) -> Result<(), Fault> {
-        match self.0.keys().next() {
+        match self.sections.keys().next() {
             Some(section) => Err(Fault::Damaged(format!("records of unknown kind {section:?}"))),
             None => Ok(()),
         }

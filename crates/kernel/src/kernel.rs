@@ -61,7 +61,8 @@ impl Kernel {
     /// About how many bytes [`checkpoint`](Self::checkpoint) would now copy or hand over, which is what it takes time and memory for.
     /// It depends on when this replica was restored, so no result may depend on it.
     pub fn changed_bytes(&self) -> u64 {
-        self.state.actors.changed_bytes() + self.state.tasks.grown_bytes()
+        let State { actors, tasks, keys, .. } = &self.state;
+        actors.changed_bytes() + tasks.grown_bytes() + keys.unsaved_bytes()
     }
 
     /// Every record of the state, read from the state itself. This costs as much as the state is

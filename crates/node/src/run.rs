@@ -40,6 +40,8 @@ pub struct Ran {
     pub(crate) id: KernelId,
     /// The error says why the replica must halt.
     pub(crate) result: Result<Produce, String>,
+    /// But it need not, if the kernel only failed to read a file of its checkpoint.
+    pub(crate) lacks_file: bool,
 }
 
 pub(crate) struct Produce {
@@ -61,7 +63,11 @@ pub(crate) struct RanBatch {
 impl Ran {
     /// What a driver reports of a run that panicked. The kernel is lost with it.
     pub fn panicked(kernel: KernelId, message: &str) -> Self {
-        Self { id: kernel, result: Err(format!("its kernel panicked: {message}")) }
+        Self {
+            id: kernel,
+            result: Err(format!("its kernel panicked: {message}")),
+            lacks_file: false,
+        }
     }
 
     /// Whose run it was.
@@ -86,7 +92,9 @@ impl Run {
 
     /// Does the work. Usually takes about a millisecond, but seconds if a module must be compiled.
     pub fn perform(self) -> Ran {
-        Ran { id: self.id, result: self.produce().map_err(|fault| fault.to_string()) }
+        let (id, result) = (self.id, self.produce());
+        let lacks_file = matches!(result, Err(Fault::Unreadable(_)));
+        Ran { id, result: result.map_err(|fault| fault.to_string()), lacks_file }
     }
 
     fn produce(self) -> Result<Produce, Fault> {

@@ -9,6 +9,9 @@ use crank_storage::Tuning;
 
 use crate::Chance;
 
+/// A key window that outlasts every run.
+const LONG_WINDOW_MS: u64 = 900_000;
+
 /// A cluster's size, its configuration and the speed of its machines.
 #[derive(Debug, Clone)]
 pub struct Shape {
@@ -125,7 +128,11 @@ impl Shape {
                     window_bytes: chance.scale(256..=1 << 22),
                     ..Quotas::default()
                 },
-                key_window_ms: if forgets_keys { chance.scale(256..=8_000) } else { 900_000 },
+                key_window_ms: if forgets_keys {
+                    chance.scale(256..=8_000)
+                } else {
+                    LONG_WINDOW_MS
+                },
                 kernels,
             },
             encodes: chance.one_in(3),
@@ -148,7 +155,7 @@ impl Shape {
 
     /// Whether keys expire within a run.
     pub(crate) fn forgets_keys(&self) -> bool {
-        self.settings.key_window_ms < Settings::new(1).key_window_ms
+        self.settings.key_window_ms < LONG_WINDOW_MS
     }
 
     /// How many of a group make a majority.

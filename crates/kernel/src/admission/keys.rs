@@ -1,32 +1,35 @@
 //! Idempotency keys, and the outcomes that they stand for.
 //!
 //! A kernel keeps millions of finished keys and reads almost none of them again. So they are packed
-//! into pages in the order in which they ended. A full page never changes: it is one record, written
-//! to one checkpoint, and dropped whole. The index holds only 32 bits of each key and its page.
-//!
-//! A repeat may reach a node at the very end of the window, and then be held up on its way to the log.
-//! So a key is kept for the window and for the [longest such delay](delay_max_ms).
-//!
-//! Keys age by a clock of their own, which follows batch time but takes no long step. A long step may
-//! only put right a time that was late, and then the keys of the batches before it are younger than they
-//! look. So a quiet kernel keeps its few keys for longer than the window, which harms nobody.
+//! into pages in the order in which they ended, and an index holds only 32 bits of each key and its page.
+//! Full pages are gathered into [runs], which go to the disk and are dropped whole once their [window] has passed.
 
+mod charges;
 mod claim;
+mod directory;
+mod file;
 mod holdings;
 mod home;
 mod items;
+mod run;
+mod runs;
 mod volume;
+mod window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use self::charges::{Charge, Charges};
 pub(crate) use self::claim::{Claim, Owner};
-use self::holdings::{Holdings, large_bytes};
+use self::holdings::large_bytes;
 pub(crate) use self::home::KeyHome;
 use self::items::{Item, Items};
-use self::volume::Volume;
+use self::runs::Runs;
+use self::window::Window;
+pub use self::window::delay_max_ms;
 use crate::api::origin::Account;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::stored::Stored;
@@ -40,16 +43,12 @@ use crate::{BatchIndex, Fault, Hash, KeyDigest, Outcome, Time};
 /// With its last key it must still fit 4 KiB, or the allocator rounds it up by a quarter.
 const PAGE_BYTES: usize = 3968;
 
-/// How many expired pages a batch drops while someone may be refused for them.
-const CROWDED_PAGES_A_BATCH: u64 = 64;
+/// A run is closed at a size within this range: a page for each run that is kept. Small runs leave memory soon, and large ones
+/// make few files.
+const RUN_BYTES: RangeInclusive<usize> = 256 << 10..=4 << 20;
 
-/// The keys' clock takes steps of at most this part of the window.
-const STEPS_A_WINDOW: u64 = 32;
-
-/// How long a request may take from its node to the log. A leader logs none that has taken longer.
-pub fn delay_max_ms(key_window_ms: u64) -> u64 {
-    key_window_ms / 2
-}
+/// How much a batch reads for repeats of large outcomes that are too old to count against a quota.
+const OLD_REPEATS_BYTES_MAX: u64 = 16 << 20;
 
 /// What is known of a key that was admitted.
 #[derive(Debug, Clone, PartialEq)]
@@ -60,6 +59,8 @@ pub(crate) struct Known {
     /// The last crank's batch, that batch's hash, and the outcome. The hash of the batch under way
     /// is not known yet, and is given as zero.
     pub ended: Option<(BatchIndex, Hash, Outcome)>,
+    /// What the keys' clock said at the end of that batch, if that has come.
+    pub filed: Option<Time>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -76,7 +77,7 @@ struct Running {
 struct Page {
     /// The latest time, by the keys' clock, from which any of its keys counts its window.
     latest: Time,
-    /// The time of its newest UUIDv7. One that was made later is not here, and a page on disk need not be read for it.
+    /// The time of its newest UUIDv7. One that was made later is not here, so its run need not be searched for it.
     newest_made: Option<Time>,
     items: Stored,
 }
@@ -101,26 +102,23 @@ struct OpenPage {
 type PageKey = [u8; 8];
 
 pub(crate) struct Keys {
-    window_ms: u64,
+    window: Window,
     running: HashedTable<KeyDigest, Running>,
     /// Those that ended in the batch under way, and wait for its hash. Empty between batches.
     ended: BTreeMap<KeyDigest, (Running, BatchIndex, Outcome)>,
-    pages: Table<PageKey, Page>,
     open: Register<(), OpenPage>,
-    /// Derived: from the start of each key's digest to the low half of its page's number.
+    /// The full pages that are in no run yet.
+    pages: Table<PageKey, Page>,
+    /// Derived: their size.
+    page_bytes: usize,
+    runs: Runs,
+    /// The pages of runs, by number, for as long as the index leads to them. That differs among replicas.
+    leaving: VecDeque<(u64, Page)>,
+    /// From the start of each digest in those three kinds of page to the low half of the page's number.
     index: Index,
-    /// Derived: the full pages, in the order in which they expire.
-    expiry: BTreeSet<(Time, u64)>,
-    /// Derived: no later than the first of those. Every batch asks, and the tree is cold.
-    soonest: Time,
-    /// Derived: the large outcomes in all pages.
-    holdings: Holdings,
-    /// Derived: the large results that were sent to other kernels' keys, which the pages note as if they kept them.
-    sent: Holdings,
-    /// Those of the batch under way. Empty between batches.
-    just_sent: BTreeMap<Account, u64>,
-    /// Derived.
-    volume: Volume,
+    charges: Charges,
+    /// What the batch under way has spent of [`OLD_REPEATS_BYTES_MAX`].
+    old_repeats_bytes: u64,
 }
 
 impl Keys {
@@ -128,90 +126,58 @@ impl Keys {
         let pages = Table::<PageKey, Page>::restore(Section::KeyPages, saved)?;
         let open = saved.take::<(), OpenPage>(Section::OpenKeyPage)?.remove(&());
         let open = Register::new(Section::OpenKeyPage, (), open);
-        let (mut index, mut holdings, mut sent) = (Index::new(), Holdings::new(), Holdings::new());
+        let (window, mut index) = (Window(window_ms), Index::new());
         let full = pages.range(..).map(|(key, page)| (u64::from_be_bytes(*key), page.items()));
         for (number, items) in full.chain([(open.number, Items(&open.pieces))]) {
             items.tags(&index)?.into_iter().for_each(|tag| index.add(tag, number as u32));
-            items.count_large((&mut holdings, &mut sent), Holdings::add)?;
         }
-        let mut volume = Volume::default();
-        pages.range(..).try_for_each(|(_, page)| page.items().weigh(&mut volume, 1))?;
         Ok(Self {
-            window_ms,
-            volume,
+            window,
             running: HashedTable::restore(Section::RunningKeys, saved)?,
             ended: BTreeMap::new(),
             open,
-            index,
-            holdings,
-            sent,
-            just_sent: BTreeMap::new(),
-            soonest: Time(0),
-            expiry: pages
-                .range(..)
-                .map(|(key, page)| (page.latest, u64::from_be_bytes(*key)))
-                .collect(),
+            page_bytes: pages.range(..).map(|(_, page)| page.items.len()).sum(),
             pages,
+            runs: Runs::restore(saved)?,
+            leaving: VecDeque::new(),
+            index,
+            charges: Charges::restore(window, saved)?,
+            old_repeats_bytes: 0,
         })
     }
 
-    /// The batch that admitted a request, if that has not ended.
-    pub fn admitted_if_running(&self, digest: KeyDigest) -> Option<BatchIndex> {
-        self.running.get(&digest).map(|running| running.admitted)
-    }
-
     pub fn window_ms(&self) -> u64 {
-        self.window_ms
+        self.window.0
     }
 
-    /// Whether keys keep so much for requests like this one that no more may start, unless they add nothing.
-    pub fn are_full_for(&self, account: Account, quota: u64) -> bool {
-        self.holdings.is_full_for(account, quota)
-    }
-
-    /// Whether a principal's keys take so much that it may have no more, whatever their outcomes.
-    pub fn are_too_many(&self, owner: Owner, quota: u64) -> bool {
-        self.volume.is_full_for(owner, quota)
-    }
-
-    /// Whether a running request may end with a large result of this size.
-    pub fn have_room_for(&self, account: Account, bytes: u64, quota: u64) -> bool {
-        self.holdings.has_room_for(account, bytes, quota)
-    }
-
-    /// The same for another kernel's request. A result that is smaller than a page is not counted, since that kernel
-    /// may keep one copy for many keys, and so never refuse them.
-    pub fn may_send(&self, account: Account, bytes: u64, quota: u64) -> bool {
-        bytes < PAGE_BYTES as u64 || self.sent.has_room_for(account, bytes, quota)
+    pub fn charges(&self) -> &Charges {
+        &self.charges
     }
 
     pub fn count_sent(&mut self, account: Account, bytes: u64) {
-        if bytes >= PAGE_BYTES as u64 {
-            *self.just_sent.entry(account).or_default() += bytes;
-        }
+        self.charges.count_sent(account, bytes);
+    }
+
+    /// The size of the runs that stay in memory until the next checkpoint.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.runs.unsaved_bytes()
     }
 
     /// When the next batch is due, if keys must go on ageing because someone may be waiting for room.
     pub fn next_due(&self, quota: u64) -> Option<Time> {
         let (clock, Time(moved)) = self.open.clock;
-        let is_overdue = || self.expiry.first().is_some_and(|it| self.has_expired(it.0, clock));
-        let pause_ms = || if is_overdue() { 0 } else { self.step_ms().max(1) };
-        self.are_crowded(quota).then(|| Time(moved.saturating_add(pause_ms())))
-    }
-
-    fn are_crowded(&self, quota: u64) -> bool {
-        self.holdings.total().max(self.sent.total()) >= quota || self.volume.is_full(quota)
+        self.charges.pause_ms(clock, quota).map(|pause_ms| Time(moved.saturating_add(pause_ms)))
     }
 
     /// Whether a key that counts its window from the given time may have been forgotten.
     pub fn is_past_window(&self, from: Time, now: Time) -> bool {
-        now.0.saturating_sub(from.0) > self.window_ms
+        now.0.saturating_sub(from.0) > self.window.0
     }
 
     /// What the keys' clock says at a batch time.
     pub fn clock(&self, now: Time) -> Time {
         let (Time(clock), Time(at)) = self.open.clock;
-        Time(clock + now.0.saturating_sub(at).min(self.step_ms()))
+        Time(clock + now.0.saturating_sub(at).min(self.window.step_ms()))
     }
 
     /// Has the keys' clock say this at a batch time, for keys that come from [an earlier format](crate::import).
@@ -221,17 +187,7 @@ impl Keys {
 
     /// Whether a key that ended after this reading of the keys' clock may have been forgotten.
     pub fn may_have_forgotten_since(&self, reading: Time, now: Time) -> bool {
-        self.has_expired(reading, self.clock(now))
-    }
-
-    fn step_ms(&self) -> u64 {
-        self.window_ms.div_ceil(STEPS_A_WINDOW)
-    }
-
-    /// Both times are by the keys' clock. One step may have been false, so it is not counted.
-    fn has_expired(&self, from: Time, clock: Time) -> bool {
-        let kept_ms = self.window_ms.saturating_add(delay_max_ms(self.window_ms));
-        clock.0.saturating_sub(from.0) > kept_ms.saturating_add(self.step_ms())
+        self.window.has_expired(reading, self.clock(now))
     }
 
     pub fn prefetch(&self, digest: KeyDigest) {
@@ -239,8 +195,18 @@ impl Keys {
     }
 
     pub fn find(&self, digest: KeyDigest, now: Time) -> Result<Option<Known>, Fault> {
+        self.find_made_at(digest, None, now)
+    }
+
+    /// The same, but sooner for a UUIDv7 that is later than all on the disk.
+    pub fn find_made_at(
+        &self,
+        digest: KeyDigest,
+        made: Option<Time>,
+        now: Time,
+    ) -> Result<Option<Known>, Fault> {
         let known = |&Running { fingerprint, owner, admitted, .. }, ended| {
-            Ok(Some(Known { fingerprint, owner, admitted, ended }))
+            Ok(Some(Known { fingerprint, owner, admitted, ended, filed: None }))
         };
         if let Some(running) = self.running.get(&digest) {
             return known(running, None);
@@ -249,21 +215,40 @@ impl Keys {
             return known(running, Some((*batch, Hash::default(), outcome.clone())));
         }
         // A key is admitted again only once it is past its window, so at most one page answers.
+        let is_kept = |from| !self.may_have_forgotten_since(from, now);
         for low in self.index.get_all(tag(&self.index, digest)) {
-            let items = match (self.open.number as u32).wrapping_sub(low) {
-                0 => Items(&self.open.pieces),
-                age => {
-                    let page = self.pages.get(&(self.open.number - u64::from(age)).to_be_bytes());
-                    page.expect("the index names only pages that are kept").items()
-                }
-            };
-            if let Some(known) =
-                items.find(digest, |from| !self.has_expired(from, self.clock(now)))?
-            {
+            let age = (self.open.number as u32).wrapping_sub(low);
+            let page = self.page(self.open.number - u64::from(age));
+            let page = page.expect("the index names only pages that are in memory");
+            if let Some(known) = page.find(digest, is_kept)? {
                 return Ok(Some(known));
             }
         }
-        Ok(None)
+        self.runs.find(digest, made, is_kept)
+    }
+
+    fn page(&self, number: u64) -> Option<Items<'_>> {
+        if number == self.open.number {
+            return Some(Items(&self.open.pieces));
+        }
+        match self.leaving.binary_search_by_key(&number, |&(number, _)| number) {
+            Ok(place) => Some(self.leaving[place].1.items()),
+            Err(_) => self.pages.get(&number.to_be_bytes()).map(Page::items),
+        }
+    }
+
+    /// Whether the batch under way may repeat a key's outcome. A day's large outcomes need not fit in memory together.
+    pub fn take_room_to_repeat(&mut self, known: &Known, now: Time) -> bool {
+        let is_old = |filed| self.window.recent().has_expired(filed, self.clock(now));
+        let bytes = known.ended.as_ref().and_then(|(.., outcome)| large_bytes(outcome));
+        let Some(bytes) = bytes.filter(|_| known.filed.is_some_and(is_old)) else { return true };
+        self.old_repeats_bytes += bytes;
+        self.old_repeats_bytes <= OLD_REPEATS_BYTES_MAX
+    }
+
+    /// The batch that admitted a request, if that has not ended.
+    pub fn admitted_if_running(&self, digest: KeyDigest) -> Option<BatchIndex> {
+        self.running.get(&digest).map(|running| running.admitted)
     }
 
     /// The keys of the requests that have not ended.
@@ -296,11 +281,25 @@ impl Keys {
         Some(running.admitted)
     }
 
-    /// Files the keys that ended in a batch, and drops a few more old pages than that adds, or many if room is short.
-    pub fn finish_batch(&mut self, now: Time, hash: Hash, quota: u64) -> Result<(), Fault> {
-        let (first_page, clock) = (self.open.number, self.clock(now));
-        self.open.clock = (clock, now);
-        self.file_sent(clock)?;
+    /// Files the keys that ended in a batch, and frees more memory than that takes.
+    pub fn finish_batch(&mut self, now: Time, hash: Hash) -> Result<(), Fault> {
+        let (first_page, count, clock) = (self.open.number, self.ended.len(), self.clock(now));
+        let (before, _) = mem::replace(&mut self.open.clock, (clock, now));
+        // A run spans one step at most, so that its first key is not kept for much longer than its last.
+        if clock > self.window.end_of_step(before) {
+            self.close_page()?;
+            self.close_run();
+            self.runs.expire(|latest| self.window.has_expired(latest, clock));
+        }
+        self.file_ended(now, hash)?;
+        self.charges.finish_batch(clock);
+        self.old_repeats_bytes = 0;
+        self.runs.tidy(count)?;
+        self.drop_listed_pages(1 + 2 * (self.open.number - first_page))
+    }
+
+    fn file_ended(&mut self, now: Time, hash: Hash) -> Result<(), Fault> {
+        let (clock, _) = self.open.clock;
         let mut ended = mem::take(&mut self.ended).into_iter().peekable();
         while let Some(&(_, (_, batch, _))) = ended.peek() {
             let (open, mut piece) = (&mut *self.open, Vec::with_capacity(256));
@@ -309,8 +308,7 @@ impl Keys {
                 if open.last_outcome.as_ref() != Some(&outcome) {
                     append(&mut piece, &Item::Outcome(outcome.clone()));
                     if let Some(bytes) = large_bytes(&outcome) {
-                        append(&mut piece, &Item::Large(running.account, bytes));
-                        self.holdings.add(running.account, bytes);
+                        self.charges.add(clock, Charge::Large(running.account), bytes);
                     }
                     open.last_outcome = Some(outcome);
                 }
@@ -334,27 +332,13 @@ impl Keys {
                 self.close_page()?;
             }
         }
-        let spare = if self.are_crowded(quota) { CROWDED_PAGES_A_BATCH } else { 1 };
-        self.expire(clock, spare + 2 * (self.open.number - first_page))
-    }
-
-    /// They close the page, as the results themselves would, since the open one never expires.
-    fn file_sent(&mut self, clock: Time) -> Result<(), Fault> {
-        if self.just_sent.is_empty() {
-            return Ok(());
-        }
-        let (open, mut piece) = (&mut *self.open, Vec::new());
-        for (account, bytes) in mem::take(&mut self.just_sent) {
-            append(&mut piece, &Item::Sent(account, bytes));
-            self.sent.add(account, bytes);
-        }
-        open.latest = open.latest.max(clock);
-        open.bytes += piece.len();
-        open.pieces.push(Stored::new(piece));
-        self.close_page()
+        Ok(())
     }
 
     fn close_page(&mut self) -> Result<(), Fault> {
+        if self.open.pieces.is_empty() {
+            return Ok(());
+        }
         let (number, clock) = (self.open.number + 1, self.open.clock);
         let next = OpenPage { number, clock, ..OpenPage::default() };
         let OpenPage { number, latest, newest_made, pieces, bytes, .. } =
@@ -364,40 +348,45 @@ impl Keys {
         for piece in pieces {
             items.extend_from_slice(piece.read()?);
         }
-        self.expiry.insert((latest, number));
-        self.soonest = self.soonest.min(latest);
         let page = Page { latest, newest_made, items: Stored::new(items) };
-        page.items().weigh(&mut self.volume, 1)?;
+        for (owner, bytes) in page.items().weights()? {
+            self.charges.add(clock.0, Charge::Keys(owner), bytes);
+        }
         self.pages.insert(number.to_be_bytes(), page);
+        self.page_bytes += bytes;
+        let run_bytes = (self.runs.len() * PAGE_BYTES).clamp(*RUN_BYTES.start(), *RUN_BYTES.end());
+        if self.page_bytes >= run_bytes {
+            self.close_run();
+        }
         Ok(())
     }
 
-    fn expire(&mut self, clock: Time, pages: u64) -> Result<(), Fault> {
-        for _ in 0..pages {
-            if !self.has_expired(self.soonest, clock) {
-                break;
-            }
-            let number;
-            (self.soonest, number) = self.expiry.first().copied().unwrap_or((Time(u64::MAX), 0));
-            if !self.has_expired(self.soonest, clock) {
-                break;
-            }
-            self.expiry.pop_first();
-            let page = self.pages.remove(&number.to_be_bytes());
-            let page = page.expect("only kept pages are due to expire");
+    fn close_run(&mut self) {
+        let Some(&first) = self.pages.first() else { return };
+        let mut pages = Vec::with_capacity(self.pages.len());
+        while let Some(&key) = self.pages.first() {
+            let page = self.pages.remove(&key).expect("it was the first");
+            self.leaving.push_back((u64::from_be_bytes(key), page.clone()));
+            pages.push(page);
+        }
+        self.page_bytes = 0;
+        self.runs.add(u64::from_be_bytes(first), pages);
+    }
+
+    fn drop_listed_pages(&mut self, most: u64) -> Result<(), Fault> {
+        for _ in 0..most {
+            let is_listed = |(number, _): &mut (u64, _)| *number < self.runs.first_unlisted_page();
+            let Some((number, page)) = self.leaving.pop_front_if(is_listed) else { break };
             for tag in page.items().tags(&self.index)? {
                 self.index.remove(tag, number as u32);
-            }
-            page.items().weigh(&mut self.volume, -1)?;
-            if self.holdings.total() > 0 || self.sent.total() > 0 {
-                page.items().count_large((&mut self.holdings, &mut self.sent), Holdings::remove)?;
             }
         }
         Ok(())
     }
 
+    /// Pages leave memory soon, and are checked as they do.
     pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
-        self.pages.scrub(budget, |page| page.items.check())
+        self.runs.scrub(budget)
     }
 }
 
@@ -407,8 +396,8 @@ impl Page {
     }
 }
 
-fn tag(index: &Index, KeyDigest([a, b, c, d, ..]): KeyDigest) -> Tag {
-    index.tag(&u32::from_be_bytes([a, b, c, d]))
+fn tag(index: &Index, digest: KeyDigest) -> Tag {
+    index.tag(&run::prefix(digest))
 }
 
 impl Part for Keys {
@@ -416,40 +405,38 @@ impl Part for Keys {
         self.running.checkpoint(delta);
         self.pages.checkpoint(delta);
         self.open.checkpoint(delta);
+        self.runs.checkpoint(delta);
+        self.charges.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
         let Self {
-            window_ms,
+            window,
             running,
             ended,
-            pages,
             open,
+            pages,
+            page_bytes,
+            runs,
+            leaving,
             index,
-            expiry,
-            soonest,
-            holdings,
-            sent,
-            just_sent,
-            volume,
+            charges,
+            old_repeats_bytes,
         } = self;
         running.list(listing);
         pages.list(listing);
         open.list(listing);
-        listing.unsaved("Keys::window_ms", || window_ms);
-        listing.unsaved("Keys::ended", || ended.len());
-        listing.unsaved("Keys::holdings", || holdings.describe());
-        listing.unsaved("Keys::sent", || (sent.describe(), just_sent));
-        listing.unsaved("Keys::volume", || volume);
-        listing.unsaved("Keys::expiry", || expiry);
-        listing.unsaved("whether Keys::soonest holds", || expiry.iter().all(|it| it.0 >= *soonest));
-        listing.unsaved("the size of Keys::index, and how many keys it finds", || {
-            let full = pages.range(..).map(|(key, page)| (u64::from_be_bytes(*key), page.items()));
-            let found = full.chain([(open.number, Items(&open.pieces))]).map(|(number, items)| {
-                let tags = items.tags(index).unwrap_or_default().into_iter();
-                tags.filter(|&tag| index.get_all(tag).any(|it| it == number as u32)).count()
-            });
-            (index.len(), found.sum::<usize>())
+        runs.list(listing);
+        charges.list(listing);
+        listing.unsaved("Keys", || (window, ended.len(), page_bytes, old_repeats_bytes));
+        listing.unsaved("whether Keys::index has all keys in memory, and no others", || {
+            let full = pages.range(..).map(|(key, _)| u64::from_be_bytes(*key));
+            let numbers = leaving.iter().map(|it| it.0).chain(full).chain([open.number]);
+            let found = Vec::from_iter(numbers.flat_map(|number| {
+                let tags = self.page(number).and_then(|it| it.tags(index).ok()).unwrap_or_default();
+                tags.into_iter().map(move |tag| index.get_all(tag).any(|it| it == number as u32))
+            }));
+            found.len() == index.len() && !found.contains(&false)
         });
     }
 }

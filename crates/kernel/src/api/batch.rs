@@ -161,7 +161,7 @@ pub enum Command {
 pub struct Settings {
     /// How many kernels the cluster has.
     pub kernels: u32,
-    /// For how long a repeat of a key is safe, in batch time. The key is kept half as long again.
+    /// For how long a repeat of a key is safe, in batch time. The key is kept a little longer.
     pub key_window_ms: u64,
     /// How much may wait, until an operator says otherwise.
     pub quotas: Quotas,
@@ -310,7 +310,7 @@ impl Request {
 impl Settings {
     /// The defaults, for a cluster of so many kernels.
     pub fn new(kernels: u32) -> Self {
-        Self { kernels, key_window_ms: 15 * 60 * 1000, quotas: Quotas::default() }
+        Self { kernels, key_window_ms: 24 * 60 * 60 * 1000, quotas: Quotas::default() }
     }
 
     /// The kernel after the last. It hosts no vats and has no streams, and keeps the cluster map.

@@ -2,8 +2,8 @@
 
 use serde::Deserialize;
 
-use crate::RULES;
 use crate::collections::encoding::decode;
+use crate::{Hash, RULES};
 
 /// Something is wrong with this replica, not with any actor. The kernel must not be used again.
 #[derive(Debug, thiserror::Error)]
@@ -11,6 +11,9 @@ pub enum Fault {
     /// A stored value, a record or a batch is not what was written.
     #[error("damaged state: {0}")]
     Damaged(String),
+    /// One of the kernel's [files](crate::Files) is missing or damaged. With another copy, it could be restored and go on.
+    #[error("the file {0} of its checkpoint is missing or damaged")]
+    Unreadable(Hash),
     /// The log has switched to rules that this build does not know.
     #[error("the kernel now runs under rules {0}, and this build knows only {RULES}; upgrade it")]
     UnknownRules(u8),

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::{Change, Field, Record, Section};
 use crate::collections::encoding::{append, encode};
-use crate::{BatchIndex, RootSum};
+use crate::{BatchIndex, Hash, RootSum, file_key};
 
 /// What has changed since the last checkpoint. Cheap to take on the crank loop; the work is in
 /// [`encode`](Self::encode), which any thread can do while the kernel runs on.
@@ -39,6 +39,7 @@ enum Value {
     /// It follows its key, and ends here.
     Copied(usize),
     Shared(Encode),
+    File(Bytes),
 }
 
 /// Writes a value at the end of a buffer.
@@ -126,8 +127,9 @@ impl Records {
     pub fn for_each(self, mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
         let mut scratch = Vec::new();
         for Span { key, value } in self.spans {
-            let value = value.map(|value| match value {
-                Value::Copied(end) => &self.bytes[key.end..end],
+            let value = value.as_ref().map(|value| match value {
+                Value::Copied(end) => &self.bytes[key.end..*end],
+                Value::File(content) => content,
                 Value::Shared(encode) => {
                     scratch.clear();
                     encode(&mut scratch);
@@ -164,6 +166,15 @@ impl Sealer<'_> {
         spans.push(Span { key: start..middle, value: after.map(|_| Value::Copied(bytes.len())) });
         progress(bytes.len() - start);
         bytes.len() - middle
+    }
+
+    /// Adds a [file](crate::Files) or, with no content, removes it.
+    pub fn file(&mut self, name: Hash, content: Option<Bytes>) {
+        let Records { bytes, spans } = &mut self.records;
+        let start = bytes.len();
+        bytes.extend(file_key(name));
+        (self.progress)(content.as_ref().map_or(0, Bytes::len));
+        spans.push(Span { key: start..bytes.len(), value: content.map(Value::File) });
     }
 
     /// Gives up the copy of the last value.

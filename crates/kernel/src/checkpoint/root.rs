@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use crate::Hash;
+use crate::{Hash, file_name};
 
 const LANES: usize = 1024;
 
@@ -16,7 +16,7 @@ const LANES: usize = 1024;
 pub struct RootSum(Box<[u16; LANES]>);
 
 impl RootSum {
-    /// Counts a record in.
+    /// Counts a record in, unless it stands for a [file](crate::Files).
     pub fn add(&mut self, key: &[u8], value: &[u8]) {
         self.combine(key, value, u16::wrapping_add);
     }
@@ -37,6 +37,9 @@ impl RootSum {
     }
 
     fn combine(&mut self, key: &[u8], value: &[u8], operation: impl Fn(u16, u16) -> u16) {
+        if file_name(key).is_some() {
+            return;
+        }
         let mut hasher = blake3::Hasher::new();
         // BLAKE3 hashes chunks side by side only if it is given them at once, so the long part comes first.
         hasher.update(value).update(key).update(&(key.len() as u64).to_le_bytes());

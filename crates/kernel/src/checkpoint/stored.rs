@@ -51,6 +51,11 @@ impl Stored {
         self.checksum
     }
 
+    /// Whether anything else keeps the bytes alive.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.bytes) > 1
+    }
+
     pub fn len(&self) -> usize {
         self.bytes.len()
     }

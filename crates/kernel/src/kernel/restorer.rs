@@ -1,11 +1,13 @@
 //! Building a kernel from the records of a checkpoint.
 
+use std::sync::Arc;
+
 use crank_sandbox::Sandbox;
 
 use crate::actors::Actors;
 use crate::checkpoint::Saved;
 use crate::state::State;
-use crate::{Fault, Kernel, KernelId, Settings};
+use crate::{Fault, Files, Kernel, KernelId, Settings};
 
 /// Takes a checkpoint's records one by one, in the order of their keys.
 ///
@@ -18,6 +20,11 @@ pub struct Restorer {
 }
 
 impl Restorer {
+    /// For a kernel that reads its files from here, so that they need be neither among the records nor in memory.
+    pub fn with_files(files: Arc<dyn Files>) -> Self {
+        Self { actors: Actors::default(), others: Saved::with_files(files) }
+    }
+
     /// Takes the next record.
     pub fn add(&mut self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
         if !self.actors.restore_record(key, value)? {

@@ -315,6 +315,7 @@ impl Replica {
     }
 
     pub fn ran(&mut self, cx: &mut Context, ran: Ran) {
+        let lacks_file = ran.lacks_file;
         match self.executor.take_back(ran, cx.now.steady) {
             Ok(None) => {}
             Ok(Some(results)) => {
@@ -340,6 +341,7 @@ impl Replica {
             }
             Err((reason, askers)) => {
                 match self.check_log() {
+                    true if lacks_file => self.load_again(cx, reason),
                     true => self.halt(cx, reason, None),
                     false => self.discard_damaged(cx),
                 }

@@ -74,12 +74,15 @@ impl Replica {
                 self.keeper.on_kept(batch);
                 cx.remark(self.id, Remark::CheckpointKept(batch));
             }
-            Report::Broken(reason) => {
-                cx.remark(self.id, Remark::ArchiveBroken(reason));
-                self.drop_kernel(cx);
-            }
+            Report::Broken(reason) => self.load_again(cx, reason),
         }
         self.agree_on_archive(cx);
+    }
+
+    /// Gives up a kernel whose checkpoint is damaged. The next load mends that, from a peer or from the history.
+    pub(super) fn load_again(&mut self, cx: &mut Context, reason: String) {
+        cx.remark(self.id, Remark::ArchiveBroken(reason));
+        self.drop_kernel(cx);
     }
 
     /// Sees to it that there is a kernel, or one on its way, that the log can carry on from.

@@ -5,6 +5,7 @@ mod delays;
 mod demotions;
 mod forks;
 mod gaps;
+mod keys_on_disk;
 mod links;
 mod outages;
 mod searches;

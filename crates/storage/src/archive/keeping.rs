@@ -183,6 +183,7 @@ impl Archive {
         let room = self.put(MANIFEST, manifest.encode())?;
         if room {
             self.damaged.retain(|&damaged| manifest.pieces().any(|id| id == damaged));
+            *self.files.written() = manifest.files().into_iter().collect();
             (self.kept, self.is_manifest_unread) = (manifest, false);
         }
         Ok(room)
@@ -223,7 +224,8 @@ impl Archive {
         needed.extend(self.leases.values().flat_map(|lease| &lease.pieces));
         match &self.phase {
             Phase::Keeping(keeping) => {
-                needed.extend(keeping.sealed.iter().flat_map(|sealed| &sealed.layer.pieces));
+                let layers = keeping.sealed.iter().map(|sealed| &sealed.layer);
+                needed.extend(layers.flat_map(|layer| layer.pieces.iter().chain(&layer.files)));
             }
             Phase::Loading(loading) if let Some(offered) = loading.offered() => {
                 needed.extend(offered.pieces());

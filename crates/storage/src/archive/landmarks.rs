@@ -39,7 +39,13 @@ impl Archive {
         if !(1..=self.landmarks.passed).contains(&self.config.tuning.landmark_every) {
             return Ok(());
         }
-        for id in manifest.pieces().filter(|id| !self.landmarks.pieces.contains(id)) {
+        // After a start, most of a day's files of keys have their second names already.
+        let names =
+            if self.landmarks.pieces.is_empty() { self.list(landmark::PIECES)? } else { None };
+        let named: BTreeSet<_> =
+            names.iter().flatten().filter_map(|it| landmark::parse_piece(it)).collect();
+        let is_new = |id: &PieceId| !self.landmarks.pieces.contains(id) && !named.contains(id);
+        for id in manifest.pieces().filter(is_new) {
             match self.store.copy(&id.name(), &landmark::piece(id)) {
                 Ok(true) => {}
                 Ok(false) | Err(StoreError::Full) => return Ok(()),

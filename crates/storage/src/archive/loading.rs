@@ -5,9 +5,10 @@
 //!    loses nothing to a restart, or to a donor that dies or moves on.
 //! 3. The history here, replayed from the first batch. It is slow, but needs no one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crank_kernel::{BatchIndex, Kernel, Record, RootSum};
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Kernel, Record, Restorer, RootSum, file_name};
 use crank_node::NodeId;
 use crank_node::archive::{Checkpoint, Report};
 
@@ -76,12 +77,29 @@ impl Archive {
             self.read_manifest()?;
         }
         if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) {
-            match self.restore(&self.kept)? {
+            let restored = match self.damaged_file()? {
+                Some(id) => Err(CheckpointError::Piece(id)),
+                None => self.restore(&self.kept)?,
+            };
+            match restored {
                 Ok((kernel, sum)) => return self.loaded(kernel, sum).map(|()| true),
                 Err(reason) => self.remark(Remark::Unloadable(reason.to_string())),
             }
         }
         Ok(false)
+    }
+
+    /// A restore reads little of the kernel's files. So those in doubt are checked, or the new kernel would fail as the last did.
+    fn damaged_file(&mut self) -> Result<Option<PieceId>> {
+        let distrusted = self.files.take_distrusted();
+        let files = self.kept.files();
+        self.damaged.extend(files.iter().filter(|id| distrusted.contains(id)));
+        for id in files {
+            if self.damaged.remove(&id) && self.read_piece(id)?.is_none() {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn tick_loading(&mut self) -> Result {
@@ -222,7 +240,8 @@ impl Archive {
         let end = checkpoint.batch;
         let mut kernel = self.newborn();
         let mut sum = RootSum::default();
-        let mut records = BTreeMap::new();
+        let (mut records, mut key_files) = (BTreeMap::new(), BTreeSet::new());
+        self.files.written().clear();
         let shared = self.shared_spans();
         while kernel.batch() < end {
             let next = kernel.batch().next().max(summary.seam);
@@ -244,10 +263,11 @@ impl Archive {
                 continue;
             }
             match segment.replay(&mut kernel, &mut sum, end) {
-                Ok(changes) => changes.into_iter().for_each(|Record { key, value }| match value {
-                    Some(value) => drop(records.insert(key, value)),
-                    None => drop(records.remove(&key)),
-                }),
+                Ok(changes) => {
+                    if !self.take_changes(changes, &mut records, &mut key_files)? {
+                        return Ok(());
+                    }
+                }
                 Err(mismatch) => {
                     self.remark(Remark::Unloadable(format!(
                         "batch {}: {mismatch}",
@@ -267,12 +287,39 @@ impl Archive {
                 return Ok(());
             }
         }
-        let layers = vec![layer];
+        let layers = vec![Layer { files: key_files.into_iter().collect(), ..layer }];
         if self.install(Manifest { kernel: self.config.kernel, checkpoint, summary, layers })? {
             self.remark(Remark::Replayed(end));
             self.loaded(kernel, sum)?;
         }
         Ok(())
+    }
+
+    /// Writes the kernel's files at once, since they may not fit in memory together. Says whether there was room.
+    fn take_changes(
+        &mut self,
+        changes: impl IntoIterator<Item = Record>,
+        records: &mut BTreeMap<Bytes, Bytes>,
+        files: &mut BTreeSet<PieceId>,
+    ) -> Result<bool> {
+        for Record { key, value } in changes {
+            match (file_name(&key).map(PieceId::from), value) {
+                (None, Some(value)) => _ = records.insert(key, value),
+                (None, None) => _ = records.remove(&key),
+                (Some(id), Some(content)) => {
+                    if !self.put(&id.name(), content)? {
+                        return Ok(false);
+                    }
+                    files.insert(id);
+                    self.files.written().insert(id);
+                }
+                (Some(id), None) => {
+                    files.remove(&id);
+                    self.store.delete(&id.name())?;
+                }
+            }
+        }
+        Ok(true)
     }
 
     fn newest_in_history(&mut self, at_least: BatchIndex) -> Result<Option<(Checkpoint, Summary)>> {
@@ -294,7 +341,9 @@ impl Archive {
     }
 
     fn newborn(&self) -> Kernel {
-        Kernel::new(self.config.kernel, self.config.settings.clone(), self.config.sandbox.clone())
+        Restorer::with_files(self.files.clone())
+            .finish(self.config.kernel, &self.config.settings, self.config.sandbox.clone())
+            .expect("no records, no damage")
     }
 
     /// The inner error is the checkpoint's fault, the outer one this machine's.
@@ -303,7 +352,8 @@ impl Archive {
         manifest: &Manifest,
     ) -> Result<std::result::Result<(Kernel, RootSum), CheckpointError>> {
         let pieces = |id: PieceId| self.store.get(&id.name());
-        match manifest.restore(&self.config.settings, &self.config.sandbox, &pieces) {
+        let (settings, sandbox) = (&self.config.settings, &self.config.sandbox);
+        match manifest.restore_with_help(settings, sandbox, &pieces, Some(self.files.clone()), 0) {
             Err(CheckpointError::Store(error)) => Err(error.into()),
             Err(CheckpointError::Machine(fault)) => Err(ArchiveError::Machine(fault)),
             other => Ok(other),
@@ -314,6 +364,7 @@ impl Archive {
         self.phase = Phase::Keeping(Box::new(Keeping::new(sum, &self.kept)));
         self.note_stored(&[])?;
         self.damaged.clear();
+        *self.files.written() = self.kept.files().into_iter().collect();
         self.reported = None;
         self.report(Report::Loaded { kernel: Box::new(kernel), checkpoint: self.kept.checkpoint });
         self.begin_mending();

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `opening` | finds out what is on the disk, and erases it |
 //! | `keeping` | seals checkpoints, writes them, merges their layers and collects garbage |
+//! | `kept_files` | lets the kernel read its keys from the disk |
 //! | `loading` | restores the kernel: from the disk, else from a peer, else from the history |
 //! | `mending` | scrubs, and fetches what is missing or damaged |
 //! | `checking` | reads the whole history once, when its replica is left as the only one |
@@ -30,6 +31,7 @@ mod halting;
 mod history;
 mod joining;
 mod keeping;
+mod kept_files;
 mod landmarks;
 mod loading;
 mod mending;
@@ -59,6 +61,7 @@ use crate::{Store, StoreError, UNREADABLE, evidence, segment};
 use attesting::Attesting;
 use history::History;
 use keeping::Keeping;
+use kept_files::KeptFiles;
 use landmarks::Landmarks;
 use loading::Loading;
 use mending::Mending;
@@ -129,6 +132,7 @@ pub struct Archive {
     kept: Manifest,
     /// Those of its pieces that are known to be missing or damaged.
     damaged: BTreeSet<PieceId>,
+    files: Arc<KeptFiles>,
     /// The disk could not read the manifest, so `kept` may be older than that.
     is_manifest_unread: bool,
     history: History,
@@ -191,6 +195,7 @@ impl Archive {
         Self {
             kept: Manifest::genesis(config.kernel),
             config,
+            files: Arc::new(KeptFiles::new(Arc::clone(&store))),
             store,
             peers: Vec::new(),
             former: Vec::new(),

@@ -32,7 +32,7 @@ pub(super) struct Ration {
 impl Archive {
     pub(super) fn offer(&mut self, peer: NodeId, at_least: BatchIndex) {
         // Even with a damaged piece, since the peer may have that one or find it elsewhere.
-        if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) {
+        if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) && self.erasure.is_none() {
             let lease = Lease { pieces: self.kept.pieces().collect(), renewed_at: self.ticks };
             self.leases.insert(peer, lease);
             self.handled.send(peer, &Message::Offer(self.kept.clone()));

@@ -1,6 +1,9 @@
 //! Records in the order of their keys, cut into pieces.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use crank_kernel::file_name;
 use serde::{Deserialize, Serialize};
 
 use super::PieceId;
@@ -17,6 +20,10 @@ pub(crate) struct Layer {
     pub records: u64,
     /// How many of the records say that their key was removed.
     pub removals: u64,
+    /// The kernel's [files](crank_kernel::Files) that it adds. Each is a piece of its own, which no merge touches.
+    pub files: Vec<PieceId>,
+    /// Those of older layers that it removes.
+    pub removed_files: Vec<PieceId>,
 }
 
 /// Cuts sorted records into pieces.
@@ -34,9 +41,23 @@ impl Layer {
     ) -> (Self, Vec<(PieceId, Bytes)>) {
         let mut writer = Writer::new(piece_bytes);
         let mut files = Vec::new();
-        fill(&mut |key, value| files.extend(writer.push((key, value))));
+        fill(&mut |key, value| match (file_name(key).map(PieceId::from), value) {
+            (None, _) => files.extend(writer.push((key, value))),
+            (Some(id), None) => writer.layer.removed_files.push(id),
+            (Some(id), Some(content)) => {
+                writer.layer.files.push(id);
+                files.push((id, Bytes::copy_from_slice(content)));
+            }
+        });
         files.extend(writer.cut());
         (writer.finish(), files)
+    }
+
+    /// The kernel's files that some layers add and leave, and those that they remove from older ones.
+    pub fn files_of(layers: &[Self]) -> (Vec<PieceId>, Vec<PieceId>) {
+        let mut removed = BTreeSet::from_iter(layers.iter().flat_map(|it| &it.removed_files));
+        let added = layers.iter().flat_map(|it| &it.files).filter(|id| !removed.remove(id));
+        (added.copied().collect(), removed.into_iter().copied().collect())
     }
 }
 

@@ -1,19 +1,19 @@
 //! When layers are merged, and how.
 //!
-//! Most bytes are idempotency keys, written once and removed a quarter of an hour later. Merging gains
-//! nothing until the removal meets the key, so it is done as seldom as two bounds allow:
+//! A merge costs CPU, and landmarks keep all that it writes. So it is done as seldom as two bounds allow:
 //!
 //! - **Few layers.** About eight layers of one tier become one of the next, so `n` checkpoints leave about
 //!   `7 log8 n` layers at most.
 //! - **Little garbage.** All layers become one when those above the oldest about outweigh it, or have removed
-//!   about half as many records as it holds. Only then can removals be forgotten.
+//!   about half as many records as it holds. Only then can removals be forgotten. A small state may be outweighed four times,
+//!   since each checkpoint may change most of it.
 //!
 //! Kernels under an even load would all merge at the same checkpoint, so these bounds differ among them by
 //! up to a quarter. The rule looks only at the kernel's number and the records, so replicas end up with the
 //! same pieces and can mend each other's.
 //!
 //! A piece in whose range no other layer has a key is taken over as it is. Records that are added in the
-//! order of their keys and never changed, as idempotency keys are, are thus not written again at every merge.
+//! order of their keys and never changed are thus not written again at every merge.
 
 use bytes::Bytes;
 use crank_kernel::KernelId;
@@ -30,6 +30,10 @@ const FAN_INS: [u64; 5] = [8, 6, 9, 7, 10];
 /// A piece that is under this part of the usual size is written again, to join it to its neighbours.
 const SMALL_PIECE_PART: usize = 4;
 
+/// Garbage may outweigh the state by so many times its size, and at most by so many bytes.
+const SLACK_FACTOR: u64 = 3;
+const SLACK_BYTES_MAX: u64 = 32 << 20;
+
 /// If a merge is due: the first of the layers to merge with all that follow it.
 pub(crate) fn due(kernel: KernelId, layers: &[Layer]) -> Option<usize> {
     let (base, above) = layers.split_first()?;
@@ -37,7 +41,8 @@ pub(crate) fn due(kernel: KernelId, layers: &[Layer]) -> Option<usize> {
     let fan_in = FAN_INS[kernel.0 as usize % FAN_INS.len()];
     let bound = |usual: u64| usual.saturating_mul(fan_in) / FAN_INS[0];
     let total = |part: fn(&Layer) -> u64| above.iter().map(part).fold(0, u64::saturating_add);
-    if total(|layer| layer.bytes) >= bound(base.bytes)
+    let slack = base.bytes.saturating_mul(SLACK_FACTOR).min(SLACK_BYTES_MAX);
+    if total(|layer| layer.bytes) >= bound(base.bytes.saturating_add(slack))
         || total(|layer| layer.removals) > bound(base.records / 2)
     {
         return Some(0);
@@ -77,7 +82,9 @@ pub(crate) fn merge(
         filled.map(put).transpose()?;
     }
     writer.cut().map(put).transpose()?;
-    Ok(Layer { tier: layers[start].tier.saturating_add(1), ..writer.finish() })
+    let (files, removed_files) = Layer::files_of(&layers[start..]);
+    let tier = layers[start].tier.saturating_add(1);
+    Ok(Layer { tier, files, removed_files, ..writer.finish() })
 }
 
 #[cfg(test)]

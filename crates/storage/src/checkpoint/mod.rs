@@ -11,10 +11,12 @@ mod merged;
 mod piece;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::{
-    BatchIndex, Fault, Hash, Kernel, KernelId, Restorer, RootSum, Sandbox, Settings,
+    BatchIndex, Fault, Files, Hash, Kernel, KernelId, Restorer, RootSum, Sandbox, Settings,
+    file_key,
 };
 use crank_node::archive::Checkpoint;
 use serde::{Deserialize, Serialize};
@@ -70,6 +72,7 @@ impl From<Fault> for CheckpointError {
     fn from(fault: Fault) -> Self {
         match fault {
             Fault::Damaged(reason) => Damage(reason).into(),
+            Fault::Unreadable(name) => Self::Piece(name.into()),
             fault => Self::Machine(fault),
         }
     }
@@ -100,6 +103,15 @@ impl Manifest {
 
     /// All of its pieces.
     pub fn pieces(&self) -> impl Iterator<Item = PieceId> {
+        self.pieces_of_records().chain(self.files())
+    }
+
+    /// Those that are the kernel's [`Files`].
+    pub fn files(&self) -> Vec<PieceId> {
+        Layer::files_of(&self.layers).0
+    }
+
+    fn pieces_of_records(&self) -> impl Iterator<Item = PieceId> {
         self.layers.iter().flat_map(|layer| layer.pieces.iter().copied())
     }
 
@@ -108,26 +120,32 @@ impl Manifest {
         self.layers.iter().map(|layer| layer.bytes).fold(0, u64::saturating_add)
     }
 
-    /// The kernel that it holds, and the sum of its records, once they are found to match the root.
+    /// The kernel that it holds, and the sum of its records, once they are found to match the root. The kernel
+    /// has its files in memory.
     pub fn restore(
         &self,
         settings: &Settings,
         sandbox: &Sandbox,
         pieces: Pieces<'_>,
     ) -> Result<(Kernel, RootSum), CheckpointError> {
-        self.restore_with_help(settings, sandbox, pieces, 0)
+        self.restore_with_help(settings, sandbox, pieces, None, 0)
     }
 
     /// The same, but sooner: so many other threads sum the records while this one builds the kernel. Each
-    /// reads the pieces for itself, which costs far less than summing.
+    /// reads the pieces for itself, which costs far less than summing. Given `files`, the kernel leaves them there.
     pub fn restore_with_help(
         &self,
         settings: &Settings,
         sandbox: &Sandbox,
         pieces: Pieces<'_>,
+        files: Option<Arc<dyn Files>>,
         helpers: usize,
     ) -> Result<(Kernel, RootSum), CheckpointError> {
-        let (mut restorer, mut sum) = (Restorer::default(), RootSum::default());
+        let restorer = match files {
+            Some(files) => Restorer::with_files(files),
+            None => self.read_files(pieces)?,
+        };
+        let (mut restorer, mut sum) = (restorer, RootSum::default());
         if helpers == 0 {
             self.each_record(pieces, |key, value| {
                 sum.add(key, value);
@@ -158,6 +176,16 @@ impl Manifest {
             }
             self.check(kernel, sum)
         })
+    }
+
+    fn read_files(&self, pieces: Pieces<'_>) -> Result<Restorer, CheckpointError> {
+        let mut restorer = Restorer::default();
+        for id in self.files() {
+            let file =
+                pieces(id)?.filter(|file| id.names(file)).ok_or(CheckpointError::Piece(id))?;
+            restorer.add(&file_key(id.into()), &file)?;
+        }
+        Ok(restorer)
     }
 
     fn each_record(

@@ -64,6 +64,18 @@ impl PieceId {
     }
 }
 
+impl From<Hash> for PieceId {
+    fn from(hash: Hash) -> Self {
+        Self(hash)
+    }
+}
+
+impl From<PieceId> for Hash {
+    fn from(id: PieceId) -> Self {
+        id.0
+    }
+}
+
 impl Draft {
     pub fn push(&mut self, (key, value): Row<'_>) {
         let row = (serde_bytes::Bytes::new(key), value.map(serde_bytes::Bytes::new));

@@ -6,6 +6,8 @@ mod on_demand;
 mod s3;
 mod swap;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 pub use memory::MemoryStore;
@@ -51,6 +53,12 @@ pub trait Store: Send + Sync {
 
     /// A file, if there is one. Callers check what they get: it may have rotted.
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError>;
+
+    /// Part of a file, unless anything keeps it from being read. [`get`](Self::get) would tell what.
+    fn get_part(&self, name: &str, range: Range<usize>) -> Option<Bytes> {
+        let file = self.get(name).ok()??;
+        file.get(range).map(|part| file.slice_ref(part))
+    }
 
     /// Several files, read in this order.
     fn get_each(&self, names: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -201,6 +202,10 @@ impl Store for ObjectStore {
             }
             other => unless_absent(other),
         }
+    }
+
+    fn get_part(&self, name: &str, range: Range<usize>) -> Option<Bytes> {
+        self.wait(self.store.get_range(&name.into(), range.start as u64..range.end as u64)).ok()
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

@@ -1,5 +1,6 @@
 //! A store that is opened when it is first used. If that fails, the next use tries again.
 
+use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
@@ -62,6 +63,10 @@ impl<F: Fn() -> Opened + Send + Sync> Store for OnDemand<F> {
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
         self.unless_unmade(|store| store.get(name))
+    }
+
+    fn get_part(&self, name: &str, range: Range<usize>) -> Option<Bytes> {
+        self.store().ok()?.get_part(name, range)
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

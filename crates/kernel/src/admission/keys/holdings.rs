@@ -1,7 +1,7 @@
 //! How many bytes of large outcomes keys keep, and for whom.
 //!
 //! A request of a hundred bytes can have a result of a megabyte, which is kept for as long as its key. No
-//! outcome is ever dropped early. Instead, new requests that may add to such a flood are refused until older keys have expired.
+//! outcome is ever dropped early. Instead, new requests that may add to such a flood are refused until older keys [no longer count](super::charges).
 //!
 //! Requests that were admitted together can still all end with large results. Far beyond the quota, there is
 //! [no room](crate::crank::admit::room) for the largest of those. One on another kernel does not know the account, so that kernel keeps its own, of what it
@@ -28,12 +28,8 @@ impl Holdings {
         Self(Usage::new())
     }
 
-    pub fn add(&mut self, account: Account, bytes: u64) {
-        self.0.add(account.into(), bytes);
-    }
-
-    pub fn remove(&mut self, account: Account, bytes: u64) {
-        self.0.remove(account.into(), bytes);
+    pub fn change(&mut self, account: Account, bytes: i64) {
+        self.0.change(account, bytes);
     }
 
     pub fn total(&self) -> u64 {

@@ -6,10 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::holdings::Holdings;
-use super::volume::Volume;
+use super::holdings::large_bytes;
 use super::{KeyHome, Known, Owner, tag};
-use crate::api::origin::Account;
 use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::take;
@@ -31,10 +29,6 @@ pub(super) enum Item {
         /// By how much the key's own time is later than its batch's.
         ahead_ms: u64,
     },
-    /// So many bytes of large results went to another kernel's keys.
-    Sent(Account, u64),
-    /// The outcome before this has so many bytes, and counts against the first request that had it.
-    Large(Account, u64),
 }
 
 /// The items of one page, full or open.
@@ -62,47 +56,35 @@ impl Items<'_> {
         Ok(())
     }
 
+    pub fn each_key(&self, mut visit: impl FnMut(KeyDigest)) -> Result<(), Fault> {
+        self.each_item(|item| {
+            if let Item::Key { digest, .. } = item {
+                visit(digest);
+            }
+        })
+    }
+
     /// The keys' tags, whose part of the index is fetched meanwhile.
     pub fn tags(&self, index: &Index) -> Result<Vec<Tag>, Fault> {
         let mut tags = Vec::with_capacity(256);
-        self.each_item(|item| {
-            if let Item::Key { digest, .. } = item {
-                tags.push(tag(index, digest));
-            }
-        })?;
+        self.each_key(|digest| tags.push(tag(index, digest)))?;
         tags.iter().for_each(|&tag| index.prefetch(tag));
         Ok(tags)
     }
 
-    /// Applies `count` to each large outcome, in `kept` or in `sent`.
-    pub fn count_large(
-        &self,
-        (kept, sent): (&mut Holdings, &mut Holdings),
-        count: fn(&mut Holdings, Account, u64),
-    ) -> Result<(), Fault> {
-        self.each_item(|item| match item {
-            Item::Large(account, bytes) => count(kept, account, bytes),
-            Item::Sent(account, bytes) => count(sent, account, bytes),
-            _ => {}
-        })
-    }
-
-    /// Adds its keys to their owners' volume, each with an even part of the page, or with a sign of -1 takes them off.
-    /// Large outcomes are left out, since they have a quota of their own.
-    pub fn weigh(&self, volume: &mut Volume, sign: i64) -> Result<(), Fault> {
+    /// Its size by owner, where each key has an even part. Large outcomes are left out, since they have a quota of their own.
+    pub fn weights(&self) -> Result<BTreeMap<Owner, u64>, Fault> {
         let mut bytes = self.0.iter().map(|piece| piece.len() as u64).sum::<u64>();
         let (mut keys, mut owner) = (BTreeMap::<Owner, u64>::new(), Owner::default());
         self.each_item(|item| match item {
             Item::Owner(next) => owner = next,
             Item::Key { .. } => *keys.entry(owner).or_default() += 1,
-            Item::Large(_, large) => bytes -= large,
-            _ => {}
+            Item::Outcome(outcome) => bytes -= large_bytes(&outcome).unwrap_or(0),
+            Item::Batch(..) => {}
         })?;
         let all = keys.values().sum::<u64>();
-        for (owner, count) in keys {
-            volume.change(owner, sign * (bytes * count / all).cast_signed());
-        }
-        Ok(())
+        keys.values_mut().for_each(|count| *count = bytes * *count / all);
+        Ok(keys)
     }
 
     pub fn find(
@@ -116,12 +98,12 @@ impl Items<'_> {
             Item::Batch(index, at, of) => (batch, time, hash) = (index, at.0, of),
             Item::Outcome(next) => outcome = Some(next),
             Item::Owner(next) => owner = next,
-            Item::Sent(..) | Item::Large(..) => {}
             Item::Key { digest, fingerprint, batches_run, ahead_ms, .. } => {
                 if digest == wanted && is_kept(Time(time + ahead_ms)) {
                     let ended = outcome.clone().map(|outcome| (batch, hash, outcome));
                     let admitted = BatchIndex(batch.0 - batches_run);
-                    found = Some(Known { fingerprint, owner, admitted, ended });
+                    let filed = Some(Time(time));
+                    found = Some(Known { fingerprint, owner, admitted, ended, filed });
                 }
             }
         })?;

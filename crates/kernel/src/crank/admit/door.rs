@@ -58,7 +58,7 @@ impl State {
         if let Some(what) = self.mail.overload(vat).or(self.mail.own_overload()) {
             return Err(self.mail.turn_away(vat, what));
         }
-        if self.keys.are_too_many(claim.owner, self.mail.quotas().result_bytes) {
+        if self.keys.charges().are_too_many(claim.owner, self.mail.quotas().result_bytes) {
             let detail =
                 "this principal's keys take too much room; try again once some have expired";
             return Err(Problem::new(Code::Overloaded, detail));
@@ -85,13 +85,18 @@ impl State {
 
     /// Returns whether a key is unspent and may be used. If not, the attempt has had its notice.
     pub fn check_key(
-        &self,
+        &mut self,
         attempt: Attempt,
         claim: Claim,
         notices: &mut Vec<Notice>,
     ) -> Result<bool, Fault> {
         match self.look_up_key(claim)? {
             Ok(None) => return Ok(true),
+            Ok(Some(known)) if !self.keys.take_room_to_repeat(&known, self.head.time) => {
+                let detail =
+                    "this key was used, but too many large results are being repeated; try again";
+                notices.push(Notice::Refused(attempt, Problem::new(Code::Overloaded, detail)));
+            }
             Ok(Some(known)) => {
                 let request = self.request_id(claim.digest, known.admitted);
                 notices.push(Notice::Saved(attempt, request));
@@ -105,7 +110,10 @@ impl State {
     /// The earlier use of a key that this one repeats, if there was one, or why the key cannot be used.
     pub fn look_up_key(&self, claim: Claim) -> Result<Result<Option<Known>, Problem>, Fault> {
         let now = self.head.time;
-        let (code, detail) = match (self.keys.find(claim.digest, now)?, claim.made) {
+        let (code, detail) = match (
+            self.keys.find_made_at(claim.digest, claim.made, now)?,
+            claim.made,
+        ) {
             (Some(known), _) if known.fingerprint == claim.fingerprint => {
                 return Ok(Ok(Some(known)));
             }

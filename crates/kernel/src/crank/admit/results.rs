@@ -23,7 +23,7 @@ impl Crank<'_> {
         let quota = self.state.mail.quotas().result_bytes;
         let detail = "this principal's keys keep too many large results, of this method too; try again \
                       once some have expired, and read large values with views";
-        (!is_small && self.state.keys.are_full_for(task.origin.account, quota))
+        (!is_small && self.state.keys.charges().are_full_for(task.origin.account, quota))
             .then(|| Problem::new(Code::Overloaded, detail))
     }
 
@@ -57,8 +57,12 @@ impl Crank<'_> {
         let home = state.mail.slots.owner(vat);
         let abroad = (home != state.id).then(|| account.on_kernel(home));
         let has_room = match abroad {
-            None => state.keys.have_room_for(account, bytes, state.mail.quotas().result_bytes),
-            Some(account) => state.keys.may_send(account, bytes, state.limits.result_bytes(home)),
+            None => {
+                state.keys.charges().have_room_for(account, bytes, state.mail.quotas().result_bytes)
+            }
+            Some(account) => {
+                state.keys.charges().may_send(account, bytes, state.limits.result_bytes(home))
+            }
         };
         let message = "this principal's keys keep twice their quota of large results";
         if has_room { Ok(abroad) } else { Err(Failure::new(FailureKind::Violation, message)) }
