@@ -9,7 +9,6 @@ from trading import MARKET, Span, Workload, load_options, verdict
 
 #: Long enough for the last batches to reach history.
 SETTLING_S = 5
-DEFAULT_KEY_WINDOW_MS = 900_000
 
 
 def idle(rig, settings):
@@ -34,7 +33,7 @@ def idle(rig, settings):
 
 def steady(rig, settings):
     """Reports equal periods. Memory must grow until the first keys expire, and then stop."""
-    seconds, window_s = settings["seconds"], (settings["key_window_ms"] or DEFAULT_KEY_WINDOW_MS) / 1000
+    seconds, window_s = settings["seconds"], settings["key_window_ms"] / 1000
     with rig.cluster(settings) as cluster:
         terms = cluster.terms()
         report, _ = cluster.tidewater(*load_options(settings))
@@ -114,7 +113,7 @@ WORKLOADS = {
     "steady": Workload(
         "30 minutes at one rate",
         steady,
-        MARKET | {"skew": "clearing", "rate": 10_000, "seconds": 1_800, "periods": 30, "key_window_ms": None},
+        MARKET | {"skew": "clearing", "rate": 10_000, "seconds": 1_800, "periods": 30, "key_window_ms": 900_000},
         "first_third_p99_ms last_third_p99_ms worst_second_p99_ms bytes_per_key mib_per_minute_once_full "
         "node_mib elections".split(),
     ),

@@ -76,7 +76,7 @@ WORKLOADS["saturate-wide"] = Workload("as fast as it goes, clearing skew, on 64 
 WORKLOADS["half-long"] = Workload(
     "half of that for 20 minutes, so that keys expire",
     at_half_of_saturation(endurance.steady),
-    WIDE | {"seconds": 1_200, "periods": 20, "key_window_ms": None},
+    WIDE | {"seconds": 1_200, "periods": 20, "key_window_ms": 900_000},
     "offered_per_s usual_second_p99_ms worst_second_p99_ms worst_over_usual seconds_over_twice_usual "
     "mib_per_minute_once_full node_mib_by_period".split(),
 )
