@@ -285,10 +285,12 @@ impl Keys {
     pub fn finish_batch(&mut self, now: Time, hash: Hash) -> Result<(), Fault> {
         let (first_page, count, clock) = (self.open.number, self.ended.len(), self.clock(now));
         let (before, _) = mem::replace(&mut self.open.clock, (clock, now));
-        // A run spans one step at most, so that its first key is not kept for much longer than its last.
-        if clock > self.window.end_of_step(before) {
+        // A slow kernel closes its runs early, so that the first key of each is not kept for much longer than its window.
+        if clock.0 / self.window.run_ms() > before.0 / self.window.run_ms() {
             self.close_page()?;
             self.close_run();
+        }
+        if clock > self.window.recent().end_of_step(before) {
             self.runs.expire(|latest| self.window.has_expired(latest, clock));
         }
         self.file_ended(now, hash)?;

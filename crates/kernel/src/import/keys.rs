@@ -34,7 +34,7 @@ pub(super) fn import(state: &mut State, records: &OldRecords) -> Result<(), Faul
 }
 
 fn import_page(state: &mut State, items: &[u8]) -> Result<(), Fault> {
-    let (now, quota) = (state.head.time, state.least_result_bytes());
+    let now = state.head.time;
     let (keys, malformed) = (&mut state.keys, || damaged("a page of keys is out of order"));
     let (mut outcome, mut owner, mut account) = (None, Owner::default(), Account::default());
     // What was sent to other kernels' keys is backpressure.
@@ -65,7 +65,7 @@ fn import_page(state: &mut State, items: &[u8]) -> Result<(), Fault> {
             }
         }
         keys.set_clock(Time(clock), now);
-        keys.finish_batch(now, Hash(hash), quota)?;
+        keys.finish_batch(now, Hash(hash))?;
     }
     Ok(())
 }

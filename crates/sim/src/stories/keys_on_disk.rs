@@ -18,15 +18,15 @@ impl Stage {
     fn with_a_key_on_disk(nodes: u64) -> Self {
         let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
         let mut shape = Shape::new(nodes, 1, nodes as usize);
-        (shape.settings.key_window_ms, shape.limits.checkpoint_bytes) = (320_000, 1_000);
+        (shape.settings.key_window_ms, shape.limits.checkpoint_bytes) = (80_000, 1_000);
         let world = world(&app, Shape::new(1, 1, 1));
         let mut stage = Self { app, world, backups: BTreeMap::new(), keys: 0 };
         stage.found(shape);
         stage.repeat_opening(NodeId(1));
-        stage.wait(ms(11_000));
         for number in 0..30 {
             let open = call(&format!("firm/{number}"), "open", serde_json::json!({"cash": 1}));
             stage.call(Node(NodeId(1)), open, None);
+            stage.wait(ms(600));
         }
         stage
     }

@@ -90,12 +90,14 @@ impl Archive {
     }
 
     /// A restore reads little of the kernel's files. So those in doubt are checked, or the new kernel would fail as the last did.
+    /// A replica without peers checks all, since it can mend one only as it loads.
     fn damaged_file(&mut self) -> Result<Option<PieceId>> {
         let distrusted = self.files.take_distrusted();
         let files = self.kept.files();
         self.damaged.extend(files.iter().filter(|id| distrusted.contains(id)));
+        let is_alone = self.knows_peers && self.peers.is_empty();
         for id in files {
-            if self.damaged.remove(&id) && self.read_piece(id)?.is_none() {
+            if (self.damaged.remove(&id) || is_alone) && self.read_piece(id)?.is_none() {
                 return Ok(Some(id));
             }
         }

@@ -333,7 +333,10 @@ fn a_piece_that_no_peer_has_takes_a_whole_checkpoint_but_only_if_all_say_so() {
     group.keep_until(1, 400);
     group.stop(2);
     let theirs = group.files(1, "pieces");
-    let mine = group.files(0, "pieces").into_iter().find(|name| !theirs.contains(name)).unwrap();
+    // A file of keys would expire before the peers have all answered.
+    let keys: Vec<_> = manifest(&group, 0).files().iter().map(|id| id.name()).collect();
+    let is_only_mine = |name: &String| !theirs.contains(name) && !keys.contains(name);
+    let mine = group.files(0, "pieces").into_iter().find(is_only_mine).unwrap();
     group.members[0].disk.flip(&mine);
     group.until(|group| group.remarked(0, "peer_silent"));
     group.keep_until(0, 200);

@@ -171,7 +171,7 @@ fn answers_and_records_are_the_same_wherever_the_keys_lie() {
     for batch in 1..3500 {
         for keys in [&mut in_memory, &mut on_disk] {
             run(keys, batch, scattered(batch, 7), Some(Time(batch)));
-            let ages = [batch % 150, batch * 37 % KEPT_MS, KEPT_MS, KEPT_MS + 1];
+            let ages = [batch % 300, batch * 37 % KEPT_MS, KEPT_MS, KEPT_MS + 1];
             for ended in ages.into_iter().filter(|age| *age < batch).map(|age| batch - age) {
                 let number = scattered(ended, 7).nth(batch as usize % 7).unwrap();
                 let found = keys.find_made_at(digest(number), Some(Time(ended)), Time(batch));
@@ -192,14 +192,18 @@ fn answers_and_records_are_the_same_wherever_the_keys_lie() {
             on_disk = disk.load(WINDOW_MS).unwrap();
         }
     }
-    assert!(disk.files.lock().unwrap().len() < 110, "expired runs must give back their files");
+    assert!(disk.files.lock().unwrap().len() < 30, "expired runs must give back their files");
+}
+
+fn pass_half_a_day(keys: &mut Keys) {
+    (1..=16).for_each(|step| run(keys, step * DAY_MS / 32, 0..0, None));
 }
 
 /// Returns keys that have all left memory.
 fn fill(disk: &Arc<Disk>, batches: u64, count: u64) -> Keys {
     let mut keys = disk.load(DAY_MS).unwrap();
     (1..=batches).for_each(|it| run(&mut keys, it, scattered(it, count), Some(Time(it))));
-    run(&mut keys, DAY_MS / 2, 0..0, None);
+    pass_half_a_day(&mut keys);
     disk.save(&mut keys);
     (0..5000).for_each(|_| run(&mut keys, DAY_MS / 2, 0..0, None));
     assert_eq!((keys.index.len(), keys.leaving.len(), keys.pages.len()), (0, 0, 0));
@@ -265,7 +269,7 @@ fn repeats_share_a_large_result_from_the_disk_and_a_batch_takes_only_so_many_old
     let young = keys.find(digest(0), Time(2)).unwrap().unwrap();
     assert!((0..99).all(|_| keys.take_room_to_repeat(&young, Time(2))));
 
-    run(&mut keys, now.0, 0..0, None);
+    pass_half_a_day(&mut keys);
     disk.save(&mut keys);
     let mut keys = disk.load(DAY_MS).unwrap();
     let repeats = [(); 2].map(|()| keys.find(digest(0), now).unwrap().unwrap());

@@ -34,6 +34,11 @@ impl Window {
         self.0.div_ceil(STEPS_A_WINDOW).max(1)
     }
 
+    /// The longest time that one run of keys spans.
+    pub fn run_ms(self) -> u64 {
+        4 * self.step_ms()
+    }
+
     /// The end of the step in which a time of the keys' clock lies.
     pub fn end_of_step(self, clock: Time) -> Time {
         Time(clock.0.checked_next_multiple_of(self.step_ms()).unwrap_or(u64::MAX))
