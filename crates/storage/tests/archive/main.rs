@@ -136,7 +136,7 @@ fn a_crash_at_any_step_loses_nothing_that_was_kept() {
 #[test]
 fn a_disk_that_fills_at_any_step_is_waited_out() {
     let mut merge_was_put_off = false;
-    for puts in 0..60 {
+    for puts in 0..90 {
         let mut group = Group::new(1);
         group.keep_until(0, 4);
         group.members[0].disk.faults.lock().unwrap().fills_after = Some(puts);

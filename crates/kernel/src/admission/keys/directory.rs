@@ -14,7 +14,8 @@ const SHARDS: usize = 256;
 const BUCKETS: usize = 256;
 
 /// To add keys to a chunk is to copy it, and a look-up reads a bucket of each chunk in its shard.
-const CHUNK_ENTRIES: usize = 16 << 10;
+/// A full one must just fit 48 KiB, or the allocator rounds it up by a sixth.
+const CHUNK_ENTRIES: usize = 16_200;
 /// An entry counts its run from the chunk's first, in one byte.
 const CHUNK_RUNS: u64 = 256;
 /// A chunk is written anew once this part of its runs has expired.
