@@ -4,7 +4,7 @@
 //! does one at a time hardly delays its kernels or its log, and one that does eight at once stalls both.
 //! So the jobs run one after another, and more run at once only as the waits grow. Waits are measured
 //! against the time between that kernel's checkpoints, so none falls behind while a thread is free.
-//! Each job has a [`Budget`] of a few times the CPU that checkpoints need on average, so that none comes as a burst.
+//! Each job has a [`Budget`] of a little more than the CPU that checkpoints need on average, so that none comes as a burst.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -17,8 +17,9 @@ use crate::timeouts::checkpoint_queue::{INTERVAL_MAX, PATIENCE_MAX};
 /// For each job that is running, another waits for this part of the time between its kernel's checkpoints, up to a limit.
 const PARTS_OF_INTERVAL: u32 = 16;
 
-/// Checkpoints are under way for one part in so many of the time. Until one is written, a restart replays from the one before.
-const HEADROOM: u32 = 3;
+/// By how much the budget exceeds what checkpoints need on average. With more, a restart would have less to replay, but a
+/// small machine that leads has no more to spare.
+const HEADROOM: f64 = 1.5;
 
 /// The mean work is that of about so many checkpoints, of which one has a merge.
 const CHECKPOINTS_AVERAGED: f64 = 8.0;
@@ -84,7 +85,7 @@ impl<J> CheckpointQueue<J> {
         // One job seals a checkpoint, and another writes it.
         let jobs_per_second = 2.0 * self.kernels.values().map(per_second).sum::<f64>();
         let usual_share = jobs_per_second * self.recent.0 / self.recent.1.max(1.0);
-        Budget { share: usual_share * f64::from(HEADROOM), time: self.interval(kernel) / HEADROOM }
+        Budget { share: usual_share * HEADROOM, time: self.interval(kernel) / 2 }
     }
 
     fn patience(&self, kernel: KernelId) -> Duration {
@@ -128,7 +129,7 @@ mod tests {
             for _ in 0..2 {
                 queue.push(KernelId(0), now, 0);
                 assert_eq!(begun(&mut queue, now), [0]);
-                queue.finish(Duration::from_millis(150));
+                queue.finish(Duration::from_millis(300));
             }
             (100.0 * share).round()
         });

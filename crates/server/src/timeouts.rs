@@ -34,7 +34,7 @@ pub mod checkpoint_queue {
 
     /// The longest that a checkpoint waits for each one that is running, however far apart its own are.
     pub const PATIENCE_MAX: Duration = Duration::from_millis(500);
-    /// Checkpoints that are further apart are paced as if they were this far, so that each is on disk within about ten seconds.
+    /// Checkpoints that are further apart are paced as if they were this far, so that a quiet kernel's does not take minutes.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(30);
 }
 

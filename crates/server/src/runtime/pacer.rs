@@ -9,14 +9,17 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A job may always use this share of the machine. That leaves nine tenths of even a quarter of a core to requests.
-const SHARE_MIN: f64 = 0.02;
+/// A job may always use this share of the first core, which may be only a part of one, and this share of each other.
+const FIRST_CORE_SHARE: f64 = 0.02;
+const OTHER_CORE_SHARE: f64 = 0.1;
 
 /// A job that is suddenly awaited goes on after this long at the latest.
 const REST_MAX: Duration = Duration::from_millis(50);
 
-static CORES: LazyLock<f64> =
-    LazyLock::new(|| available_parallelism().map_or(1.0, |cores| cores.get() as f64));
+static SHARE_MIN: LazyLock<f64> = LazyLock::new(|| {
+    let others = available_parallelism().map_or(0, |cores| cores.get() - 1);
+    FIRST_CORE_SHARE + OTHER_CORE_SHARE * others as f64
+});
 
 /// How fast a job may work.
 #[derive(Debug, Clone, Copy)]
@@ -33,7 +36,7 @@ impl Budget {
 
     /// Does a job in steps, with rests between them unless it `is_awaited`.
     pub fn spend<T>(self, is_awaited: impl Fn() -> bool + 'static, job: impl FnOnce() -> T) -> T {
-        let budget = Self { share: self.share.max(SHARE_MIN * *CORES), ..self };
+        let budget = Self { share: self.share.max(*SHARE_MIN), ..self };
         if budget.share >= 1.0 {
             return job();
         }
