@@ -261,7 +261,11 @@ impl Archive {
                         return Ok(());
                     }
                 }
-                records = kernel.records();
+                let added = |(key, value)| Record { key, value: Some(value) };
+                let all = kernel.records().into_iter().map(added);
+                if !self.take_changes(all, &mut records, &mut key_files)? {
+                    return Ok(());
+                }
                 continue;
             }
             match segment.replay(&mut kernel, &mut sum, end) {
@@ -292,7 +296,9 @@ impl Archive {
         let layers = vec![Layer { files: key_files.into_iter().collect(), ..layer }];
         if self.install(Manifest { kernel: self.config.kernel, checkpoint, summary, layers })? {
             self.remark(Remark::Replayed(end));
-            self.loaded(kernel, sum)?;
+            // A kernel that was converted on the way would never let its keys out of memory.
+            drop((kernel, records));
+            self.load_own(at_least)?;
         }
         Ok(())
     }
