@@ -1,14 +1,11 @@
 //! `crank node`: one node, from flags, the environment or a file.
 
-use std::num::NonZeroU64;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Result;
-use crank_audit::Export;
 use crank_server::{Settings, StartError};
-use crank_storage::Identity;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::address;
@@ -127,16 +124,7 @@ impl Options {
         }
     }
 
-    /// The key window of the cluster that this node goes on with, which may have been founded under another default.
-    fn founding_key_window_ms(&self) -> Option<NonZeroU64> {
-        let exported = || Some(Export::at(self.tuning.restore.as_ref()?).ok()?.settings().clone());
-        let settings = Identity::peek(&self.data_dir).map(|it| it.settings).or_else(exported)?;
-        NonZeroU64::new(settings.key_window_ms)
-    }
-
-    pub fn settings(mut self) -> Result<Settings, Usage> {
-        self.tuning.key_window_ms =
-            self.tuning.key_window_ms.or_else(|| self.founding_key_window_ms());
+    pub fn settings(self) -> Result<Settings, Usage> {
         let founders = self.nodes.unwrap_or(self.seeds.len());
         let peer_listen = self.peer_listen.or(self.advertise.clone());
         let settings = Settings {

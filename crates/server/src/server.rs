@@ -93,7 +93,7 @@ pub fn serve(settings: Settings) -> Result<(), StartError> {
     served
 }
 
-async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError> {
+async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartError> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut stop = pin!(async {
@@ -126,7 +126,7 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
     let enrol = async {
         let port = (&peer_listener, trust.as_ref());
         let (mut membership, folder) =
-            Membership::establish(&settings, profile, claim, port, &mut http_socket).await?;
+            Membership::establish(&mut settings, profile, claim, port, &mut http_socket).await?;
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }

@@ -75,13 +75,6 @@ pub enum FolderError {
     Io(PathBuf, io::Error),
 }
 
-impl Identity {
-    /// That of a data folder, if it can be read. This takes no lock, and a [`Claim`] says what is wrong.
-    pub fn peek(folder: &Path) -> Option<Self> {
-        read_either(folder, IDENTITY_FILES, envelope::unwrap_json).ok()?
-    }
-}
-
 impl Claim {
     /// Locks a data folder, making it if need be, and writes nothing into it.
     pub fn new(path: impl AsRef<Path>) -> Result<Self, FolderError> {

@@ -313,6 +313,13 @@ impl Settings {
         Self { kernels, key_window_ms: 24 * 60 * 60 * 1000, quotas: Quotas::default() }
     }
 
+    /// These, as they apply to a cluster that exists. It may have been founded under another default for the key window.
+    pub fn for_cluster(&self, founded: &Self) -> Self {
+        let is_default = self.key_window_ms == Self::new(self.kernels).key_window_ms;
+        let key_window_ms = if is_default { founded.key_window_ms } else { self.key_window_ms };
+        Self { key_window_ms, ..self.clone() }
+    }
+
     /// The kernel after the last. It hosts no vats and has no streams, and keeps the cluster map.
     pub fn control(&self) -> KernelId {
         KernelId(self.kernels)

@@ -111,7 +111,8 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), reception: &Receptio
 pub async fn receive(control: &Control, Knock { shape, profile, member, .. }: &Knock) -> Reception {
     let mut map = control.map();
     let charter = map.charter();
-    if (&shape.name, &shape.kernel) != (&charter.name, &charter.kernel) {
+    if (&shape.name, &shape.kernel.for_cluster(&charter.kernel)) != (&charter.name, &charter.kernel)
+    {
         let theirs =
             Shape { name: charter.name.clone(), kernel: charter.kernel.clone(), ..shape.clone() };
         return Reception::Refused(format!("it belongs to {theirs}, and this node is for {shape}"));

@@ -79,7 +79,7 @@ async fn is_taken(
 impl Membership {
     /// Needs nobody's help if the folder has a map, however old. A node that must wait may take `http` meanwhile.
     pub async fn establish(
-        settings: &Settings,
+        settings: &mut Settings,
         profile: Profile,
         claim: Claim,
         port: (&TcpListener, Option<&Arc<Trust>>),
@@ -102,6 +102,13 @@ impl Membership {
         let foreign = |why| FolderError::Foreign(path.clone(), format!("cannot be used: {why}"));
         map.renew(me, &profile).map_err(|why| StartError::storage(foreign(why)))?;
         let charter = map.charter().clone();
+        let kernel = settings.kernel.for_cluster(&charter.kernel);
+        if std::mem::replace(&mut settings.kernel, kernel) != settings.kernel {
+            let window_ms = settings.kernel.key_window_ms;
+            tracing::warn!(
+                "this cluster was founded with --key-window-ms {window_ms}, and keeps that"
+            );
+        }
         if last.address != profile.peer {
             let member = Some(Member { cluster: charter.id, node: me, incarnation: last.clone() });
             let knock = Knock {
