@@ -30,6 +30,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Undo](undo.md): why the callee registers it, and what the kernel used to guess.
 - [Keeping keys](keeping-keys.md): fifteen minutes of idempotency keys, in little memory.
+- [Keys on disk](keys-on-disk.md): a day of them, as pieces of the checkpoint that are written once.
 - [Late copies](late-copies.md): a request that outlasts the memory of its key.
 - [State outside the checkpoint](hidden-state.md): how we know that there is none.
 - [Missed releases](missed-releases.md): a kernel that lacks the code that the others run.
