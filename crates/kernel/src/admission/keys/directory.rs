@@ -9,6 +9,7 @@
 use super::run::Prefix;
 use crate::Fault;
 use crate::checkpoint::stored::Stored;
+use crate::collections::prefetch::prefetch;
 
 const SHARDS: usize = 256;
 const BUCKETS: usize = 256;
@@ -44,10 +45,15 @@ impl Directory {
     /// The runs that were given a key with this prefix, and perhaps some that have expired.
     pub fn runs(&self, prefix: Prefix) -> Vec<u64> {
         let [shard, bucket, third, fourth] = prefix.to_be_bytes();
-        let mut runs = Vec::new();
-        for chunk in self.shards.get(usize::from(shard)).into_iter().flatten() {
-            let found = chunk.bucket(bucket.into()).iter().filter(|it| it[..2] == [third, fourth]);
-            runs.extend(found.map(|entry| chunk.first_run + u64::from(entry[2])));
+        let chunks = self.shards.get(usize::from(shard)).map_or(&[][..], Vec::as_slice);
+        chunks.iter().for_each(|chunk| chunk.prefetch(bucket.into()));
+        let (wanted, mut runs) = (u16::from_le_bytes([third, fourth]), Vec::new());
+        for chunk in chunks {
+            for &[third, fourth, run] in chunk.bucket(bucket.into()) {
+                if u16::from_le_bytes([third, fourth]) == wanted {
+                    runs.push(chunk.first_run + u64::from(run));
+                }
+            }
         }
         runs.dedup();
         runs
@@ -115,6 +121,14 @@ impl Chunk {
 
     fn len(&self) -> usize {
         (self.bytes.len() - HEADER_BYTES) / 3
+    }
+
+    /// Digests are spread evenly, so where a bucket lies is nearly known before its start has been read.
+    fn prefetch(&self, bucket: usize) {
+        let (starts, entries) = self.bytes.unchecked().split_at(HEADER_BYTES);
+        let [start, end] = [bucket, bucket + 1].map(|it| it * entries.len() / BUCKETS);
+        prefetch(&starts[2 * bucket..][..4]);
+        prefetch(&entries[start.saturating_sub(128)..entries.len().min(end + 128)]);
     }
 
     fn bucket(&self, number: usize) -> &[[u8; 3]] {
