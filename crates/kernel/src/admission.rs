@@ -6,4 +6,5 @@ pub mod favour;
 pub mod floods;
 pub mod keys;
 pub mod limits;
+pub mod silence;
 pub mod usage;

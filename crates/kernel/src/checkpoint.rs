@@ -86,6 +86,7 @@ pub(crate) enum Section {
     ToldFull = 75,
     Blamed = 76,
     HeardFull = 77,
+    Silence = 90,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

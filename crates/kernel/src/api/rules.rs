@@ -64,6 +64,10 @@ pub(crate) const SUSPECT_BATCHES: u64 = 256;
 /// New work is refused if it would join a queue that takes longer than this to drain. A client then has its answer well
 /// within a second, and a queue still has enough to keep its receiver busy while the news of its state travels.
 pub const DRAIN_TIME_MS: u64 = 200;
+/// A peer that has acknowledged nothing for this long is [silent](crate::admission::silence). It is more than any round trip.
+pub(crate) const SILENCE_MS: u64 = 2 * DRAIN_TIME_MS;
+/// All kernels together may then have one window waiting for it, but each at least so many messages.
+pub(crate) const SILENT_CREDITS_MIN: u64 = 64;
 /// However slow a queue is, so many may wait for their turn. A stall of its kernel must not shut out a trickle.
 pub(crate) const CREDITS_MIN: u64 = 256;
 /// However few they are, a vat is busy once it has so many times its credits waiting, which is two seconds of work.

@@ -32,6 +32,7 @@ use self::suspects::Suspects;
 use crate::admission::backpressure::{self, Backpressure};
 use crate::admission::credits::Credits;
 use crate::admission::limits::Culprits;
+use crate::admission::silence::Silence;
 use crate::api::slots::Slots;
 use crate::checkpoint::{Delta, Listing, Part, Saved};
 use crate::collections::lookup::Lookup;
@@ -66,6 +67,7 @@ pub(crate) struct Mail {
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
     credits: Credits,
+    silence: Silence,
     pub backpressure: Backpressure,
     /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
     unsettled: Lookup<VatId, u64>,
@@ -114,6 +116,7 @@ impl Mail {
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
             credits: Credits::restore(saved)?,
+            silence: Silence::restore(saved)?,
             backpressure: Backpressure::restore(saved)?,
             unsettled: unsettled.into_iter().collect(),
             backlog,
@@ -281,7 +284,9 @@ impl Mail {
         self.outboxes.values_mut().for_each(Queue::adopt_young);
         self.run_queue.adopt_if_long();
         self.run_queue.make_room(0);
-        self.streams.flush(time)
+        let packets = self.streams.flush(time)?;
+        self.review_silence(packets.iter().map(|packet| packet.to), time);
+        Ok(packets)
     }
 
     /// Must end each batch, which has made so many deliveries, before [`Self::culprits`] is asked.
@@ -390,6 +395,7 @@ impl Part for Mail {
         self.streams.checkpoint(delta);
         self.backpressure.checkpoint(delta);
         self.credits.checkpoint(delta);
+        self.silence.checkpoint(delta);
         self.levers.checkpoint(delta);
     }
 
@@ -405,6 +411,7 @@ impl Part for Mail {
             outboxes,
             streams,
             credits,
+            silence,
             backpressure,
             unsettled,
             backlog,
@@ -420,6 +427,7 @@ impl Part for Mail {
         }
         streams.list(listing);
         credits.list(listing);
+        silence.list(listing);
         backpressure.list(listing);
         levers.list(listing);
         listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));

@@ -5,6 +5,7 @@ use crank_abi::VatId;
 use super::Mail;
 use crate::admission::backpressure::{Queue, Report};
 use crate::api::origin::Trail;
+use crate::api::rules::SILENT_CREDITS_MIN;
 use crate::streams::parcel::Frame;
 use crate::{KernelId, Time};
 
@@ -26,7 +27,12 @@ impl Mail {
             }
             Queue::Kernel(kernel) => {
                 let waiting = self.outboxes.get(&kernel).map_or(0, |it| it.spread_backlog());
-                (waiting + self.streams.unacknowledged_by(kernel), self.quotas.kernel_backlog)
+                let limit =
+                    if self.silence.is_silent(kernel) { self.silent_credits() } else { u64::MAX };
+                (
+                    waiting + self.streams.unacknowledged_by(kernel),
+                    self.quotas.kernel_backlog.min(limit),
+                )
             }
             Queue::Share(vat, peer) => {
                 let share = self.backpressure.share(vat, peer);
@@ -34,6 +40,11 @@ impl Mail {
                 (share, self.backlog_limit(vat).div_ceil(2).max(1))
             }
         }
+    }
+
+    fn silent_credits(&self) -> u64 {
+        let senders = u64::from(self.slots.kernels - 1).max(1);
+        (self.quotas.window_messages / senders).max(SILENT_CREDITS_MIN)
     }
 
     #[inline]
@@ -127,6 +138,14 @@ impl Mail {
                     self.report(kernel, queue, Report::Drained);
                 }
             }
+        }
+    }
+
+    /// Ends a batch that has sent to these peers.
+    pub(super) fn review_silence(&mut self, peers: impl Iterator<Item = KernelId>, now: Time) {
+        for peer in peers.chain(self.silence.watched()) {
+            let is_long = self.streams.unacknowledged_by(peer) >= SILENT_CREDITS_MIN / 2;
+            self.silence.review(peer, is_long.then(|| self.streams.position_with(peer).acked), now);
         }
     }
 
