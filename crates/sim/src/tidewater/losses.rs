@@ -130,7 +130,7 @@ fn add(changes: &mut Changes, crank: &Delivery, asset: &[u8], change: i64) {
 /// The asset and the change that a recovery tells an operator of, by a timer that fails.
 fn correction(timer: &Content) -> Option<(String, i64)> {
     let Content::Start(call) = timer else { return None };
-    let message = decode(&call.argument);
+    let message = is_message(call, "corrected").then(|| decode(&call.argument))?;
     let words: Vec<_> = message["corrected"]["words"].as_str()?.split(' ').collect();
     let [.., asset, "added", "up", "to", sum, "and", "is", "now", owned] = words[..] else {
         panic!("{words:?} name no correction");
@@ -142,8 +142,11 @@ fn is_bookkeeping(call: &Invocation) -> bool {
     call.method == "#escrow" && !CHANGING.iter().any(|kind| is_message(call, kind))
 }
 
+/// Only its kind is read, since JSON cannot express a table of shares.
 fn is_message(call: &Invocation, kind: &str) -> bool {
-    call.method == "#escrow" && decode(&call.argument).get(kind).is_some()
+    let kinds =
+        || serde_cbor_2::from_slice::<BTreeMap<String, serde_cbor_2::Value>>(&call.argument);
+    call.method == "#escrow" && kinds().is_ok_and(|it| it.contains_key(kind))
 }
 
 fn name(first: &Delivery) -> String {
