@@ -49,7 +49,7 @@ fn time_rows(exchange: &mut Exchange, rows: usize, bytes: usize) -> Result<()> {
 }
 
 fn time_calls(exchange: &mut Exchange, calls: usize) -> Result<()> {
-    let tasks = calls.div_ceil(CALLS_A_TASK);
+    let tasks = calls.div_ceil(CALLS_A_TASK).next_power_of_two();
     let join = |task: usize| {
         let call = |number: usize| json!([format!("callee-{task}-{number}"), [{"Add": 1}]]);
         json!([{"Join": Vec::from_iter((0..calls / tasks).map(call))}])

@@ -109,19 +109,26 @@ pub(crate) fn run_guest(
     let fuel = answers.fuel();
     let mut host = Decoder { answers, halt: None, converted: 0 };
     let run = module.run_live(entry, memory, fuel, &mut host)?;
-    let end = match (host.halt, run.end) {
-        (Some(halt), _) => Err(halt.into_failure()?),
-        (None, End::Done) => Ok(None),
-        (None, End::Waiting(image)) => Ok(Some(image)),
-        (None, End::Failed(failure)) => Err(failure),
-        (None, End::Stopped) => unreachable!("the host gives a reason whenever it stops a run"),
+    let end = match run.end {
+        End::Done => Ok(None),
+        End::Waiting(image) => Ok(Some(image)),
+        failed => Err(failure_of(failed, host.halt.take())?),
     };
     Ok((run.fuel_used + host.converted, end))
 }
 
+#[cold]
+fn failure_of(end: End<Paused>, halt: Option<Box<Halt>>) -> Result<Failure, Fault> {
+    match (halt, end) {
+        (Some(halt), _) => halt.into_failure(),
+        (None, End::Failed(failure)) => Ok(failure),
+        _ => unreachable!("the host gives a reason whenever it stops a run"),
+    }
+}
+
 struct Decoder<'a, A> {
     answers: &'a mut A,
-    halt: Option<Halt>,
+    halt: Option<Box<Halt>>,
     /// The fuel of migrations, and of adding up an actor's parts. The batch pays for it, but the guest has as much left as it would have without them.
     converted: u64,
 }
@@ -132,7 +139,7 @@ impl<A: Answers> Host for Decoder<'_, A> {
             Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),
             Err(halt) => {
                 std::hint::cold_path();
-                self.halt = Some(halt);
+                self.halt = Some(Box::new(halt));
                 Err(Stop)
             }
         }

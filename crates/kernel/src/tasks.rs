@@ -1,6 +1,7 @@
 //! The waiting tasks, and how many of them each module has.
 
 pub mod alarms;
+pub mod calls;
 pub mod effects;
 pub mod isolation;
 pub mod live;

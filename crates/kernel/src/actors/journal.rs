@@ -77,9 +77,12 @@ impl Journal {
             self.name(actor.bytes());
         }
         let bytes = path.name.len() + after.map_or(0, <[u8]>::len);
-        write_within(&mut self.steps, 2 + 2 * NUMBER_BYTES_MAX + bytes, |pen| {
-            path.spell(pen).optional(after)
-        });
+        write_within(
+            &mut self.steps,
+            2 + 2 * NUMBER_BYTES_MAX + bytes,
+            #[inline(always)]
+            |pen| path.spell(pen).optional(after),
+        );
         let before = match before {
             None => Before::Nothing,
             Some(Held::Paged(Value { checksum, bytes })) => {

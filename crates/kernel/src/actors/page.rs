@@ -129,17 +129,16 @@ impl<'a> Page<'a> {
         (0..self.len()).map(move |at| self.entry(at))
     }
 
-    /// The entry of a place with this hash, and its position. It reads no other, unless two hashes are the same.
+    /// Where a place with this hash is. It reads no other entry, unless two hashes are the same.
     #[inline(always)]
-    pub fn get(self, sought: Sought<'_>, hash: u16) -> Option<(usize, Entry<'a>)> {
+    pub fn get(self, sought: &Sought<'_>, hash: u16) -> Option<usize> {
         // The root comes first, if it is there.
         let table = if sought.kind == 0 { self.table.get(..1)? } else { self.table };
         let mut at = 0;
         loop {
             at = next_with_hash(table, at, hash)?;
-            let entry = self.entry(at);
-            if sought.is(entry.path) {
-                return Some((at, entry));
+            if sought.is(self.entry(at).path) {
+                return Some(at);
             }
             at += 1;
         }

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::id::{from_slot_first, slot_first};
 use crate::collections::encoding::{Pen, text};
-use crate::collections::name::{Name, are_equal};
+use crate::collections::name::{Name, Padded, are_equal_inline};
 
 /// An actor's vat, with the slot first; its type after its length; its id.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -86,6 +86,11 @@ impl ActorName {
         Self(Name::of([bytes]))
     }
 
+    #[inline(always)]
+    pub(super) fn padded(&self) -> Option<&Padded> {
+        if let Name::Short(padded) = &self.0 { Some(padded) } else { None }
+    }
+
     pub fn vat(&self) -> VatId {
         from_slot_first(self.bytes().first_chunk().copied().unwrap_or_default())
     }
@@ -163,10 +168,14 @@ impl<'a> Sought<'a> {
     }
 
     #[inline(always)]
-    pub fn is(self, path: Path<'_>) -> bool {
-        let other = path.sought();
-        self.kind == other.kind
-            && (self.kind == 0 || are_equal(self.key, other.key) && are_equal(self.map, other.map))
+    pub fn is(&self, path: Path<'_>) -> bool {
+        self.kind == path.kind && (self.kind == 0 || self.has_name(path.name))
+    }
+
+    #[inline(never)]
+    fn has_name(&self, name: &[u8]) -> bool {
+        let other = Path { kind: self.kind, name }.sought();
+        are_equal_inline(self.key, other.key) && are_equal_inline(self.map, other.map)
     }
 }
 

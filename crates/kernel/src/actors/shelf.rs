@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use super::page::{Entry, Page};
-use super::place::{ActorName, Place};
+use super::place::{ActorName, Place, Sought};
 use super::record::RecordKey;
 use crate::checkpoint::{Delta, Listing, Sealer, Section};
 use crate::collections::lookup::Lookup;
@@ -69,18 +69,23 @@ impl Slot {
         Page::open(&self.page)
     }
 
+    #[inline(never)]
+    pub fn position(&self, sought: &Sought<'_>, hash: u16) -> Option<usize> {
+        self.page().get(sought, hash)
+    }
+
     pub fn prefetch_page(&self) {
         prefetch(&self.page[..]);
     }
 }
 
 impl Shelf {
-    #[inline]
+    #[inline(always)]
     pub fn slot(&self, number: u32) -> &Slot {
         &self.chunks[number as usize / CHUNK_SLOTS][number as usize % CHUNK_SLOTS]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn slot_mut(&mut self, number: u32) -> &mut Slot {
         &mut self.chunks[number as usize / CHUNK_SLOTS][number as usize % CHUNK_SLOTS]
     }

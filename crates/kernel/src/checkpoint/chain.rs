@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use crate::collections::encoding::{NUMBER_BYTES_MAX, append, write_within};
 use crate::collections::prefetch::prefetch_lines;
-use crate::{Batch, BatchIndex, Hash, KernelId, Transcript};
+use crate::{Batch, BatchIndex, Hash, Input, KernelId, Transcript};
 
 /// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
 const BYTES_AN_INPUT: usize = 1024;
@@ -37,7 +37,11 @@ impl Chain {
         index: BatchIndex,
         batch: &Batch,
     ) -> Self {
-        let mut chain = Self(Vec::with_capacity(BYTES_AN_INPUT * batch.inputs.len().clamp(2, 128)));
+        let messages =
+            |input: &Input| if let Input::Packet(it) = input { it.count as usize } else { 1 };
+        let messages: usize = batch.inputs.iter().map(messages).sum();
+        let mut chain =
+            Self(Vec::with_capacity(BYTES_AN_INPUT * (messages + 1).next_multiple_of(4).min(128)));
         chain.prefetch();
         let Batch { members, time, fuel, seed, memory, inputs, checkpoint: _ } = batch;
         chain.add(

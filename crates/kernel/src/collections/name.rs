@@ -11,13 +11,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// With its length and its variant, a short name fills six words.
 const SHORT_BYTES: usize = 46;
 
+/// The bytes, zeros, and last the length. So padded, names keep their order.
+pub(crate) type Padded = [u8; SHORT_BYTES + 1];
+
 /// Bytes, in their usual order.
 ///
 /// Invariant: a name that can be short is.
 #[derive(Debug, Clone, Eq)]
 pub(crate) enum Name {
-    /// The bytes, zeros, and last the length. So padded, names keep their order.
-    Short([u8; SHORT_BYTES + 1]),
+    Short(Padded),
     Long(Arc<[u8]>),
 }
 
@@ -46,28 +48,34 @@ impl Name {
     }
 }
 
-/// Compares the first few bytes and the last, which may overlap. Most names are too short to be worth a call of `memcmp`.
+/// Most names are too short to be worth a call of `memcmp`. One copy of this code serves all callers.
 #[inline(always)]
 pub(crate) fn are_equal(left: &[u8], right: &[u8]) -> bool {
+    #[inline(never)]
+    fn contents(left: &[u8], right: &[u8]) -> bool {
+        are_equal_inline(left, right)
+    }
+    left.len() == right.len() && contents(left, right)
+}
+
+/// Compares the first few bytes and the last, which may overlap.
+#[inline(always)]
+pub(crate) fn are_equal_inline(left: &[u8], right: &[u8]) -> bool {
     #[inline(always)]
     fn ends<const N: usize>(left: &[u8], right: &[u8]) -> bool {
         left.first_chunk::<N>() == right.first_chunk()
             && left.last_chunk::<N>() == right.last_chunk()
     }
-    #[inline(never)]
-    fn contents(left: &[u8], right: &[u8]) -> bool {
-        let right = &right[..left.len()];
-        match left.len() {
-            65.. => left == right,
-            32.. => ends::<32>(left, right),
-            16.. => ends::<16>(left, right),
-            8.. => ends::<8>(left, right),
-            4.. => ends::<4>(left, right),
-            2.. => ends::<2>(left, right),
-            _ => left.first() == right.first(),
+    left.len() == right.len()
+        && match left.len() {
+            0..2 => left.first() == right.first(),
+            2..4 => ends::<2>(left, right),
+            4..8 => ends::<4>(left, right),
+            8..16 => ends::<8>(left, right),
+            16..32 => ends::<16>(left, right),
+            32..=64 => ends::<32>(left, right),
+            _ => left == right,
         }
-    }
-    left.len() == right.len() && contents(left, right)
 }
 
 impl Ord for Name {

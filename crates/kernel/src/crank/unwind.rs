@@ -24,7 +24,7 @@ impl Crank<'_> {
     pub fn fail(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
         self.work.chain.add(Link::Failure, &failure);
         self.observe(|trace| trace.failure = Some(failure.clone()));
-        for call in mem::take(&mut task.calls) {
+        for &call in mem::take(&mut task.calls).iter() {
             self.cancel_alarm(call.alarm);
             if call.wait != Wait::Sleep {
                 task.calls.push(OpenCall { wait: Wait::LateReply, alarm: None, ..call });

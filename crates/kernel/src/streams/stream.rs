@@ -29,6 +29,9 @@ use crate::streams::parcel::{Frame, Parcel};
 use crate::streams::recent::{Recent, Way};
 use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
 
+/// More than a message takes in a packet besides its letter.
+const FRAME_HEAD_BYTES: u64 = 32;
+
 /// The frames of a packet, which are mostly one or two.
 type Frames = SmallVec<[Frame; 2]>;
 
@@ -179,7 +182,9 @@ impl Streams {
 
     /// The packets that end a batch.
     pub fn flush(&mut self, time: Time) -> Result<Vec<Packet>, Fault> {
-        let scratch = &mut Vec::with_capacity(1024);
+        let bytes: u64 =
+            self.outgoing.iter().map(|(_, frame)| frame.len() + FRAME_HEAD_BYTES).sum();
+        let scratch = &mut Vec::with_capacity((bytes as usize).min(PACKET_BYTES_MAX + 1024));
         self.outgoing.sort_by_key(|(peer, _)| *peer);
         self.tell_taken(time);
         let (mut creditors, outgoing) =

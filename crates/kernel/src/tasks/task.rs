@@ -3,7 +3,6 @@
 use crank_abi::{CallId, Failure};
 use crank_sandbox::Image;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::api::id::{Due, InVat, TaskId};
@@ -14,6 +13,7 @@ use crate::collections::prefetch::{prefetch, prefetch_shared};
 use crate::messages::lineage::{Lineage, Offspring};
 use crate::messages::message::{Body, CallName, Handle, Message, Stamp, Start, Waiter};
 use crate::parts::claims::Claims;
+use crate::tasks::calls::Calls;
 use crate::tasks::effects::Effects;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::undo::{Status, Undos};
@@ -34,7 +34,7 @@ pub(crate) struct Task {
     pub handle: Option<Handle>,
     pub answered: bool,
     /// The open calls and sleeps, in the order of their ids.
-    pub calls: SmallVec<[OpenCall; 1]>,
+    pub calls: Calls<OpenCall>,
     pub next_call: u32,
     pub lineage: Lineage,
     pub offspring: Offspring,
@@ -156,7 +156,7 @@ impl Task {
             isolation: Isolation::default(),
             handle,
             answered: false,
-            calls: SmallVec::new(),
+            calls: Calls::default(),
             next_call: 0,
             lineage: Lineage::default(),
             offspring: Offspring::default(),
