@@ -15,6 +15,7 @@ mod audience;
 mod coverage;
 mod cursor;
 mod index;
+mod key_search;
 mod layout;
 mod merge;
 mod page;

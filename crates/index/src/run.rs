@@ -147,17 +147,14 @@ impl Unpacker {
         Ok(Self(Decompressor::new()?))
     }
 
-    /// What `pick` makes of the last row of a page of requests that it wants.
+    /// Shows `pick` the rows of a page of requests, the last first, until it makes something of one.
     pub fn last_request<T>(
         &mut self,
         page: &[u8],
-        pick: impl Fn(RequestRow<'_>) -> Option<T>,
+        pick: impl FnMut(RequestRow<'_>) -> Option<T>,
     ) -> Result<Option<T>, StoreError> {
-        let mut last = None;
-        for row in rows(&self.unpack(page)?) {
-            last = pick(row?).or(last);
-        }
-        Ok(last)
+        let page = self.unpack(page)?;
+        Ok(rows(&page).collect::<Result<Vec<_>, _>>()?.into_iter().rev().find_map(pick))
     }
 
     /// Adds a page's events for an audience to `entries`.

@@ -133,8 +133,11 @@ impl Store {
                 if span.until.time >= before || removed == EXPIRED_RUNS_A_WRITE {
                     break;
                 }
-                if !snapshot.coverage.has_expired(&span) {
-                    let pages = snapshot.keys().event_pages_from(span.until.batch, Tag(0));
+                let pages = snapshot.keys().event_pages_from(span.until.batch, Tag(0));
+                // A kernel's first batches have no time, which does not make them old.
+                let is_blank =
+                    span.until.time == Time(0) && snapshot.range(pages.clone()).next().is_none();
+                if !is_blank && !snapshot.coverage.has_expired(&span) {
                     for page in snapshot.range(pages) {
                         batch.remove(&self.keyspace, page.key()?);
                     }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time};
-use crank_node::excerpt::{Excerpt, Tag, decode_request};
+use crank_node::excerpt::{Excerpt, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::Span;
+use crate::key_search::KeySearch;
 use crate::layout::Keys;
 use crate::page::PageBuilder;
-use crate::run::{RequestRow, Unpacker, bucket_of, pages_of};
+use crate::run::{Unpacker, bucket_of, pages_of};
 use crate::store::Snapshot;
 use crate::{Audience, Entry, Page, Place, StoreError, rfc3339};
 
@@ -73,17 +74,18 @@ impl View {
     }
 
     pub fn find(&self, key: KeyDigest) -> Answered<KeyState> {
-        let tag = Tag::of_key(key);
+        let (tag, mut search) = (Tag::of_key(key), KeySearch::new(self.kernel, key));
         let in_memory = self.recent.iter().rev().find_map(|excerpt| {
             let Mark { batch, hash, .. } = *excerpt.until();
             let mut records = excerpt.requests().rev().filter(|record| record.tag == tag);
-            records.find_map(|record| self.state_in((batch, hash, record.bytes.into()), key))
+            records.find_map(|record| search.meet((batch, hash, record.bytes.into())))
         });
         let found = match (in_memory, self.runs()) {
-            (None, Some(disk)) => self.find_on(disk, key)?,
+            (None, Some(disk)) => self.find_on(disk, tag, &mut search)?,
             (found, _) => found,
         };
-        Ok(match found {
+        let has_read_all = self.start.batch == BatchIndex(0) || self.starts_at_origin();
+        Ok(match found.or(search.finish().filter(|_| has_read_all)) {
             Some(state) => Ok(state),
             None if self.start.batch == BatchIndex(0) => Ok(KeyState::Unused),
             None if self.starts_at_origin() => Err(Unanswered::EarlierFormat(self.start.time)),
@@ -129,8 +131,13 @@ impl View {
         self.start.batch == self.disk.as_ref().map_or(BatchIndex(0), |it| it.coverage().origin())
     }
 
-    fn find_on(&self, disk: &Snapshot, key: KeyDigest) -> Result<Option<KeyState>, StoreError> {
-        let (tag, keys) = (Tag::of_key(key), disk.keys());
+    fn find_on(
+        &self,
+        disk: &Snapshot,
+        tag: Tag,
+        search: &mut KeySearch,
+    ) -> Result<Option<KeyState>, StoreError> {
+        let keys = disk.keys();
         let (mut unpacker, mut lists) = (Unpacker::new()?, 0);
         for entry in disk.range(keys.bucket(bucket_of(tag))).rev() {
             let (name, list) = entry.into_inner()?;
@@ -138,7 +145,7 @@ impl View {
             lists += 1;
             for number in pages_of(tag, &list).filter(|_| run > self.start.batch) {
                 let page = disk.require(keys.request_page(run, number))?;
-                if let Some(state) = unpacker.last_request(&page, |row| self.state_in(row, key))? {
+                if let Some(state) = unpacker.last_request(&page, |row| search.meet(row))? {
                     return Ok(Some(state));
                 }
             }
@@ -147,17 +154,6 @@ impl View {
             true => Ok(None),
             false => Err(StoreError::damaged("some pointers are missing")),
         }
-    }
-
-    fn state_in(
-        &self,
-        (batch, hash, record): RequestRow<'_>,
-        wanted: KeyDigest,
-    ) -> Option<KeyState> {
-        let (key, admitted, outcome) = decode_request(record).filter(|(key, ..)| *key == wanted)?;
-        let request = RequestId { kernel: self.kernel, batch: admitted, key };
-        let finished = |outcome| KeyState::Finished(Finished { request, batch, hash, outcome });
-        Some(outcome.map_or(KeyState::Running(request, hash), finished))
     }
 
     /// Says whether the page has reached the recent excerpts.

@@ -71,16 +71,16 @@ impl Excerpt {
                 &Notice::Saved(_, request)
                     if request.batch == until.batch && !ends_next(request) =>
                 {
-                    excerpt.add_request(request, None);
+                    excerpt.add_request(request, None, false);
                 }
                 Notice::Finished(finished) if finished.batch == until.batch => {
-                    excerpt.add_request(finished.request, Some(&finished.outcome));
+                    excerpt.add_request(finished.request, Some(&finished.outcome), false);
                 }
                 _ => {}
             }
         }
         for decision in decisions {
-            excerpt.add_request(decision.request, Some(&decision.outcome));
+            excerpt.add_request(decision.request, Some(&decision.outcome), true);
         }
         for (position, event) in (0..).zip(&*events) {
             let bytes = excerpt.encode(&(event, event.crank, event.request));
@@ -127,8 +127,8 @@ impl Excerpt {
         Record { tag: *tag, position: *position, bytes }
     }
 
-    fn add_request(&mut self, request: RequestId, outcome: Option<&Outcome>) {
-        let bytes = self.encode(&(request.key, request.batch, outcome));
+    fn add_request(&mut self, request: RequestId, outcome: Option<&Outcome>, is_decision: bool) {
+        let bytes = self.encode(&(request.key, request.batch, outcome, is_decision));
         let position = self.requests.len() as u32;
         self.requests.push(Slot { tag: Tag::of_key(request.key), position, bytes });
     }
@@ -155,8 +155,8 @@ impl Tag {
     }
 }
 
-/// A request's key, the batch that admitted it, and its outcome if it has ended.
-pub fn decode_request(record: &[u8]) -> Option<(KeyDigest, BatchIndex, Option<Outcome>)> {
+/// A request's key, the batch that admitted it, its outcome if it has ended, and whether an operator gave it that.
+pub fn decode_request(record: &[u8]) -> Option<(KeyDigest, BatchIndex, Option<Outcome>, bool)> {
     postcard::from_bytes(record).ok()
 }
 

@@ -72,6 +72,29 @@ impl History {
         self.add(Outputs::default(), mark, false);
     }
 
+    /// Runs a batch that admits a call with this key, and ends it.
+    pub fn call(&mut self, key: KeyDigest, is_checkpoint: bool) -> Finished {
+        let request = RequestId { kernel: self.kernel, batch: self.mark.batch.next(), key };
+        let (finished, mark) = self.end(request);
+        let notices = vec![Notice::Finished(finished.clone())];
+        self.add(Outputs { notices, ..Outputs::default() }, mark, is_checkpoint);
+        finished
+    }
+
+    /// Runs one in which an operator gives a request another outcome.
+    pub fn decide(&mut self, request: RequestId, is_checkpoint: bool) -> Finished {
+        let (finished, mark) = self.end(request);
+        let decisions = vec![finished.clone()];
+        self.add(Outputs { decisions, ..Outputs::default() }, mark, is_checkpoint);
+        finished
+    }
+
+    fn end(&mut self, request: RequestId) -> (Finished, Mark) {
+        let mark = self.next_mark(Time(self.mark.time.0 + 1000));
+        let outcome = Outcome::Returned(mark.batch.to_string().into());
+        (Finished { request, batch: mark.batch, hash: mark.hash, outcome }, mark)
+    }
+
     /// From here on it goes another way than any history of an earlier era.
     pub fn reopen(&mut self, era: Era, time: Time) {
         self.dice = Rng::with_seed(time.0);

@@ -222,3 +222,40 @@ fn damage_to_any_file_gives_no_wrong_answer_and_is_mended() {
         assert_whole(&index, &history);
     }
 }
+
+/// See `journal/bugs/decision-hides-a-later-call.md`.
+#[test]
+fn a_decision_on_an_earlier_call_does_not_hide_a_later_one_with_its_key() {
+    for on_disk in 0..16 {
+        let folder = TempDir::new().unwrap();
+        let (index, mut history) = (index_in(&folder, 1), History::new(0));
+        let (key, writes) = (KeyDigest([1; 16]), |step: u32| on_disk >> step & 1 == 1);
+        let [first, second] = [0, 1].map(|step| history.call(key, writes(step)));
+        history.decide(first.request, writes(2));
+        history.tick(Time(10_000));
+        feed(&index, KERNEL, &history.excerpts);
+        assert_eq!(index.find(KERNEL, ANY, key), Ok(KeyState::Finished(second.clone())));
+
+        let with_gap = Index::new(folder.path().join("other"), 1);
+        history.excerpts[2..].iter().for_each(|it| _ = with_gap.add(KERNEL, it.clone()));
+        assert!(matches!(with_gap.find(KERNEL, ANY, key), Err(Unanswered::Gap(_))));
+
+        let decided = history.decide(second.request, writes(3));
+        history.tick(Time(20_000));
+        feed(&index, KERNEL, &history.excerpts[4..]);
+        assert_eq!(index.find(KERNEL, ANY, key), Ok(KeyState::Finished(decided)));
+    }
+}
+
+/// See `journal/bugs/new-feed-has-expired.md`.
+#[test]
+fn a_feed_does_not_expire_for_a_first_batch_that_has_no_time() {
+    let folder = TempDir::new().unwrap();
+    let (index, mut history) = (index_in(&folder, 1), History::new(0));
+    history.reopen(Era(1), Time(0));
+    history.tick(Time(1 << 40));
+    history.run(100, 10);
+    feed(&index, KERNEL, &history.excerpts);
+    index.expire(KERNEL, Time(1 << 39)).unwrap();
+    assert_whole(&index, &history);
+}
