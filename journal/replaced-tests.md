@@ -519,4 +519,14 @@ An independent check, by reading. Model-labelled.
 |---|---|
 | Four places in `lost_disks` wait for a checkpoint before nodes are killed, in f2692533. Two tests had failed without it | *As strict.* They deleted a log and assumed a newer checkpoint beside it, for which nothing promises a deadline. The kills came half a second into trading, and a checkpoint may now be spread over three. No assertion changed. A kill before that checkpoint is no longer tried by chance |
 
-The new `twins.rs` first compared each part's rows after every order. Its author took that out when it failed, and compares the accounts after a last merge. That has had no independent check.
+## The exact rules for undo and awaits, and exit statuses
+
+An independent check, by reading. Model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The kernel's `twins.rs` first compared each part's rows after every order. Its author took that out when it failed, before c905ca19 | *Weaker than that draft, with reason.* Which part makes a change depends on turns, and so on fuel, which differs between the languages. Answers and totals are still compared after every order. The draft was never committed, so its failure could not be examined. <br>*Restored in part:* rows are compared after every order at which a shop is whole |
+| `regret` in the cluster's `typescript.rs` must be `stalled`, not `failed`, and pays `sink`, not `b`, in 4261f908 | *It was weaker, and no longer is.* `stalled` is right, since a caller can no longer attach an undo, and `charge` still demands `failed` with exact balances. But no balance that `regret` touches was checked any more. The sink must now have gained exactly 5. The two cases that went used forms that no longer build |
+| `bad_input.rs` demands the status 2 for another cluster's or node's folder, in b4fedb67 | *As strict.* Each case still demands one exact status and the same words. The changelog has the new status |
+| `outbound.rs` registers a step's undo in place of a loose one, in 2dc38efe | *As strict.* The same two requests must arrive, and the outcome must be `stalled`. 7bd3d4f4 only made its helpers public |
+| `troubles.ts` marks three methods `@overlapping`, in 5561c882 | *As strict.* They would not build without a mark, and this one keeps what they did. No statement changed |

@@ -132,7 +132,9 @@ fn calls_are_answered_forwarded_and_undone(cluster: &mut Cluster) {
 
     let nowhere = error(cluster, "account/a/transfer", json!({"to": "nobody", "amount": 7}));
     expect(nowhere, Failed, "account/nobody does not exist");
+    let sunk = cash(cluster, "sink");
     expect(error(cluster, "teller/t/regret", json!("sink")), Stalled, "on second thoughts");
+    assert_eq!(cash(cluster, "sink"), sunk + 5);
     expect(error(cluster, "teller/t/stall", json!("b")), Stalled, "too late");
     assert_eq!(call(cluster, "teller/t/total", json!(["a", "b"])), rich);
     assert_eq!(

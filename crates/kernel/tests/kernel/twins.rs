@@ -1,6 +1,6 @@
 //! One app that splits, in Rust and in TypeScript, on kernels that run in step. Both are given the same random orders,
 //! and after each they must have given the same answers and own the same. Which part made a change may differ, since
-//! turns are taken by fuel. So their accounts are compared after a last merge.
+//! turns are taken by fuel. So their accounts are compared only while a shop is whole, and after a last merge.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -157,6 +157,9 @@ fn compare(seed: u64) {
         for shop in SHOPS {
             let [rust, script] = twins.each_ref().map(|it| books(it, shop));
             assert_eq!(rust.0, script.0, "seed {seed}, turn {turn}");
+            if rust.0["is_split"] == false {
+                assert_eq!(rust.1, script.1, "seed {seed}, turn {turn}");
+            }
             seen.extend(rust.1.iter().any(|it| it.0 != shop).then(|| "a branch's account".into()));
             for (asset, _) in OPENING {
                 let owned = i128::from(rust.0["amounts"][asset].as_u64().unwrap_or(0));
