@@ -91,6 +91,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Streams at scale](streams-at-scale.md): pacing against couriers on 320 machines, and how the bottleneck moved.
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.
 - [Feeds and look-ups](feeds-and-look-ups.md): an index without a replay, and one cursor for all kernels.
+- [Checking closes and feeds](checking-closes-and-feeds.md): what an independent check recorded under faults, and its three bugs.
 - [The world outside](the-world-outside.md): cursors that outlive leaders, and calls with one answer.
 - [The console](the-console.md): a p99 that adds up across nodes, and 320 of them on one screen.
 - [Addresses](addresses.md): keeping to one cluster, through tunnels, proxies and silent nodes.

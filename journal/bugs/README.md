@@ -23,6 +23,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
 - [clients-repeat-timeouts-at-once](clients-repeat-timeouts-at-once.md): The Python and TypeScript clients repeated a call at once after a full node's timeout.
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
+- [close-misses-a-credit](close-misses-a-credit.md): A close succeeded while cash was on its way to another actor.
 - [conflict-taken-for-written](conflict-taken-for-written.md): A write that S3 refused with 409 counted as done.
 - [connecting-bound-by-request-timeout](connecting-bound-by-request-timeout.md): A client with a short request timeout could not reach a slow cluster.
 - [console-forgets-key](console-forgets-key.md): The console applied a call twice, or called it refused, after it had ended unknown.
@@ -38,6 +39,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [dead-cluster-pages-nobody](dead-cluster-pages-nobody.md): A dead cluster raised no critical alert.
 - [dead-letter-pushed-out](dead-letter-pushed-out.md): Others' failures pushed a dead letter out.
 - [dead-plus-restart](dead-plus-restart.md): With one machine dead, a restart of another kept a kernel shut.
+- [decision-hides-a-later-call](decision-hides-a-later-call.md): A look-up gave an earlier call's outcome for a key that had been used again.
 - [deep-frames-stop-kernel](deep-frames-stop-kernel.md): A recursion overflowed the native stack, and every replica halted.
 - [demoted-member-says-serving](demoted-member-says-serving.md): A member that came back said `serving` before it knew of its demotion.
 - [deposit-half-made](deposit-half-made.md): In Rust, a deposit that failed had added some of its amounts.
@@ -148,6 +150,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [narrowed-behind-a-checked-value](narrowed-behind-a-checked-value.md): In Rust, an upgrade can narrow keys and strings that stand behind a value which checks itself.
 - [narrowed-in-a-hidden-variant](narrowed-in-a-hidden-variant.md): In Rust, an upgrade could narrow a key or a string in one of two like variants.
 - [nested-keys-narrowed](nested-keys-narrowed.md): An upgrade could narrow keys and strings inside a tagged or flattened struct, or drop a variant that is a key.
+- [new-feed-has-expired](new-feed-has-expired.md): A feed from its very first event got 410 on a new cluster.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
 - [news-of-a-loss-is-lost](news-of-a-loss-is-lost.md): After vouches for two kernels, a call took effect twice and nothing was listed.
 - [news-of-a-loss-pushes-out-first-run](news-of-a-loss-pushes-out-first-run.md): The packet that told of a loss pushed out the message that it had to find.

@@ -130,8 +130,8 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
     assert_eq!(crank(&cluster, &["snapshots"])["snapshots"], json!([]));
 
     let open = crank(&cluster, &["snapshot", &folder, "--history", &history]);
-    let holder = "select method from 'open/in_flight/*.parquet' where open_trade";
-    assert_eq!(ask(&cluster, holder), "exchange");
+    let holder = "select method from 'open/in_flight/*.parquet' where open_trade order by 1 desc";
+    assert_eq!(ask(&cluster, holder), "exchange\ndecide");
     assert_eq!(offline(&cluster, &["snapshot", &folder]).0, 1, "the folder is taken");
 
     crank(&cluster, &["vat", "resume", &seller]);

@@ -296,6 +296,10 @@ impl Incidents {
         page(self.dead_letters.range(after.saturating_add(1)..).map(|(_, letter)| letter))
     }
 
+    pub fn all_dead_letters(&self) -> impl Iterator<Item = &Incident> {
+        self.dead_letters.range(..).map(|(_, letter)| &**letter)
+    }
+
     pub fn all_stalled(&self) -> impl Iterator<Item = &Incident> {
         self.stalled.range(..).map(|(_, incident)| &**incident)
     }

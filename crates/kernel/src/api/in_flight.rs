@@ -53,6 +53,8 @@ pub enum InFlightKind {
     Timer,
     /// A task that failed midway, and waits for an operator.
     Stalled,
+    /// A one-way message that has failed, and waits for an operator.
+    DeadLetter,
 }
 
 impl InFlightKind {
@@ -66,6 +68,7 @@ impl InFlightKind {
             Self::Reply => "reply",
             Self::Timer => "timer",
             Self::Stalled => "stalled",
+            Self::DeadLetter => "dead_letter",
         }
     }
 }

@@ -108,7 +108,9 @@ impl Crank<'_> {
         }
         if task.handle.is_none() {
             let incident = self.incident(Some(task), failure.clone())?;
-            self.state.incidents.add_dead_letter(incident);
+            // Its own changes are undone, but those of its sender stand.
+            let has_changed_escrow = open_start(&task.start)?.handover.has_changed_escrow;
+            self.state.incidents.add_dead_letter(Incident { has_changed_escrow, ..incident });
         } else if task.undos.has_effects() {
             self.list_answer_in_doubt(task)?;
         }

@@ -366,7 +366,15 @@ impl<'a> Writer<'a, '_> {
         let (Task { lineage, offspring, .. }, now) =
             (self.task, &mut self.crank.work.effects.offspring);
         let lineage = lineage.next_message(envelope.method, *offspring, now);
-        let start = Start::new(Caller::Actor(self.actor), envelope, manner);
+        let mut start = Start::new(Caller::Actor(self.actor), envelope, manner);
+        // Its receiver may be the one to complete the trade, after this task has ended.
+        start.handover.has_changed_escrow = (self.task.undos.has_changed_escrow()
+            || self.crank.work.effects.undos.has_changed_escrow())
+            && match manner {
+                Manner::Call(_) => true,
+                Manner::OneWay => start.is_for_another_actor(),
+                _ => false,
+            };
         Start { lineage, written_for, origin: self.task.origin, ..start }
     }
 

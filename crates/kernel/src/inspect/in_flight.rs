@@ -4,9 +4,10 @@
 //!
 //! - a task that has a hold, or has changed an escrow itself or through its calls;
 //! - a reply or a forward from such a task, or an incident that it has stalled in;
+//! - a call that it has made since, or a message to another actor, until the handler for that has ended or its dead letter is closed;
 //! - or a one-way message from an actor that has an escrow to another actor.
 
-use crank_abi::{Address, Caller, home_id};
+use crank_abi::Caller;
 
 use crate::api::in_flight::{InFlight, InFlightKind};
 use crate::crank::parts::holds::abandoned_task;
@@ -43,11 +44,18 @@ impl State {
                 is_open_trade: is_trading(task),
             });
         }
-        for incident in self.incidents.all_stalled() {
-            let is_open_trade = incident.may_have_changed_escrow();
+        let stalled = self
+            .incidents
+            .all_stalled()
+            .map(|it| (InFlightKind::Stalled, it, it.may_have_changed_escrow()));
+        let dead_letters = self
+            .incidents
+            .all_dead_letters()
+            .map(|it| (InFlightKind::DeadLetter, it, it.has_changed_escrow));
+        for (kind, incident, is_open_trade) in stalled.chain(dead_letters) {
             if is_wanted(is_open_trade) {
                 visit(InFlight {
-                    kind: InFlightKind::Stalled,
+                    kind,
                     invocation: incident.invocation.clone(),
                     source: Source::Delivery(incident.delivery),
                     request: incident.request,
@@ -123,13 +131,9 @@ impl State {
     }
 
     fn may_carry_amounts(&self, one_way: &Start<'_>) -> bool {
-        let to = one_way.envelope.to;
-        let is_another = |from: Address<'_>| {
-            (from.actor_type, home_id(from.id)) != (to.actor_type, home_id(to.id))
-        };
         one_way.handover.has_changed_escrow
             || one_way.is_escrows()
-            || matches!(one_way.caller, Caller::Actor(from) if is_another(from) && self.has_escrow(from))
+            || matches!(one_way.caller, Caller::Actor(from) if one_way.is_for_another_actor() && self.has_escrow(from))
     }
 }
 

@@ -3,7 +3,7 @@
 //! A message is encoded once, by the crank that sends it. From then on queues, packets and
 //! checkpoints share or copy those bytes, and only the crank that delivers it reads them.
 
-use crank_abi::{CallId, Caller, Cause, Envelope, Failure, TimerId, VatId};
+use crank_abi::{CallId, Caller, Cause, Envelope, Failure, TimerId, VatId, home_id};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::keys::Claim;
@@ -117,6 +117,12 @@ impl<'a> Start<'a> {
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
         let (lineage, handover, written_for, origin) = Default::default();
         Self { caller, envelope, manner, handover, lineage, written_for, origin }
+    }
+
+    /// Whether one actor sends it to another, and not to a part of itself.
+    pub fn is_for_another_actor(&self) -> bool {
+        let (Caller::Actor(from), to) = (self.caller, self.envelope.to) else { return false };
+        (from.actor_type, home_id(from.id)) != (to.actor_type, home_id(to.id))
     }
 }
 

@@ -131,6 +131,10 @@ impl CrankUndos {
         self.note_effect();
     }
 
+    pub fn has_changed_escrow(&self) -> bool {
+        self.has_changed_escrow
+    }
+
     pub fn waive(&mut self, begins: bool) {
         self.waivers = self.waivers.saturating_add_signed(if begins { 1 } else { -1 });
     }

@@ -1,6 +1,7 @@
 //! A cut is consistent whatever is under way, and the books balance at one that has no open trade.
 
-use crank_kernel::{Answer, Command, CutEnd, InFlightKind, Input, Kernel, KernelId, Query};
+use bank_actors::{Op, Target};
+use crank_kernel::{Answer, Command, CutEnd, InFlightKind, Input, Kernel, KernelId, Query, Remedy};
 use probe_actors::Step::{Add, Call, Sleep};
 use rand::RngExt;
 
@@ -92,5 +93,74 @@ fn a_trade_that_waits_is_named_and_a_request_that_moves_no_amount_is_not() {
     let ends = cluster.cut(2);
     let named =
         CutEnd::open_trades(&ends).map(|it| (it.kind, &*it.invocation.as_ref().unwrap().method));
-    assert_eq!(Vec::from_iter(named), [(InFlightKind::Task, "exchange")]);
+    assert_eq!(
+        Vec::from_iter(named),
+        [(InFlightKind::Task, "exchange"), (InFlightKind::Call, "decide")]
+    );
+}
+
+/// Has one ledger take 10 out of its escrow, have another put it in, and answer. Until `complete` lets the second do that,
+/// the cash is in neither, and a cut must name the given kind of work. See `journal/bugs/close-misses-a-credit.md`.
+fn transfer(credit: fn(Target) -> Op, kind: InFlightKind, complete: fn(&mut Cluster)) {
+    let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+    let cash = |cluster: &Cluster, id| {
+        cluster.view::<([i64; 3], u64)>(&format!("ledger/{id}"), "books", &()).0[2]
+    };
+    cluster.call("ledger/a", "fund", &100).bytes();
+    cluster.call("ledger/b", "fund", &100).bytes();
+    if kind == InFlightKind::Call {
+        cluster.pull("ledger/b", Command::Pause);
+    }
+    let ops = [Op::Apply(-10, false), credit(Target { id: "b".into(), is_nearest: false })];
+    let ticket = cluster.start("ledger/a", "run", &ops);
+    cluster.drain();
+    cluster.pass_time(1_000);
+    cluster.wait(ticket).bytes();
+    assert_eq!([cash(&cluster, "a"), cash(&cluster, "b")], [90, 100]);
+    assert_eq!(Vec::from_iter(CutEnd::open_trades(&cluster.cut(1)).map(|it| it.kind)), [kind]);
+
+    complete(&mut cluster);
+    cluster.drain();
+    assert_eq!([cash(&cluster, "a"), cash(&cluster, "b")], [90, 110]);
+    assert_eq!(CutEnd::open_trades(&cluster.cut(2)).next(), None);
+}
+
+fn late_credit() -> Vec<Op> {
+    vec![Op::Sleep(60_000), Op::Apply(10, false)]
+}
+
+#[test]
+fn a_trade_is_open_while_the_handler_of_its_message_waits() {
+    transfer(|to| Op::Send(to, late_credit()), InFlightKind::Task, |it| it.pass_time(60_000));
+}
+
+#[test]
+fn a_trade_is_open_until_a_call_that_has_timed_out_has_ended() {
+    transfer(|to| Op::Try(to, 1, late_credit()), InFlightKind::Task, |it| it.pass_time(60_000));
+    let resume = |cluster: &mut Cluster| cluster.pull("ledger/b", Command::Resume);
+    transfer(|to| Op::Try(to, 1, vec![Op::Apply(10, false)]), InFlightKind::Call, resume);
+}
+
+#[test]
+fn a_trade_is_open_while_its_message_is_a_dead_letter() {
+    // The message first takes a fee, which the ledger cannot pay yet.
+    let credit = |to| Op::Send(to, vec![Op::Apply(-500, false), Op::Apply(10, false)]);
+    transfer(credit, InFlightKind::DeadLetter, |cluster| {
+        cluster.call("ledger/b", "fund", &500).bytes();
+        let letter = cluster.all_incidents().remove(0);
+        cluster.resolve(&letter, Remedy::Retry);
+    });
+}
+
+#[test]
+fn a_message_whose_sender_moved_no_amount_opens_no_trade_by_waiting_or_failing() {
+    let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+    cluster.call("ledger/b", "fund", &100).bytes();
+    let send = |ops| Op::Send(Target { id: "b".into(), is_nearest: false }, ops);
+    let undone = vec![Op::Apply(-10, true), Op::Sleep(1), Op::Refuse];
+    cluster.call("ledger/a", "run", &[send(vec![Op::Sleep(60_000)]), send(undone)]).bytes();
+    cluster.drain();
+    cluster.pass_time(1_000);
+    assert_eq!(cluster.all_incidents().len(), 1);
+    assert_eq!(CutEnd::open_trades(&cluster.cut(1)).next(), None);
 }
