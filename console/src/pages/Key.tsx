@@ -29,20 +29,18 @@ export function KeyPage({ place: [type, id, key, principal] }: { place: string[]
       <Heading kind="Key" name={<code>{plain(key)}</code>} />
       <Loaded query={found} doing="Looking it up">
         {({ request, outcome }) => (
-          <>
-            <div class="panel strip">
-              <Facts
-                of={{
-                  Actor: <a href={to.actor(`${type}/${id}`)}>{plain(`${type}/${id}`)}</a>,
-                  Outcome: <code>{outcome}</code>,
-                  Request: <code>{request}</code>,
-                }}
-              />
-            </div>
-            {mayTrace && <RequestPage subject={request} />}
-          </>
+          <div class="panel strip">
+            <Facts
+              of={{
+                Actor: <a href={to.actor(`${type}/${id}`)}>{plain(`${type}/${id}`)}</a>,
+                Outcome: <code>{outcome}</code>,
+                Request: <code>{request}</code>,
+              }}
+            />
+          </div>
         )}
       </Loaded>
+      {mayTrace && found.data && <RequestPage subject={found.data.request} />}
     </>
   );
 }
