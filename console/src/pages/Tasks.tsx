@@ -81,7 +81,9 @@ function Awaited({ for: what, until_ms, actor, method, stage }: Wait) {
       {actor ? (
         <>
           <a href={to.actor(actor)}>{plain(actor)}</a> {plain(method!)}{" "}
-          <span class={stage === "paused" ? "badge warn" : "badge"}>{stage!.replace("_", " ")}</span>
+          <span class={stage === "paused" ? "badge warn" : "badge"}>
+            {stage!.replace("_", " ")}
+          </span>
         </>
       ) : stage === "outside" ? (
         "A server outside"
