@@ -93,6 +93,8 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Feeds and look-ups](feeds-and-look-ups.md): an index without a replay, and one cursor for all kernels.
 - [Checking closes and feeds](checking-closes-and-feeds.md): what an independent check recorded under faults, and its three bugs.
 - [The world outside](the-world-outside.md): cursors that outlive leaders, and calls with one answer.
+- [Closing the day](closing-the-day.md): a cut that packets carry, and knowing that no trade is open.
+- [The peak on small machines](the-peak-on-small-machines.md): rehearsals on 40 machines, and what sets their p99.
 - [The console](the-console.md): a p99 that adds up across nodes, and 320 of them on one screen.
 - [Addresses](addresses.md): keeping to one cluster, through tunnels, proxies and silent nodes.
 - [What a request costs at the edges](cost-at-the-edges.md): the generator, the server's HTTP, and the three clients.
@@ -126,3 +128,4 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Small machines on one large one](rig.md): a share of a core and a delay for each node, and what that shows.
 - [The first ten minutes](first-ten-minutes.md): two apps written from the docs alone, and every stumble.
 - [The first version](first-version.md): the figures that later work is measured against.
+- [The figures of earlier builds](earlier-figures.md), and [the first runs on 320 machines](first-runs-on-320-machines.md).
