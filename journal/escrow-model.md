@@ -23,7 +23,7 @@ Each size must also reach the rare paths that it is there for.
 
 ## Sizes
 
-These counts are from before [the protocol moved](the-kernels-escrow.md). The size with a timer has since become two of a wide actor, which lends on demand and by pages.
+These counts are from before [the protocol moved](the-kernels-escrow.md). The size with a timer has since become four of a wide actor, which lends on demand and by [a table](shares-in-one-table.md), and pauses in its merge.
 
 Each allows up to three splits and merges by hand, unless it says otherwise. The larger run is the ignored test `larger`.
 

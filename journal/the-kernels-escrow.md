@@ -54,7 +54,7 @@ branches at once costs about 4,000 at each. These two are estimates from a profi
 | **A page of 32 assets to all branches, each time that they have spent about its price on asking** | "Lend a page of assets to all branches" | The home writes one row for 64 pairs. An actor that uses few assets, or only scarce ones, never sends a page |
 
 On `saturate-wide` with 200,000 contracts the first design settled 33,300 a second at 174 µs, and the second 38,000 at 154. Both were still speeding up after eight seconds.
-The third has not been timed. It was chosen by the estimates above, by which 64 branches have everything after about 2,000 questions.
+The third has not been timed. It was chosen by the estimates above, by which 64 branches have everything after about 2,000 questions. It collapsed at a slow home, and [one table](shares-in-one-table.md) has replaced it.
 
 ## The workloads of load
 

@@ -274,6 +274,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [slow-witnesses-keep-nodes-apart](slow-witnesses-keep-nodes-apart.md): The nodes of a secure cluster never met over slow links.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
 - [split-cancel-misses-timer](split-cancel-misses-timer.md): At a split actor, `cancel` missed its timer, or stopped another's.
+- [split-firm-overloads-its-home](split-firm-overloads-its-home.md): A firm that had just split still collapsed at a slow home.
 - [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
@@ -391,7 +392,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
-- [split-firm-overloads-its-home](split-firm-overloads-its-home.md): A firm that was split by hand can still collapse at a slow home.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

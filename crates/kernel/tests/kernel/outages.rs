@@ -117,6 +117,32 @@ fn trades_are_refused_while_the_second_firms_kernel_stays_down() {
     }
 }
 
+#[test]
+fn few_trades_are_taken_on_for_a_kernel_once_it_has_been_silent_for_a_while() {
+    let mut settings = Settings::new(3);
+    settings.quotas.window_messages = 200;
+    let mut cluster = Cluster::with_settings(&settings, &["tidewater"], Calm, 0);
+    let [buyer, near, far] = [1, 0, DOWN].map(|it| cluster.open_firm(it, (1000, 1000), false));
+    let [healthy, stuck] = [near, far].map(|seller| cluster.open_contract(1, &buyer, &seller));
+    cut_off(&mut cluster);
+    let offer = |cluster: &mut Cluster, count| {
+        let tickets = Vec::from_iter((0..count).map(|_| cluster.offer(&stuck, 1, 1)));
+        (0..20).for_each(|_| cluster.step());
+        tickets
+    };
+    // The second lot finds more than its kernel's share of a window waiting, but not for long.
+    let early = [offer(&mut cluster, 110), offer(&mut cluster, 10)].concat();
+    cluster.time.0 += 400;
+    assert_eq!(cluster.trade(&healthy, 1, 1), "settled");
+    assert!(offer(&mut cluster, 10).into_iter().all(|it| cluster.fate(it).is_overloaded()));
+    assert_eq!(cluster.trade(&healthy, 1, 1), "settled");
+
+    cluster.network.cut_off = None;
+    assert!(early.into_iter().all(|ticket| verdict(&cluster.wait(ticket)) == "settled"));
+    assert_eq!(cluster.trade(&stuck, 1, 1), "settled");
+    cluster.assert_replays(1);
+}
+
 /// Its warning may never be withdrawn, so it must count only for the trades that go through it.
 #[test]
 fn a_first_firms_kernel_that_warned_of_the_second_and_then_went_down_delays_no_others() {
