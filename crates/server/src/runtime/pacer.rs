@@ -13,6 +13,9 @@ use rustix::time::{ClockId, clock_gettime};
 const FIRST_CORE_SHARE: f64 = 0.02;
 const OTHER_CORE_SHARE: f64 = 0.1;
 
+/// Shorter rests are saved up, since each costs a switch of threads and what the job had in the cache.
+const REST_MIN: Duration = Duration::from_millis(8);
+
 /// A job that is suddenly awaited goes on after this long at the latest.
 const REST_MAX: Duration = Duration::from_millis(50);
 
@@ -42,10 +45,12 @@ impl Budget {
         }
         let (began, mut used) = (Instant::now(), cpu_time());
         let pause = move || {
-            let before = std::mem::replace(&mut used, cpu_time());
-            let rest = budget.rest(used.saturating_sub(before), began.elapsed());
-            if !rest.is_zero() && !is_awaited() {
-                sleep(rest);
+            let rest = budget.rest(cpu_time().saturating_sub(used), began.elapsed());
+            if rest >= REST_MIN {
+                if !is_awaited() {
+                    sleep(rest);
+                }
+                used = cpu_time();
             }
         };
         crank_storage::with_pauses(pause, job)
