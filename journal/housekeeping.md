@@ -80,3 +80,21 @@ Checkpoints were loaded on only a quarter of the cores, while the others had not
 
 With the kernel of `c6050798` that node was ready in 18 s, after 49 s of CPU. In the rig, with 62,500 contracts a kernel, `small-node-returns` gave 4.1 s where 3 are wanted.
 What remains is to replay less: `--checkpoint-fuel` bounds one kernel's replay, and nothing bounds a node's.
+
+## A second attempt
+
+These are single runs on a machine with a load average of 30 to 90. Waits could not be compared there, so only CPU is given. **None of the three targets has been shown to be met.**
+
+**Checkpoints four times as often** (`--checkpoint-bytes 2097152`) brought `small-node-returns` from 6.0 s to 3.9 s, with 8 kernels, 500,000 contracts and 6,000 requests a second. But in `peak` with 16 kernels the archives' CPU rose from 26 to 42 µs a settlement,
+and the pieces on disk from 75 to 227 MB. That was not kept. A returning replica could instead fetch a checkpoint that its peers took when it left. That was not built, since they would all seal during the failover.
+
+**A steady budget.** A job's rests used to shrink to nothing within 3 s, and ended whenever a second job waited. So most of a large checkpoint ran at full speed. In the rig, at 1,500 requests a second for each kernel, the archive
+took 18 ms of a node's 250 in the average second, and 175 in the worst. Now a job's share follows what the node's checkpoints have needed on average.
+
+| Change | Result |
+|---|---|
+| Three times the mean | The worst second had 129 ms, and the average 24. That is still more than a leader can spare |
+| **One and a half times,** and at least a tenth of every core but the first | Kept, but not measured in the rig. On a machine of one core or less, a checkpoint now takes up to two thirds of its interval, so a restart after a crash replays more |
+| Rests of under 8 ms are saved up | With a rest after every step the archives took 35 µs a settlement, and with this 31. `8df1a4d7` took 33, in the same minute on the same cores |
+
+So [taking the keys out of the layers](keys-on-disk.md) gained little CPU. Of the archives' profile, compressing the history is now about 30%, the root 10%, the history's digest 8%, and sorting and comparing actors' pages 10%.

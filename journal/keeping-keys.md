@@ -1,5 +1,7 @@
 # Keeping idempotency keys
 
+These pages now move to [the disk](keys-on-disk.md) at the next checkpoints.
+
 **Problem.** 150,000 requests a second for 15 minutes is 135,000,000 keys, 2,100,000 for each of 64 kernels,
 on every replica. Each must give back its first answer with its receipt, which includes a 32-byte hash.
 

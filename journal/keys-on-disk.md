@@ -35,10 +35,17 @@ Memory is the growth of the resident size over the last nine tenths of the keys.
 | Keys | Kernels | Memory; disk, in bytes a key | A new UUIDv7, against no keys | A new text key | A repeat | CPU to load all |
 |---|---|---|---|---|---|---|
 | 10,000,000 | 12 | 6.6; 40 | 14.3; 14.2 µs | 14.1; 13.3 µs | 36 µs | 0.2 s |
+| 100,000,000 | 4 | 3.8; 41 | 17.5; 17.5 µs | 21.6; 16.2 µs | 45 µs | 1.6 s |
+| The same, once a look-up fetched its buckets together | 4 | 4.2; 41 | 12.1; 12.2 µs | 15.3; 12.9 µs | 33 µs | 1.3 s |
 | 100,000,000 | 12 | 4.5; 41 | 17.5; 17.5 µs | 16.4; 13.7 µs | 35 µs | 1.3 s |
 | 100,000,000 | 64 | 4.7; 41 | 15.5; 15.6 µs | 14.2; 13.4 µs | 33 µs | 1.8 s |
 
-The table has 3.0 bytes a key. The rest is mostly the allocator's: without huge pages the figure fell by 0.6.
+Only the third row has that last change. **The targets for throughput are met, and the one for memory is missed** by up to 0.7 bytes. The table has 3.0 bytes a key, and the runs' records 0.1. The rest seems to be the allocator's:
+without huge pages a run of 25,000,000 keys fell from 5.0 to 4.4, and its size classes round the table up by about a tenth. Each kernel also holds the keys since its last checkpoint, which is about 2 MB and is not in these figures.
+Entries of two bytes, with the buckets' sizes in unary, would save 0.7 bytes and send four times as many new keys to the disk. That was not built.
+
+**A record day** puts 7,800,000 keys on each of 64 kernels, about as many as 100,000,000 put on each of 12. By that row a replica takes 35 MB of memory and 320 MB of disk, and loads its keys in 0.1 s.
+One copy of all kernels takes 2.2 GB and 21 GB. A repeat takes 35 µs and two reads, and one new text key in 550 takes as much in vain. Keys that each end in a batch of their own take about 75 bytes of disk.
 
 ## What else had to change
 
