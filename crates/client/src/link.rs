@@ -56,8 +56,6 @@ const RETURN_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// While a link is down, each probe has twice as long as one that ran out of time, so that a slow node is
 /// reached in the end. At this limit they start over, since a lost packet is soon worth sending again.
 const PROBE_LIMIT_MAX: Duration = Duration::from_secs(10);
-/// How long a few lines wait for more. It matters only where answers take sixteen times as long, or many never come.
-const GATHERING_MAX: Duration = Duration::from_millis(3);
 /// Lines that may wait for a node that has stopped reading. Further requests back off instead.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 
@@ -390,8 +388,8 @@ impl Body for Lines {
         if self.turn.is_none() {
             ready!(self.line.with_pipeline(|pipeline| pipeline.poll_unsent(context)));
             if self.line.with_pipeline(|pipeline| pipeline.poll_gathered(context)).is_pending() {
-                let gathering =
-                    self.gathering.get_or_insert_with(|| Box::pin(sleep(GATHERING_MAX)));
+                let limit = self.line.with_pipeline(|pipeline| pipeline.gathering_limit());
+                let gathering = self.gathering.get_or_insert_with(|| Box::pin(sleep(limit)));
                 ready!(gathering.as_mut().poll(context));
             }
             self.gathering = None;

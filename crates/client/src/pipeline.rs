@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -17,6 +18,9 @@ use crate::{Answer, Request};
 /// Lines have gathered once they are this part of those that are unanswered. By Little's law, that takes
 /// the same part of the time that an answer takes.
 const GATHERED_SHARE: u64 = 16;
+/// More lines may never come. So they wait for at most a quarter of what a quick answer takes, within these bounds.
+const GATHERING_MIN: Duration = Duration::from_millis(3);
+const GATHERING_MAX: Duration = Duration::from_millis(16);
 
 /// What one attempt was told.
 pub(crate) type Told = Result<Answer, Problem>;
@@ -34,6 +38,9 @@ pub(crate) struct Pipeline {
     writer: Option<Waker>,
     /// Whether the writer knows of the unsent lines, and waits for more.
     is_gathering: bool,
+    /// The first line of a write and when that was, until it or a later one is answered. Then how long that took.
+    timed: Option<(u64, Instant)>,
+    quick_answer: Duration,
     /// No attempt that waits has an earlier deadline.
     first_deadline: Option<Instant>,
 }
@@ -71,13 +78,18 @@ impl Pipeline {
         Poll::Ready(())
     }
 
-    /// Waits until the unsent lines are worth a write. More may never come, so the caller must not wait for long.
+    /// Waits until the unsent lines are worth a write.
     pub fn poll_gathered(&mut self, context: &Context<'_>) -> Poll<()> {
         if self.has_gathered() {
             return Poll::Ready(());
         }
         (self.writer, self.is_gathering) = (Some(context.waker().clone()), true);
         Poll::Pending
+    }
+
+    /// How long to wait for that.
+    pub fn gathering_limit(&self) -> Duration {
+        (self.quick_answer / 4).clamp(GATHERING_MIN, GATHERING_MAX)
     }
 
     fn has_gathered(&self) -> bool {
@@ -87,6 +99,7 @@ impl Pipeline {
 
     /// Hands over the lines that have gathered.
     pub fn take_unsent(&mut self) -> Bytes {
+        self.timed.get_or_insert_with(|| (self.first_unsent, Instant::now()));
         self.first_unsent = self.first + self.waiting.len() as u64;
         self.is_gathering = false;
         let room = Vec::with_capacity(self.unsent.len().min(1 << 16));
@@ -96,6 +109,9 @@ impl Pipeline {
     /// Passes on the answer to one line, unless its attempt has expired.
     pub fn answer(&mut self, index: u64, told: Told) {
         self.answered += 1;
+        if let Some((_, written)) = self.timed.take_if(|(first, _)| index >= *first) {
+            self.quick_answer = written.elapsed();
+        }
         let slot = index.checked_sub(self.first).and_then(|n| self.waiting.get_mut(n as usize));
         if let Some(waiting) = slot.and_then(Option::take) {
             let _ = waiting.tell.send(told);

@@ -15,6 +15,7 @@ pub struct Replicas {
     /// By the kernel's number.
     slots: Vec<Slot>,
     stirred: Vec<KernelId>,
+    pub prefetches: bool,
 }
 
 #[derive(Default)]
@@ -44,6 +45,9 @@ impl Replicas {
         };
         if !std::mem::replace(is_stirred, true) {
             self.stirred.push(kernel);
+            if self.prefetches {
+                replica.prefetch();
+            }
         }
         Some(replica)
     }

@@ -25,6 +25,8 @@ pub struct Run {
     pub(crate) queries: Vec<Query>,
     /// Whether the last batch left work over.
     pub(crate) has_leftover: bool,
+    /// Whether replies and packets are wanted. Only the replica that led when a batch was lent out ever sends them.
+    pub(crate) is_leaders: bool,
     /// Whether to make an excerpt of each batch.
     pub(crate) is_indexed: bool,
     /// How many stored values to check while we are at it.
@@ -110,6 +112,10 @@ impl Run {
             let mut outputs = kernel.run(&batch)?;
             let take = || Excerpt::take(&mut outputs, [before, kernel.mark()], batch.checkpoint);
             let excerpt = self.is_indexed.then(take).map(Arc::new);
+            if !self.is_leaders {
+                // Here they are still in the cache, and in this thread's heap.
+                (outputs.notices, outputs.packets, outputs.events) = Default::default();
+            }
             let delta = batch.checkpoint.then(|| kernel.checkpoint());
             let (bytes, changed_bytes) = (bytes.len() as u64, kernel.changed_bytes());
             batches.push(RanBatch { outputs, excerpt, bytes, changed_bytes, delta });

@@ -466,8 +466,8 @@ pub mod peer {
 pub mod peer_warm {
     use super::Duration;
 
-    /// Between looks at which connections are missing. A node that has just started first has this long for its own groups.
-    pub const ROUND_PAUSE: Duration = Duration::from_secs(3);
+    /// Between looks at which connections are missing. A preferred leader that returns then has them before it takes the lead back.
+    pub const ROUND_PAUSE: Duration = Duration::from_secs(1);
     /// Between those dials, so that all nodes' handshakes together do not crowd a leader.
     pub const DIAL_SPACING: Duration = Duration::from_millis(80);
 }

@@ -7,6 +7,7 @@
 //! All parts are read again if they cannot be of one moment: the home has pages that the branch had not sent, or a sum
 //! is negative.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -57,11 +58,23 @@ pub(crate) struct Sums {
 impl Sums {
     pub fn add(&mut self, holds: i64, owned: &[(impl AsRef<str>, i64)]) {
         self.holds = self.holds.wrapping_add(holds);
-        for (asset, amount) in owned {
-            match self.amounts.get_mut(asset.as_ref()) {
-                Some(sum) => *sum = sum.wrapping_add(*amount),
-                None => _ = self.amounts.insert(asset.as_ref().into(), *amount),
+        // Parts are sorted and have mostly the same assets, so one walk finds nearly all. Every kernel waits for this.
+        let (mut sums, mut others) = (self.amounts.iter_mut().peekable(), Vec::new());
+        for (asset, amount) in owned.iter().map(|(asset, amount)| (asset.as_ref(), *amount)) {
+            let is_same = loop {
+                match sums.peek().map(|(known, _)| known.as_str().cmp(asset)) {
+                    Some(Ordering::Less) => _ = sums.next(),
+                    order => break order == Some(Ordering::Equal),
+                }
+            };
+            match sums.next_if(|_| is_same) {
+                Some((_, sum)) => *sum = sum.wrapping_add(amount),
+                None => others.push((asset, amount)),
             }
+        }
+        for (asset, amount) in others {
+            let sum = self.amounts.entry(asset.into()).or_default();
+            *sum = sum.wrapping_add(amount);
         }
     }
 

@@ -189,7 +189,13 @@ impl Executor {
 
     /// Lends the idle kernel out to run these batches and the queries that they make ready, unless
     /// that is nothing at all.
-    pub fn lend(&mut self, id: KernelId, batches: Vec<Bytes>, is_indexed: bool) -> Option<Run> {
+    pub fn lend(
+        &mut self,
+        id: KernelId,
+        batches: Vec<Bytes>,
+        is_leaders: bool,
+        is_indexed: bool,
+    ) -> Option<Run> {
         let Seat::Idle(kernel) = &self.seat else { return None };
         let reached = BatchIndex(kernel.batch().0 + batches.len() as u64);
         let rests = |query: &Query| {
@@ -212,7 +218,18 @@ impl Executor {
         self.keeps_put_off = true;
         let (diverge, panics) = (self.diverge.take(), std::mem::take(&mut self.panics));
         let has_leftover = self.pressure.runnable;
-        Some(Run { id, kernel, batches, queries, has_leftover, is_indexed, scrub, diverge, panics })
+        Some(Run {
+            id,
+            kernel,
+            batches,
+            queries,
+            has_leftover,
+            is_leaders,
+            is_indexed,
+            scrub,
+            diverge,
+            panics,
+        })
     }
 
     /// Takes the kernel back. Gives nothing if it was disowned meanwhile. After a fault there is no
