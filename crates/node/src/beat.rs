@@ -9,6 +9,9 @@
 //! - **How many inputs are being saved at once.** With one at a time there is nothing to share, so there is no
 //!   beat and nothing waits.
 //!
+//! While threads [contend](crate::speed) for cores the shortest period is doubled, since waiting for a core then takes longer
+//! than waiting for the beat.
+//!
 //! A kernel that has work left over does not wait for the beat. All of these are the leader's choices and are logged
 //! with the batch, so none bears on replay.
 
@@ -48,6 +51,7 @@ pub struct Beat {
     /// The last beat, and the earliest time of the next.
     last: Instant,
     next: Instant,
+    is_contended: bool,
     /// How many have taken the last beat.
     takers: u32,
     /// How long an input took to be saved, on average over the last few windows that had any.
@@ -85,6 +89,10 @@ impl Beat {
         }
         self.takers += u32::from(now == self.last);
         if now == self.last { Ok(()) } else { Err(self.next) }
+    }
+
+    pub fn set_contended(&mut self, is_contended: bool) {
+        self.is_contended = is_contended;
     }
 
     pub fn period(&self) -> Duration {
@@ -127,7 +135,8 @@ impl Beat {
             self.saving = (self.saving * 3 + latest) / 4;
         }
         let at_once = (self.waited.as_micros() * 100 / elapsed.as_micros()) as u64;
-        let whole = (self.saving / 2).clamp(limits.beat, limits.beat * PERIOD_FACTOR_MAX);
+        let least = if self.is_contended { limits.beat * 2 } else { limits.beat };
+        let whole = (self.saving / 2).clamp(least, limits.beat * PERIOD_FACTOR_MAX);
         let period_us =
             whole.as_micros() as u64 * (at_once.clamp(QUIET, BUSY) - QUIET) / (BUSY - QUIET);
         self.period = Duration::from_micros(period_us / STEP_US * STEP_US);

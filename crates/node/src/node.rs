@@ -101,7 +101,10 @@ impl Node {
                     self.with(kernel, |replica, cx| replica.written(cx, id));
                 }
             }
-            Event::Usage(usage) => self.cx.speedometer.note(usage, now.steady),
+            Event::Usage(usage) => {
+                self.cx.speedometer.note(usage, now.steady);
+                self.cx.beat.set_contended(self.cx.is_contended());
+            }
             Event::Read(kernel, entry) => {
                 self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
             }

@@ -2,16 +2,17 @@
 //!
 //! A majority hides a slow follower, but every request that touches a kernel waits for its leader. So a slow machine
 //! should not lead. Latency cannot tell which one that is: leading is most of the work, so a busy leader always answers
-//! later than its followers, and so would each of them in its place. Only two figures are compared, which load cannot fake:
+//! later than its followers, and so would each of them in its place. Only three figures are compared, which load cannot fake:
 //!
 //! - **How long the disk takes for a sync,** without any wait for a core. All replicas write the same batches. A disk
 //!   that stalls makes no syncs meanwhile, so a plain mean would hide the stalls. Each sync counts for as long as it took.
 //! - **How much CPU the machine has been seen to give.** While a process waits for a core, what it uses is all that there
 //!   is. At other times there is at least as much as it has ever used since.
+//! - **How much time its host takes from it,** if it is a virtual machine. That delays every wake-up, however light the load.
 //!
 //! The same windows tell whether threads *contend* for cores, which is when a node spends time to save packets.
 //!
-//! All are the median of several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
+//! All are taken over several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
 
 use std::ops::AddAssign;
 use std::time::Duration;
@@ -24,6 +25,10 @@ const WINDOWS: usize = 5;
 
 /// A smaller difference between two disks is noise, and not worth a change of leader.
 const SYNC_MARGIN_US: u64 = 3_000;
+/// The same for stolen time. Most busy leaders on shared hosts lose less, and their batches do not show it.
+const STOLEN_MARGIN_PERMILLE: u32 = 80;
+/// Threads contend for cores once they wait for this part of the time, and until it is under half of that.
+const CONTENDED_PERMILLE: u32 = 100;
 
 /// What a driver has measured since it last said.
 #[derive(Debug, Clone, Copy, Default)]
@@ -32,6 +37,8 @@ pub struct Usage {
     pub cpu: Duration,
     /// For how long the node's own thread was ready to run, and had no core.
     pub cpu_wait: Duration,
+    /// For how long a core of this virtual machine was ready to run while its host ran another, on average over the cores.
+    pub stolen: Duration,
     /// How often the log was synced.
     pub syncs: u32,
     /// How long those syncs took together, apart from waiting for a core.
@@ -47,6 +54,7 @@ pub struct Speed {
     /// The most that the process has used since it was last short of CPU, or what it gets if it is now.
     millicores: u32,
     is_short_of_cpu: bool,
+    stolen_permille: u32,
 }
 
 #[derive(Default)]
@@ -66,7 +74,9 @@ pub struct Speedometer {
 struct Window {
     millicores: u32,
     is_short_of_cpu: bool,
-    is_contended: bool,
+    /// The part of the time that it waited for a core, here or at the host, and the latter alone.
+    waited_permille: u32,
+    stolen_permille: u32,
     sync_us: Option<u32>,
 }
 
@@ -76,8 +86,15 @@ impl Usage {
 
     /// One sync, and nothing else.
     pub const fn of_sync(took: Duration) -> Self {
-        let (cpu, cpu_wait) = (Duration::ZERO, Duration::ZERO);
-        Self { cpu, cpu_wait, syncs: 1, syncing: took, sync_squares: took.as_micros().pow(2) }
+        let [cpu, cpu_wait, stolen] = [Duration::ZERO; 3];
+        Self {
+            cpu,
+            cpu_wait,
+            stolen,
+            syncs: 1,
+            syncing: took,
+            sync_squares: took.as_micros().pow(2),
+        }
     }
 }
 
@@ -85,6 +102,7 @@ impl AddAssign for Usage {
     fn add_assign(&mut self, more: Self) {
         self.cpu += more.cpu;
         self.cpu_wait += more.cpu_wait;
+        self.stolen += more.stolen;
         self.syncs = self.syncs.wrapping_add(more.syncs);
         self.syncing += more.syncing;
         self.sync_squares += more.sync_squares;
@@ -94,6 +112,11 @@ impl AddAssign for Usage {
 impl Speed {
     pub fn is_short_of_cpu(self) -> bool {
         self.is_short_of_cpu
+    }
+
+    /// Orders machines by the time that their hosts take from them, least first. Small differences do not count.
+    pub fn stolen_grade(speed: Option<Self>) -> u32 {
+        speed.map_or(0, |speed| speed.stolen_permille / (STOLEN_MARGIN_PERMILLE / 2))
     }
 
     /// This speed, if every sync took so much longer.
@@ -116,6 +139,7 @@ impl Speed {
             2 * u64::from(more) > halves * u64::from(less) + (halves - 2) * margin
         };
         exceeds(self.sync_us, other.sync_us, SYNC_MARGIN_US)
+            || exceeds(self.stolen_permille, other.stolen_permille, STOLEN_MARGIN_PERMILLE.into())
             || (self.is_short_of_cpu && exceeds(other.millicores, self.millicores, 0))
     }
 }
@@ -134,24 +158,32 @@ impl Speedometer {
         if span < Usage::WINDOW {
             return;
         }
-        let Usage { cpu, cpu_wait, syncs, syncing, sync_squares } = std::mem::take(&mut self.usage);
+        let Usage { cpu, cpu_wait, stolen, syncs, syncing, sync_squares } =
+            std::mem::take(&mut self.usage);
         self.since = now;
         self.windows.rotate_right(1);
+        let permille = |time: Duration| saturated(time.as_micros() * 1000 / span.as_micros());
         self.windows[0] = Window {
-            millicores: saturated(cpu.as_micros() * 1000 / span.as_micros()),
+            millicores: permille(cpu),
             is_short_of_cpu: cpu_wait > span / 2,
-            is_contended: cpu_wait > span / 10,
+            waited_permille: permille(cpu_wait + stolen),
+            stolen_permille: permille(stolen.min(span)),
             sync_us: (syncs > 0).then(|| saturated(sync_squares / syncing.as_micros().max(1))),
         };
 
-        self.is_contended = self.median(|it| Some(it.is_contended)) == Some(true);
+        let threshold = if self.is_contended { CONTENDED_PERMILLE / 2 } else { CONTENDED_PERMILLE };
+        self.is_contended = self.median(|it| Some(it.waited_permille)) > Some(threshold);
         let is_short_of_cpu = self.median(|it| Some(it.is_short_of_cpu)) == Some(true);
         self.millicores = match is_short_of_cpu {
             true => self.median(|it| Some(it.millicores)).unwrap_or_default(),
             false => self.millicores.max(self.windows[0].millicores),
         };
         let (sync_us, millicores) = (self.median(|it| it.sync_us), self.millicores);
-        self.speed = sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu });
+        // It comes in bursts, and is counted in hundredths of a second.
+        let stolen_permille =
+            self.windows.iter().map(|it| it.stolen_permille).sum::<u32>() / WINDOWS as u32;
+        self.speed =
+            sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu, stolen_permille });
     }
 
     /// Whether the node's thread waits for a core a tenth of the time.
@@ -206,6 +238,20 @@ mod tests {
     fn a_machine_that_has_lost_its_cores_is_slower_than_one_that_is_idle_since() {
         let follower = after(&[(5, 900, 0, 1), (20, 100, 0, 1)]);
         assert!(after(&[(5, 1_500, 10, 1), (3, 200, 90, 1)]).is_much_slower_than(follower));
+    }
+
+    fn with_stolen(percent: u32) -> Speed {
+        let mut meter = Speedometer::default();
+        let sync = Usage::of_sync(Duration::from_millis(1));
+        let usage = Usage { stolen: Usage::WINDOW * percent / 100, ..sync };
+        (1..=5).for_each(|window| meter.note(usage, Instant(Usage::WINDOW * window)));
+        meter.read(Instant(Usage::WINDOW * 5)).unwrap()
+    }
+
+    #[test]
+    fn a_machine_is_slower_if_its_host_takes_much_more_of_its_time() {
+        let gives_way = |(ours, its)| with_stolen(ours).is_much_slower_than(with_stolen(its));
+        assert_eq!([(25, 1), (6, 0), (25, 15)].map(gives_way), [true, false, false]);
     }
 
     /// After 2 s of syncs that take 1 ms, with a stall of 30 ms after every so many.

@@ -1,10 +1,9 @@
-//! Keeps connections open that a failure would need at once.
+//! Keeps connections open that a change of leader would need at once.
 //!
 //! A new leader must reach every other kernel's leader. In a large cluster that would be dozens of handshakes, just when
-//! clients wait. On some networks, too, the first packet to a peer is seconds late. So each node stays connected to those
-//! that it would need, and the connections [rest](super::connection) meanwhile.
+//! clients wait. On some networks, too, the first packet to a peer is seconds late. Any replica may come to lead, so each node
+//! stays connected to all others, and the connections [rest](super::connection) meanwhile.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crank_control::Map;
@@ -16,21 +15,17 @@ use super::{Channel, Frame, Peers, connections_kept};
 use crate::cluster::survey::SQUAD;
 use crate::timeouts::peer_warm::{DIAL_SPACING, ROUND_PAUSE};
 
-/// A leader has a connection from every node.
+/// In a larger cluster the connections would be too many. In one of a single squad, a few handshakes take no time.
 const NODES_MAX: usize = 512;
 
 impl Peers {
     pub(super) async fn keep_warm(self: Arc<Self>) {
+        let is_cold = |peer| peer != self.hello.node && !self.link(peer, Channel::Urgent).is_open();
         loop {
             sleep(ROUND_PAUSE).await;
-            let (control, map) = (&self.desk.control, self.desk.control.map());
-            let seeds = self.settings.seeds.iter();
-            let seeds = seeds.filter_map(|seed| control.incarnations.node_at(&map, seed));
-            let mut peers = Vec::from_iter(needed_by(self.hello.node, &map, seeds));
-            drop(map);
-            peers.shuffle(&mut rand::rng());
+            let peers = to_dial(&self.desk.control.map(), is_cold);
             for peer in peers {
-                if !self.link(peer, Channel::Urgent).is_open() {
+                if is_cold(peer) {
                     self.push(peer, Channel::Urgent, &Frame::Ping);
                     sleep(DIAL_SPACING).await;
                 }
@@ -39,34 +34,30 @@ impl Peers {
     }
 }
 
-/// The preferred leaders, the node's own groups, whoever answers a survey for a squad, and the seeds.
-///
-/// A small cluster needs none, since a few handshakes take no time. In a very large one, leaders could not keep so many.
-fn needed_by(me: NodeId, map: &Map, seeds: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
+/// The preferred leaders come first. Otherwise the order is random, so that not all nodes dial the same one at once.
+fn to_dial(map: &Map, is_cold: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
     if !(SQUAD + 1..=NODES_MAX.min(connections_kept() as usize)).contains(&map.nodes().count()) {
-        return BTreeSet::new();
+        return Vec::new();
     }
-    let members = map.groups().flat_map(|(_, group)| {
-        group.wanted.iter().copied().take(if group.holds(me) { usize::MAX } else { 1 })
-    });
-    let relays = map.nodes().map(|(node, _)| node).step_by(SQUAD);
-    members.chain(relays).chain(seeds).filter(|&node| node != me).collect()
+    let mut peers = Vec::from_iter(map.nodes().map(|(node, _)| node).filter(|&it| is_cold(it)));
+    peers.shuffle(&mut rand::rng());
+    peers.sort_by_cached_key(|node| map.groups().all(|(_, it)| it.wanted.first() != Some(node)));
+    peers
 }
 
 #[test]
-fn a_follower_in_a_large_cluster_stays_connected_to_its_group_and_to_every_leader() {
-    let needed = |nodes: usize| {
+fn a_node_of_a_large_cluster_dials_all_that_it_lacks_and_the_leaders_first() {
+    let map_of = |nodes: usize| {
         let kernel = crank_kernel::Settings::new(nodes as u32 / 5);
         let profile =
             |it: usize| crank_control::Profile { peer: it.to_string(), ..Default::default() };
         let charter = crank_control::Charter { name: String::new(), id: 7, kernel };
-        let map = Map::found(charter, (0..nodes).map(profile).collect(), 5);
-        let own = map.group(crank_kernel::KernelId(3)).unwrap().wanted.clone();
-        (needed_by(own[4], &map, std::iter::empty()), own, map)
+        Map::found(charter, (0..nodes).map(profile).collect(), 5)
     };
-    let (peers, own, map) = needed(320);
-    assert!(own[..4].iter().all(|member| peers.contains(member)));
-    assert!(map.groups().all(|(_, group)| peers.contains(&group.wanted[0])));
-    assert!(peers.len() < 80, "{peers:?}");
-    assert!(needed(30).0.is_empty());
+    let map = map_of(100);
+    let follower = map.nodes().map(|it| it.0).last().unwrap();
+    let peers = to_dial(&map, |node| node != follower);
+    assert_eq!(peers.len(), 99);
+    assert!(map.groups().all(|(_, group)| peers[..21].contains(&group.wanted[0]) || group.wanted[0] == follower));
+    assert!(to_dial(&map_of(30), |_| true).is_empty());
 }

@@ -24,9 +24,10 @@ const PING_AFTER_TICKS: u32 = 2;
 const BUSY_TICKS: u32 = 8;
 const PERIOD_TICKS: u32 = 20;
 
-/// A process that has itself overslept a tick is on a machine where silence is usual, perhaps the same one as its peer.
-/// For so many ticks it leaves elections to their timeout.
+/// A process that has itself overslept is on a machine where silence is usual, perhaps the same one as its peer. For so many
+/// ticks, it allows so many times what it overslept on top of the promise.
 const LENIENT_TICKS: u128 = 100;
+const LENIENCE_FACTOR: u128 = 2;
 
 /// All connections tick together, so that they share one wake-up.
 static FIRST_TICK: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -110,18 +111,22 @@ impl Watchdog {
 
     /// Raises the alarm once for each silence that breaks a promise, for ever.
     pub async fn watch(&self, alarm: impl Fn()) -> Infallible {
-        let (mut limits, mut lenient_until) = (self.limit.subscribe(), 0);
+        let (mut limits, mut overslept, mut lenient_until) = (self.limit.subscribe(), 0, 0);
+        let mut has_raised = false;
         loop {
             let limit = limits.wait_for(Option::is_some).await.ok().and_then(|limit| *limit);
             let limit = limit.expect("the sender is our own");
             let (due, tick) = (sleep_ticks(limit, 1).await, tick_now(limit));
-            if tick > due {
-                lenient_until = tick + LENIENT_TICKS;
+            if tick >= lenient_until.min(due + overslept) {
+                (overslept, lenient_until) = (tick.saturating_sub(due), tick + LENIENT_TICKS);
             }
-            let counts = self.limit.borrow().is_some()
-                && !self.is_deaf.load(Relaxed)
-                && tick >= lenient_until;
-            if counts && self.silent_ticks.fetch_add(1, Relaxed) + 1 == TICKS {
+            if self.limit.borrow().is_none() || self.is_deaf.load(Relaxed) {
+                continue;
+            }
+            let silent_ticks = u128::from(self.silent_ticks.fetch_add(1, Relaxed)) + 1;
+            let is_broken = silent_ticks >= u128::from(TICKS) + overslept * LENIENCE_FACTOR;
+            has_raised &= silent_ticks > 1;
+            if is_broken && !std::mem::replace(&mut has_raised, true) {
                 alarm();
             }
         }

@@ -37,6 +37,7 @@ impl UsageMeter {
         Some(Usage {
             cpu: self.totals.cpu.saturating_sub(before.cpu),
             cpu_wait: self.totals.cpu_wait.saturating_sub(before.cpu_wait),
+            stolen: self.totals.stolen.saturating_sub(before.stolen),
             syncs: self.totals.syncs.wrapping_sub(before.syncs),
             syncing: self.totals.syncing - before.syncing,
             sync_squares: self.totals.sync_squares - before.sync_squares,
@@ -55,7 +56,8 @@ pub fn time_sync<T>(sync: impl FnOnce() -> T) -> T {
 
 fn totals() -> Usage {
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-    Usage { cpu, cpu_wait: cpu_wait(), ..*SYNCS.lock() }
+    let stolen = stolen_in(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
+    Usage { cpu, cpu_wait: cpu_wait(), stolen, ..*SYNCS.lock() }
 }
 
 /// For how long this thread has been ready to run without a core, which includes any time that its cgroup was throttled.
@@ -64,6 +66,20 @@ fn cpu_wait() -> Duration {
     let length = SCHEDULER_STATISTICS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok());
     let second_field = str::from_utf8(&line[..length.unwrap_or(0)]).unwrap_or("").split(' ').nth(1);
     Duration::from_nanos(second_field.and_then(|it| it.parse().ok()).unwrap_or(0))
+}
+
+/// The time that the host has taken from the average core. The first line adds up those of the cores, in hundredths of a second.
+fn stolen_in(statistics: &str) -> Duration {
+    let mut lines = statistics.lines().take_while(|line| line.starts_with("cpu"));
+    let total = lines.next().and_then(|line| line.split_whitespace().nth(8)?.parse().ok());
+    Duration::from_millis(total.unwrap_or(0)) * 10 / lines.count().max(1) as u32
+}
+
+#[test]
+fn stolen_time_is_that_of_the_average_core() {
+    let text =
+        "cpu  9 0 9 9 0 0 0 30 0 0\ncpu0 4 0 4 4 0 0 0 10 0 0\ncpu1 5 0 5 5 0 0 0 20 0 0\nintr 7";
+    assert_eq!([text, ""].map(|it| stolen_in(it).as_millis()), [150, 0]);
 }
 
 #[test]
