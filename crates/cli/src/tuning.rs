@@ -135,13 +135,6 @@ impl Tuning {
         set(&mut limits.batch_bytes, self.batch_bytes);
         set(&mut limits.checkpoint_bytes, self.checkpoint_bytes);
         set(&mut limits.checkpoint_fuel, self.checkpoint_fuel);
-        let trial = |name| std::env::var(name).ok().and_then(|it| it.parse::<u32>().ok());
-        set(&mut limits.trial, trial("CRANK_TRIAL"));
-        set(&mut limits.packets_a_carrier, trial("CRANK_TRIAL_PACKETS"));
-        set(
-            &mut limits.beat,
-            trial("CRANK_TRIAL_BEAT_US").map(|it| Duration::from_micros(it.into())),
-        );
         if limits.batch_bytes > BATCH_BYTES_MAX {
             return Err(Usage(format!("--batch-bytes may be at most {BATCH_BYTES_MAX}")));
         }

@@ -143,7 +143,7 @@ impl Context {
 
     /// Whether threads wait for cores here, so that it pays to send fewer packets even if something waits for that.
     pub fn is_contended(&self) -> bool {
-        self.speedometer.is_contended() || self.config.limits.trial & 32 != 0
+        self.speedometer.is_contended()
     }
 
     /// The next multiple of the heartbeat. All replicas keep this beat, so that their heartbeats to a

@@ -45,7 +45,6 @@ impl Node {
         let hosted: Vec<_> = config.placement.kernels().filter(hosts).collect();
         let mut cx = Context::new(config, now);
         let mut replicas = Replicas::default();
-        replicas.prefetches = cx.config.limits.trial & 64 == 0;
         for id in hosted {
             replicas.host(id, || Replica::new(&mut cx, id, logs.remove(&id).unwrap_or_default()));
         }

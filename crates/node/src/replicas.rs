@@ -15,7 +15,6 @@ pub struct Replicas {
     /// By the kernel's number.
     slots: Vec<Slot>,
     stirred: Vec<KernelId>,
-    pub prefetches: bool,
 }
 
 #[derive(Default)]
@@ -45,9 +44,6 @@ impl Replicas {
         };
         if !std::mem::replace(is_stirred, true) {
             self.stirred.push(kernel);
-            if self.prefetches {
-                replica.prefetch();
-            }
         }
         Some(replica)
     }

@@ -92,7 +92,7 @@ impl Carriers {
         if self.streak >= ticks {
             (self.is_on, self.streak) = (!self.is_on, 0);
         }
-        if !self.is_on || cx.config.limits.trial & 4 != 0 {
+        if !self.is_on {
             return self.chosen.clear();
         }
         let mut able = Vec::from_iter(able.filter(|&it| !cx.config.placement.is_to_lead(it)));

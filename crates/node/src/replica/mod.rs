@@ -233,12 +233,6 @@ impl Replica {
         replica
     }
 
-    /// Starts to bring it into the cache. Among hundreds of replicas, none is there when its turn comes.
-    pub fn prefetch(&self) {
-        crank_kernel::prefetch(self);
-        self.role.lead().into_iter().for_each(crank_kernel::prefetch);
-    }
-
     /// Acts on all that has happened since the last call.
     pub fn poll(&mut self, cx: &mut Context) {
         self.heed_damage(cx);
@@ -510,12 +504,7 @@ impl Replica {
         let batches =
             entries.inspect(|entry| self.started = entry.position).map(|entry| entry.batch.clone());
         let is_indexed = cx.config.placement.is_indexed_by(self.id, cx.config.me);
-        let run = self.executor.lend(
-            self.id,
-            batches.collect(),
-            self.role.is_leader() || cx.config.limits.trial & 128 != 0,
-            is_indexed,
-        );
+        let run = self.executor.lend(self.id, batches.collect(), self.role.is_leader(), is_indexed);
         cx.effects.extend(run.map(Effect::Run));
     }
 }

@@ -57,7 +57,7 @@ pub enum Release {
 /// The time between packets to a follower on standby, unless each batch has its own.
 pub fn packet_gap(cx: &Context) -> Option<Duration> {
     let gap = || (cx.beat.period() * BEATS_A_PACKET).min(cx.config.timing.standby_delay() / 2);
-    (cx.is_contended() && cx.config.limits.trial & 2 == 0).then(gap)
+    cx.is_contended().then(gap)
 }
 
 impl Pace {

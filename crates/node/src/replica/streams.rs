@@ -396,14 +396,6 @@ impl Streams {
                 cx.tally.carried_packets += u64::from(carriage.is_carried);
                 let (term, receiver_term) = (self.term, receiver.term);
                 let body = Body::Stream { term, receiver_term, packet, carriage };
-                if cx.config.limits.trial & 8 != 0
-                    && self.carriers.is_on()
-                    && way == Way::Direct
-                    && !is_near
-                {
-                    let message = crate::Message { kernel: peer, body, detour: None };
-                    return cx.post_paced(receiver.node, cx.beat.period() * 4, message);
-                }
                 cx.send_by(way, receiver.node, peer, body);
                 if cx.routes.way(peer) != Way::Direct {
                     // Or nobody would notice that the direct way works again.

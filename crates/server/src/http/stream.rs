@@ -226,7 +226,7 @@ impl Stream {
         let (now, gathers) = (Instant::now(), self.api.metrics.is_contended.load(Relaxed));
         for LineReply { line, kernel, reply } in replies.drain(..) {
             let LineTag { index, came, type_hash } = line;
-            if gathers && self.api.settings.limits.trial & 16 == 0 {
+            if gathers {
                 self.gathering.note_answer(came, now);
             }
             self.api.metrics.reply(&reply, now - came);

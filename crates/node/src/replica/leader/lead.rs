@@ -248,9 +248,7 @@ impl Replica {
         match lead.patience.note(ran, released, cx.now.steady) {
             _ if lead.transfer.is_under_way() => lead.quorum.recall(),
             Release::Late => lead.quorum.recall(),
-            Release::InTime if can_spare && cx.config.limits.trial & 1 == 0 => {
-                lead.quorum.stand_by()
-            }
+            Release::InTime if can_spare => lead.quorum.stand_by(),
             Release::InTime | Release::Pending => {}
         }
         let progress = Progress { saved: committed, ran, released };
