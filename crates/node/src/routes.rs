@@ -31,7 +31,7 @@ pub struct Leader {
 pub enum Ask {
     /// By this way, and directly.
     Leader(NodeId, Way),
-    /// Only the one that is meant to lead. A new leader looks for all kernels at once, and is connected to just those.
+    /// Only the one that is meant to lead. A new leader looks for all kernels at once, and should send few packets for that.
     Preferred,
     Group,
     /// The group, directly and through a neighbour. Its followers are to pass the question on.
