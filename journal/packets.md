@@ -76,6 +76,8 @@ The targets are 35 and 50 ms, so both were missed. A beat of 4 ms is now the lea
 3. **Reads of split firms,** which fence every kernel, about once a second. One pair of runs had a p99 of 48 ms without reads and 57 with. The home now adds up the branches in one walk, which took a read of 64 branches from 9.5 to 6.7 ms more than one of `cash`.
    The next step is to lift the fences once the home's state is fixed, before its view runs.
 
+An idle cluster is as quick as it was. In two pairs on a busy machine, `single` had a p50 of 2.8 and 2.7 ms before and 3.1 and 2.3 after, and `relay` 22 and 15 ms before and 26 and 14 after.
+
 ## The node's own thread
 
 It takes 16% of the CPU at saturation, and its profile is flat: 12% sleeping and waking, 9% sending, 8% freeing what kernels' threads had made, and nothing else above 4%.

@@ -3,6 +3,7 @@
 use crank_kernel::BatchIndex;
 
 use super::clock::Comparison;
+use super::progress::Standstill;
 use super::{Replica, standby};
 use crate::consensus::{Ballot, RaftMessage, Verb};
 use crate::context::Context;
@@ -147,6 +148,10 @@ impl Replica {
     pub fn await_peer(&mut self, cx: &mut Context, peer: NodeId) {
         if let Some(lead) = self.role.lead_mut() {
             lead.quorum.excuse(peer, cx.now.steady);
+            // A follower's acknowledgements wait behind that message, so their absence shows nothing.
+            if self.peers.contains(&peer) {
+                lead.standstill = Standstill::default();
+            }
         } else if self.timer.last_leader() == Some(peer)
             && !self.is_retired()
             && !self.is_left_out()

@@ -59,16 +59,17 @@ fn an_entry_that_takes_seconds_to_cross_a_link_is_saved() {
 #[test]
 fn a_module_is_installed_over_a_slow_link_and_the_leader_stays() {
     let app = tidewater();
-    for door in &NODES[..2] {
+    let install = App::new(crank_forge::app("tidewater"), Optimize::None).deploy()[0].clone();
+    // Whether the door's second copy holds up an acknowledgement for long depends on the moment.
+    for (door, step) in NODES[..2].iter().flat_map(|door| (0..12).map(move |step| (door, step))) {
         let mut stage = Stage::of_three(&app);
         stage.world.stop(NODES[2], Death::Killed);
         // Its demotion would have to cross the link too.
-        stage.wait(ms(4_000));
-        let install = App::new(crank_forge::app("tidewater"), Optimize::None).deploy()[0].clone();
+        stage.wait(ms(4_000 + 37 * step));
         stage.world.network.bytes_per_second = Some(encoded_bytes(&install) as u32 * 5 / 16);
         let term = |stage: &Stage| stage.world.status(NODES[0], KERNEL).unwrap().term;
         let (before, patience) = (term(&stage), ms(20_000));
-        stage.world.ask(*door, KERNEL, Operation::Command(install), patience);
+        stage.world.ask(*door, KERNEL, Operation::Command(install.clone()), patience);
         let answer = stage.world.advance(stage.world.now() + patience * 2);
         assert!(matches!(answer, Some((_, Some(Reply::Done(_))))), "at node {door}: {answer:?}");
         stage.wait(ms(200));
