@@ -73,10 +73,13 @@ The targets are 35 and 50 ms, so both were missed. A beat of 4 ms is now the lea
 1. **Packets.** A leader now has 2,300 each way at the peak's rate, and 3,000 at three times that, with seven peers.
 2. **Time that hosts take.** A few machines lost 0.4 to 0.9 of their two cores, and went on leading. The worst took 8.1 ms to save a batch where most took 3.3 to 5.3. The rule for [slow leaders](slow-leaders.md) saw neither a slow disk nor half of the CPU gone.
    It now counts stolen time, both for who leads and for who goes on standby. Leaders will then often not be the preferred ones, so all nodes stay connected, and not only to those.
+   Neither change was in these runs.
 3. **Reads of split firms,** which fence every kernel, about once a second. One pair of runs had a p99 of 48 ms without reads and 57 with. The home now adds up the branches in one walk, which took a read of 64 branches from 9.5 to 6.7 ms more than one of `cash`.
    The next step is to lift the fences once the home's state is fixed, before its view runs.
 
 An idle cluster is as quick as it was. In two pairs on a busy machine, `single` had a p50 of 2.8 and 2.7 ms before and 3.1 and 2.3 after, and `relay` 22 and 15 ms before and 26 and 14 after.
+
+On 35 nodes of the rig, in one run each, a leader's death left its kernel silent for 43 ms and made no second slow. Cutting one off left it silent for 362 ms, and with its return made two seconds slow.
 
 ## The node's own thread
 
