@@ -1,4 +1,4 @@
-//! What an auditor may ask of a kernel between two batches, without running any of its actors.
+//! What clients, operators and auditors may ask of a kernel between two batches.
 
 pub mod actor_list;
 pub mod cut;

@@ -106,6 +106,12 @@ impl Tally {
 }
 
 impl Eras {
+    /// False only if no task's calls bear marks of lost batches. To look for those takes a pass over all of its calls.
+    #[inline(always)]
+    pub fn may_have_marked_calls(&self) -> bool {
+        self.has_doubts() || !self.recoveries.is_empty()
+    }
+
     #[inline(always)]
     pub fn has_doubts(&self) -> bool {
         !self.doubts.is_empty()
