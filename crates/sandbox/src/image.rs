@@ -41,6 +41,11 @@ impl Image {
         self.body(module_hash).is_some()
     }
 
+    /// By how many pages its task's memory has grown, unless it is damaged.
+    pub(crate) fn pages_grown(&self) -> usize {
+        ImageReader(&self.0).number().unwrap_or(0)
+    }
+
     fn body(&self, module_hash: &[u8; 32]) -> Option<&[u8]> {
         let (body, found) = self.0.split_last_chunk()?;
         (*found == checksum(body, module_hash)).then_some(body)

@@ -63,7 +63,11 @@ impl Instance {
     }
 
     pub fn has_grown(&self) -> bool {
-        self.memory_bytes != self.module.pristine.memory_bytes
+        self.pages_grown() > 0
+    }
+
+    pub fn pages_grown(&self) -> usize {
+        (self.memory_bytes - self.module.pristine.memory_bytes) / PAGE_BYTES
     }
 
     /// Runs the guest once, from the state that it is in or from an image.
@@ -76,7 +80,8 @@ impl Instance {
         fuel: u64,
         host: &mut dyn Host,
     ) -> Result<Run<Paused>, Fault> {
-        let (fuel, had_grown) = (fuel.min(MAX_FUEL), self.has_grown());
+        // An image pays for its growth whether or not an instance of that size was at hand.
+        let (fuel, had_grown) = (fuel.min(MAX_FUEL), image.is_none() && self.has_grown());
         let restored = image.map_or(Ok(0), |image| self.restore(image))?;
         self.store.data_mut().memories().ledger().open(fuel as i32, self.memory_bytes);
         let returned = warm::on_guest_stack(|| self.call(entry, host))?;
@@ -122,7 +127,8 @@ impl Instance {
     /// Applies an image to pristine memory. Returns the price of that, and of writing the image again.
     fn restore(&mut self, image: &Image) -> Result<u64, Fault> {
         let (mut reader, pages_grown) = ImageReader::new(image, &self.module.hash)?;
-        if pages_grown > 0 {
+        if pages_grown != self.pages_grown() {
+            assert!(!self.has_grown(), "an image gets an instance of its own size, or a new one");
             let guest = self.store.data_mut().memories().handle;
             guest.grow(&mut self.store, pages_grown as u64)?;
             self.measure();
@@ -274,7 +280,7 @@ impl Instance {
         })
     }
 
-    /// Makes memory and the globals pristine. Memory must not have grown.
+    /// Makes memory and the globals pristine, but for the size of memory.
     pub fn reset(&mut self) {
         let (link, pristine) = (self.store.data_mut(), &self.module.pristine);
         let (memory, mut ledger) = link.memories().both();

@@ -8,6 +8,7 @@ use wasmtime::InstancePre;
 use crate::compiler::Compiler;
 use crate::imports::{self, Link};
 use crate::inspect::{Pristine, inspect};
+use crate::instance::Instance;
 use crate::refusal::Refusal;
 use crate::{Fault, Host, Image, Paused, Run, warm};
 
@@ -71,7 +72,7 @@ impl Module {
         fuel: u64,
         host: &mut dyn Host,
     ) -> Result<Run, Fault> {
-        let run = warm::take(&self.0)?.run(entry, task, fuel, host)?;
+        let run = self.instance_for(task)?.run(entry, task, fuel, host)?;
         Ok(run.map_task(Paused::into_image))
     }
 
@@ -88,8 +89,14 @@ impl Module {
                 Err(Fault("a waiting task belongs to another module".into()))
             }
             (Some(instance), _) => instance.run(entry, None, fuel, host),
-            (None, image) => warm::take(&self.0)?.run(entry, image.as_ref(), fuel, host),
+            (None, image) => {
+                self.instance_for(image.as_ref())?.run(entry, image.as_ref(), fuel, host)
+            }
         }
+    }
+
+    fn instance_for(&self, image: Option<&Image>) -> Result<Box<Instance>, Fault> {
+        image.map_or_else(|| warm::take(&self.0), |it| warm::take_for(&self.0, it.pages_grown()))
     }
 }
 

@@ -53,7 +53,7 @@ impl From<Image> for Paused {
 impl Drop for Paused {
     fn drop(&mut self) {
         if let Some(instance) = self.instance.take() {
-            warm::give_back(instance);
+            warm::give_back_paused(instance);
         }
     }
 }

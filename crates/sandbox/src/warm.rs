@@ -24,8 +24,12 @@ const HOST_STACK_BYTES: usize = 8 << 20;
 const MAX_INSTANCES: usize = 32;
 /// A buffer that one large image has needed is not kept.
 const MAX_BUFFER_BYTES: usize = 2 << 20;
+/// An instance that has grown by more pages than this is never kept.
+const MAX_KEPT_GROWTH: usize = 128;
 
 thread_local! {
+    /// The last instance that a task with grown memory has waited on, as that left it.
+    static GROWN: RefCell<Option<Box<Instance>>> = const { RefCell::new(None) };
     /// Pristine instances. The most recently used comes last.
     #[allow(clippy::vec_box, reason = "one is moved out and back for every run")]
     static INSTANCES: RefCell<Vec<Box<Instance>>> = const { RefCell::new(Vec::new()) };
@@ -41,6 +45,27 @@ pub fn take(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
             .or_else(|| Some(warm.remove(warm.iter().rposition(|it| it.is_of(module))?)))
     });
     warm.map_or_else(|| Instance::new(module), Ok)
+}
+
+/// The same, or one that has grown by just so many pages. A large task that waits often then pays for its memory only once.
+pub fn take_for(module: &Arc<Compiled>, pages_grown: usize) -> Result<Box<Instance>, Fault> {
+    let fits = |it: &mut Box<Instance>| it.is_of(module) && it.pages_grown() == pages_grown;
+    if pages_grown > 0
+        && let Some(mut instance) = GROWN.with_borrow_mut(|grown| grown.take_if(fits))
+    {
+        instance.reset();
+        return Ok(instance);
+    }
+    take(module)
+}
+
+/// Keeps the instance of a task that goes on waiting without it.
+pub fn give_back_paused(instance: Box<Instance>) {
+    if (1..=MAX_KEPT_GROWTH).contains(&instance.pages_grown()) {
+        _ = GROWN.try_with(|grown| grown.replace(Some(instance)));
+    } else {
+        give_back(instance);
+    }
 }
 
 /// Makes an instance pristine again, and keeps it for this thread. One that has grown is dropped.

@@ -61,3 +61,21 @@ fn a_task_that_grew_resumes_grown() {
     assert_eq!(on_a_fresh_thread(|| guest.resume(0, second.image())).said(), [7, 3]);
     assert_eq!(guest.run(3), first);
 }
+
+#[test]
+fn a_task_that_resumes_where_another_as_large_has_waited_finds_nothing_of_that_and_pays_the_same() {
+    // The length of the entry says where a task writes, in memory that it has grown.
+    let guest = Guest::new(
+        "",
+        "(drop (memory.grow (i32.sub (i32.const 5) (memory.size))))
+         (call $say (i64.load (i32.const 300000))) (call $say (i64.load (i32.const 310000)))
+         (i64.store offset=300000 (i32.mul (local.get $length) (i32.const 10000)) (i64.const 7))
+         (return (i32.const 1))",
+    );
+    let (one, other) = (guest.run(0), guest.run(1));
+    for (length, task, said) in [(0, &one, [7, 0]), (1, &other, [0, 7]), (1, &other, [0, 7])] {
+        let resumed = guest.resume(length, task.image());
+        assert_eq!(resumed.said(), said);
+        assert_eq!(on_a_fresh_thread(|| guest.resume(length, task.image())), resumed);
+    }
+}
