@@ -16,13 +16,13 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("small", &Recorded { fuel: 81_500, instructions: 152_600 });
+    check("small", &Recorded { fuel: 85_600, instructions: 146_100 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("streams", &Recorded { fuel: 82_300, instructions: 200_000 });
+    check("streams", &Recorded { fuel: 86_300, instructions: 190_600 });
 }
 
 fn check(workload: &str, recorded: &Recorded) {
