@@ -14,7 +14,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from rig import Cluster, Node, Rig, RigError, sleep_until, wait_for
+from meter import RigError
+from rig import Cluster, Node, Rig, sleep_until, wait_for
 from trading import PEAK, Workload, load_options, verdict
 
 PROBE_PAUSE_S = 0.02
@@ -34,20 +35,29 @@ class Probe:
         for firm in "buyer", "seller":
             self.node.get(f"/v1/actors/firm/{firm}/open", {"cash": 10**9, "holdings": {"P": 10**9}})
         for contract in self.contracts:
-            self.node.get(f"/v1/actors/contract/{contract}/open", {"buyer": "buyer", "seller": "seller", "symbol": "P"})
+            self.node.get(
+                f"/v1/actors/contract/{contract}/open",
+                {"buyer": "buyer", "seller": "seller", "symbol": "P"},
+            )
 
     def listen(self, node: Node) -> None:
         rest = b""
         for chunk in chunks(node, "buyer"):
             *frames, rest = (rest + chunk).split(b"\n\n")
             events = (json.loads(frame.partition(b"\ndata: ")[2] or "{}") for frame in frames)
-            self.heard += [(event["request"], time.time()) for event in events if "request" in event]
+            self.heard += [
+                (event["request"], time.time()) for event in events if "request" in event
+            ]
 
     def trade(self, until: float) -> None:
         for number, contract in enumerate(itertools.cycle(self.contracts)):
             if time.time() > until:
                 return
-            call = (f"/v1/actors/contract/{contract}/settle", {"qty": 1, "price": 1}, {"Idempotency-Key": str(number)})
+            call = (
+                f"/v1/actors/contract/{contract}/settle",
+                {"qty": 1, "price": 1},
+                {"Idempotency-Key": str(number)},
+            )
             while (answer := self.node.ask(*call))[0] != 200:
                 time.sleep(PROBE_PAUSE_S)
             self.trades.append((f"contract/{contract}/{number}", answer[1], time.time()))
@@ -55,7 +65,9 @@ class Probe:
 
 
 def chunks(node: Node, firm: str, query: str = "") -> Iterator[bytes]:
-    with contextlib.closing(http.client.HTTPConnection(node.url.removeprefix("http://"))) as connection:
+    with contextlib.closing(
+        http.client.HTTPConnection(node.url.removeprefix("http://"))
+    ) as connection:
         connection.request("GET", f"/v1/feeds/firm/{firm}{query}")
         response = connection.getresponse()
         with contextlib.suppress(OSError, http.client.HTTPException):
@@ -79,7 +91,9 @@ def index_cpu_s(node: Node) -> float:
 
 
 def market_prefix(crank: Path, node: Node) -> str:
-    deliveries = subprocess.check_output([crank, "deliveries", node.url, "--kernel=0", "--limit=5"], text=True)
+    deliveries = subprocess.check_output(
+        [crank, "deliveries", node.url, "--kernel=0", "--limit=5"], text=True
+    )
     if not (found := re.search(r"firm/(\w{8})-", deliveries)):
         raise RigError("the history does not begin with the market's firms")
     return found[1]
@@ -89,7 +103,11 @@ def feeds(rig: Rig, settings: dict[str, Any]) -> dict[str, Any]:
     with rig.cluster(settings) as cluster:
         job, nodes, crank = cluster.begin(*load_options(settings)), cluster.nodes, rig.build.crank
         start = job.start_of_measuring()
-        firms = [f"{prefix}-f{number}" for prefix in [market_prefix(crank, nodes[0])] for number in FOLLOWED_FIRMS]
+        firms = [
+            f"{prefix}-f{number}"
+            for prefix in [market_prefix(crank, nodes[0])]
+            for number in FOLLOWED_FIRMS
+        ]
         probe = Probe(cluster, settings["kernels"])
         threading.Thread(target=probe.listen, args=[nodes[-1]], daemon=True).start()
         for node, firm in zip(itertools.cycle(nodes), firms, strict=False):
@@ -102,23 +120,33 @@ def feeds(rig: Rig, settings: dict[str, Any]) -> dict[str, Any]:
         heard_at, trades = dict(probe.heard), report["settled"] + report["rejected"]
         delays = [1000 * (heard_at[answer["request"]] - at) for _, answer, at in probe.trades]
         oldest = probe.trades[:LOOK_UPS]
-        hits, misses = ([timed(nodes[0].ask, f"/v1/keys/{key}{end}") for key, _, _ in oldest] for end in ("", "x"))
-        small, large = (timed(events_in, nodes[0], firm, "?follow=false") for firm in (firms[-1], firms[0]))
+        hits, misses = (
+            [timed(nodes[0].ask, f"/v1/keys/{key}{end}") for key, _, _ in oldest]
+            for end in ("", "x")
+        )
+        small, large = (
+            timed(events_in, nodes[0], firm, "?follow=false") for firm in (firms[-1], firms[0])
+        )
         actor, _, key = oldest[0][0].rpartition("/")
-        _, trace_ms = timed(subprocess.check_output, [crank, "trace", nodes[0].url, "--actor", actor, "--key", key])
-        sizes = subprocess.check_output(["du", "-skc", *(node.data_dir / "index" for node in nodes)])
+        _, trace_ms = timed(
+            subprocess.check_output, [crank, "trace", nodes[0].url, "--actor", actor, "--key", key]
+        )
+        sizes = subprocess.check_output(
+            ["du", "-skc", *(node.data_dir / "index" for node in nodes)]
+        )
         is_right = (
             len(probe.heard) == len(probe.trades)
             and [found for found, _ in hits] == [(200, answer) for _, answer, _ in oldest]
             and all(status == 404 for (status, _), _ in misses)
         )
-        return verdict(report, {"ok": is_right}) | {
+        return {
+            **verdict(report, {"ok": is_right}),
             "settled_per_s": report["settled_per_s"],
             "p99_ms": report["p99_ms"],
             "trades": trades,
             "heard_p50_ms": round(statistics.median(delays)),
             "heard_p99_ms": round(statistics.quantiles(delays, n=100, method="inclusive")[-1]),
-            "look_up_p50_ms": statistics.median(ms for _, ms in hits + misses),
+            "look_up_p50_ms": round(statistics.median(ms for _, ms in hits + misses), 1),
             "look_up_max_ms": max(ms for _, ms in hits + misses),
             "trace_ms": trace_ms,
             "small_feed": {"events": small[0], "ms": small[1]},

@@ -40,7 +40,7 @@ impl<'a> Auditor<'a> {
 fn next_excerpt(cursor: &mut Cursor<'_>) -> Result<Excerpt, Finding> {
     let after = cursor.kernel.mark();
     let outputs = cursor.step(None)?;
-    let mut outputs =
+    let outputs =
         outputs.ok_or_else(|| cursor.finding(after.batch.next(), "the history ends before it"))?;
-    Ok(Excerpt::take(&mut outputs, [after, cursor.kernel.mark()], false))
+    Ok(Excerpt::of(&outputs, [after, cursor.kernel.mark()], false))
 }

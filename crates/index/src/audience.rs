@@ -23,7 +23,8 @@ impl Audience {
     ) -> Self {
         let actors = actors.into_iter();
         let shift = if actors.len() > EXACT_MAX { COARSE_SHIFT } else { 0 };
-        let mut prefixes: Vec<_> = actors.map(|actor| Tag::of_actor(actor).0 >> shift).collect();
+        let mut prefixes: Vec<_> =
+            actors.map(|actor| Tag::of_actor(actor.address()).0 >> shift).collect();
         prefixes.sort_unstable();
         prefixes.dedup();
         Self { shift, prefixes }

@@ -14,7 +14,7 @@ use crank_kernel::{BatchIndex, KernelId, Time};
 use crank_node::excerpt::Tag;
 
 /// Raise it with any change to keys, values or records. An index of another layout is built anew.
-pub const VERSION: [u8; 2] = [crank_kernel::FORMAT, 2];
+pub const VERSION: [u8; 2] = [crank_kernel::FORMAT, 3];
 pub const VERSION_KEY: &str = "version";
 
 /// The keys of one generation of one kernel.

@@ -1,6 +1,7 @@
 //! What goes into a kernel and what comes out of it.
 
 pub mod batch;
+pub mod event_log;
 pub mod fault;
 pub mod fetch;
 pub mod id;

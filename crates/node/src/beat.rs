@@ -220,6 +220,7 @@ mod tests {
             notices: Vec::new(),
             packets: Vec::new(),
             events: Vec::new(),
+            emitted: Default::default(),
             fetches: Vec::new(),
             deliveries: 1,
             fuel_used: flood_fuel + others_fuel,

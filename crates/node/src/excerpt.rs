@@ -6,15 +6,13 @@
 
 use std::ops::Range;
 
-use crank_kernel::{
-    ActorId, BatchIndex, Event, KeyDigest, Mark, Notice, Outcome, Outputs, RequestId,
-};
+use crank_abi::Address;
+use crank_kernel::{BatchIndex, Event, KeyDigest, Mark, Notice, Outcome, Outputs, RequestId};
 use serde::Serialize;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Room enough for most records of requests, and of events.
+/// Room enough for most records of requests, and for the name of a request in an event's.
 const REQUEST_BYTES_USUAL: usize = 32;
-const EVENT_BYTES_USUAL: usize = 160;
 
 /// The requests that one batch has admitted or ended, and the events that it has emitted.
 #[derive(Debug, PartialEq, Eq)]
@@ -23,9 +21,9 @@ pub struct Excerpt {
     until: Mark,
     is_checkpoint: bool,
     bytes: Vec<u8>,
-    requests: Vec<Slot>,
-    /// One for each feed that an event is in.
-    events: Vec<Slot>,
+    /// First one for each record of a request, and then one for each feed that an event is in.
+    slots: Vec<Slot>,
+    requests: usize,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -51,18 +49,18 @@ pub struct Record<'a> {
 }
 
 impl Excerpt {
-    /// The excerpt of the batch that has moved a kernel from one mark to the next. It takes from the outputs the
-    /// events that have recipients, which nothing else reads.
-    pub fn take(outputs: &mut Outputs, [after, until]: [Mark; 2], is_checkpoint: bool) -> Self {
-        let Outputs { notices, decisions, events, .. } = outputs;
-        let room = notices.len() * REQUEST_BYTES_USUAL + events.len() * EVENT_BYTES_USUAL;
+    /// The excerpt of the batch that has moved a kernel from one mark to the next.
+    pub fn of(outputs: &Outputs, [after, until]: [Mark; 2], is_checkpoint: bool) -> Self {
+        let Outputs { notices, decisions, emitted, .. } = outputs;
+        let events = emitted.iter();
+        let room = (notices.len() + events.len()) * REQUEST_BYTES_USUAL + emitted.bytes().len();
         let mut excerpt = Self {
             after,
             until,
             is_checkpoint,
             bytes: Vec::with_capacity(room),
-            requests: Vec::with_capacity(notices.len()),
-            events: Vec::with_capacity(2 * events.len()),
+            slots: Vec::with_capacity(notices.len() + 2 * events.len()),
+            requests: 0,
         };
         for (place, notice) in notices.iter().enumerate() {
             let ends_next = |request| matches!(notices.get(place + 1), Some(Notice::Finished(it)) if it.request == request);
@@ -82,12 +80,11 @@ impl Excerpt {
         for decision in decisions {
             excerpt.add_request(decision.request, Some(&decision.outcome), true);
         }
-        for (position, event) in (0..).zip(&*events) {
-            let bytes = excerpt.encode(&(event, event.crank, event.request));
+        for (position, event) in (0..).zip(events) {
+            let bytes = excerpt.encode(event.bytes(), &event.origin());
             let slot = |actor| Slot { tag: Tag::of_actor(actor), position, bytes: bytes.clone() };
-            excerpt.events.extend(event.feeds().iter().map(slot));
+            excerpt.slots.extend(event.feeds().map(slot));
         }
-        events.retain(|event| event.recipients.is_empty());
         excerpt
     }
 
@@ -108,18 +105,17 @@ impl Excerpt {
 
     /// In order, so that a key's last record is its state.
     pub fn requests(&self) -> impl DoubleEndedIterator<Item = Record<'_>> {
-        self.requests.iter().map(|slot| self.record(slot))
+        self.slots[..self.requests].iter().map(|slot| self.record(slot))
     }
 
     /// In order, each once for every feed that it is in.
     pub fn events(&self) -> impl Iterator<Item = Record<'_>> {
-        self.events.iter().map(|slot| self.record(slot))
+        self.slots[self.requests..].iter().map(|slot| self.record(slot))
     }
 
     /// The memory that it takes.
     pub fn weight(&self) -> usize {
-        let slots = self.requests.capacity() + self.events.capacity();
-        size_of::<Self>() + self.bytes.capacity() + slots * size_of::<Slot>()
+        size_of::<Self>() + self.bytes.capacity() + self.slots.capacity() * size_of::<Slot>()
     }
 
     fn record(&self, Slot { tag, position, bytes }: &Slot) -> Record<'_> {
@@ -128,16 +124,19 @@ impl Excerpt {
     }
 
     fn add_request(&mut self, request: RequestId, outcome: Option<&Outcome>, is_decision: bool) {
-        let bytes = self.encode(&(request.key, request.batch, outcome, is_decision));
-        let position = self.requests.len() as u32;
-        self.requests.push(Slot { tag: Tag::of_key(request.key), position, bytes });
+        let bytes = self.encode(&request.key.0, &(request.batch, outcome, is_decision));
+        let position = self.requests as u32;
+        self.slots.push(Slot { tag: Tag::of_key(request.key), position, bytes });
+        self.requests += 1;
     }
 
-    fn encode(&mut self, record: &impl Serialize) -> Range<u32> {
+    /// Adds a record whose start is already encoded.
+    fn encode(&mut self, head: &[u8], rest: &impl Serialize) -> Range<u32> {
         let offset =
             |bytes: &[u8]| u32::try_from(bytes.len()).expect("fuel bounds a batch's outputs");
         let start = offset(&self.bytes);
-        self.bytes = postcard::to_extend(record, std::mem::take(&mut self.bytes))
+        self.bytes.extend_from_slice(head);
+        self.bytes = postcard::to_extend(rest, std::mem::take(&mut self.bytes))
             .expect("our own types always encode");
         start..offset(&self.bytes)
     }
@@ -150,14 +149,15 @@ impl Tag {
     }
 
     /// That of an actor's feed.
-    pub fn of_actor(ActorId { actor_type, id }: &ActorId) -> Self {
+    pub fn of_actor(Address { actor_type, id }: Address<'_>) -> Self {
         Self(xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes())) as u32)
     }
 }
 
 /// A request's key, the batch that admitted it, its outcome if it has ended, and whether an operator gave it that.
 pub fn decode_request(record: &[u8]) -> Option<(KeyDigest, BatchIndex, Option<Outcome>, bool)> {
-    postcard::from_bytes(record).ok()
+    let (key, admitted, outcome, is_decision) = postcard::from_bytes(record).ok()?;
+    Some((KeyDigest(key), admitted, outcome, is_decision))
 }
 
 /// The event in a record.

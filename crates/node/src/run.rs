@@ -110,10 +110,11 @@ impl Run {
             let batch = Batch::decode(bytes)?;
             let before = kernel.mark();
             let mut outputs = kernel.run(&batch)?;
-            let take = || Excerpt::take(&mut outputs, [before, kernel.mark()], batch.checkpoint);
-            let excerpt = self.is_indexed.then(take).map(Arc::new);
+            let excerpt = || Excerpt::of(&outputs, [before, kernel.mark()], batch.checkpoint);
+            let excerpt = self.is_indexed.then(excerpt).map(Arc::new);
+            // What nobody will read is freed here, where it is still in the cache and in this thread's heap.
+            outputs.emitted = Default::default();
             if !self.is_leaders {
-                // Here they are still in the cache, and in this thread's heap.
                 (outputs.notices, outputs.packets, outputs.events) = Default::default();
             }
             let delta = batch.checkpoint.then(|| kernel.checkpoint());

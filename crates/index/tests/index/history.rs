@@ -130,7 +130,8 @@ impl History {
         let (actor, topic) = (firm(dice.u32(..50)), dice.u64(..).to_string());
         let data = vec![0; dice.usize(..300)].into();
         let event = Event { actor, topic, data, recipients, crank: 0, request: None };
-        outputs.events.push(event.clone());
+        let to: Vec<_> = event.recipients.iter().map(ActorId::address).collect();
+        outputs.emitted.add(0, event.actor.address(), (&event.topic, &event.data), &to);
         self.events.push((place, event));
     }
 
@@ -139,8 +140,8 @@ impl History {
         Mark { batch: self.mark.batch.next(), time, hash, era: self.mark.era }
     }
 
-    fn add(&mut self, mut outputs: Outputs, mark: Mark, is_checkpoint: bool) {
+    fn add(&mut self, outputs: Outputs, mark: Mark, is_checkpoint: bool) {
         let marks = [std::mem::replace(&mut self.mark, mark), mark];
-        self.excerpts.push(Arc::new(Excerpt::take(&mut outputs, marks, is_checkpoint)));
+        self.excerpts.push(Arc::new(Excerpt::of(&outputs, marks, is_checkpoint)));
     }
 }

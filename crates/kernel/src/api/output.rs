@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::rules::SMALL_OUTCOME_BYTES;
-use crate::{ActorId, Attempt, BatchIndex, Era, Fetch, Hash, Packet, Problem, RequestId, Time};
+use crate::{
+    ActorId, Attempt, BatchIndex, Era, EventLog, Fetch, Hash, Packet, Problem, RequestId, Time,
+};
 
 /// Everything that one batch produced.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -25,9 +27,11 @@ pub struct Outputs {
     pub decisions: Vec<Finished>,
     /// For other kernels: whatever their windows had room for, and an ack for each that sent messages.
     pub packets: Vec<Packet>,
-    /// For the world.
+    /// For the kernel's feed: the events that have no recipients.
     pub events: Vec<Event>,
-    /// Calls to make to it.
+    /// For the index: all events.
+    pub emitted: EventLog,
+    /// Calls to make to the world outside.
     pub fetches: Vec<Fetch>,
     /// How many cranks ran.
     pub deliveries: u64,
@@ -124,6 +128,17 @@ pub struct Event {
     /// The request that the same crank has answered, if it has answered one.
     #[serde(skip)]
     pub request: Option<RequestId>,
+}
+
+impl Event {
+    /// The actors whose feeds it is in.
+    pub fn feeds(&self) -> &[ActorId] {
+        if self.recipients.is_empty() {
+            std::slice::from_ref(&self.actor)
+        } else {
+            &self.recipients
+        }
+    }
 }
 
 /// Where a kernel stands between two batches.

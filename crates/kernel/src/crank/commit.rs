@@ -177,7 +177,7 @@ impl Crank<'_> {
         }
         if !self.work.effects.events.is_empty() {
             let events = &mut self.work.effects.events;
-            self.trace.iter_mut().for_each(|trace| trace.events.clone_from(events));
+            self.trace.iter_mut().for_each(|trace| trace.events = events.decode_all());
             self.work.events.append(events);
         }
         self.send_all(task, (run.program, run.actor), image.is_some())?;

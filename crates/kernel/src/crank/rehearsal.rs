@@ -196,7 +196,7 @@ impl Crank<'_> {
             _ => None,
         };
         Ok(Conduct {
-            events: effects.events.clone(),
+            events: effects.events.decode_all(),
             no_return: effects.undos.is_final(),
             ..conduct
         })

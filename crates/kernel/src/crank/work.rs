@@ -12,7 +12,7 @@ use crate::messages::message::Message;
 use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
-use crate::{Batch, Event, Fetch, Memory, Notice, Packet};
+use crate::{Batch, EventLog, Fetch, Memory, Notice, Packet};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;
@@ -32,7 +32,7 @@ pub(crate) struct Work {
     pub memory: Memory,
     pub chain: Chain,
     pub notices: Vec<Notice>,
-    pub events: Vec<Event>,
+    pub events: EventLog,
     pub fetches: Vec<Fetch>,
     /// Packets that were made before the end of the batch.
     pub packets: Vec<Packet>,
@@ -92,8 +92,11 @@ impl Work {
         effects.clear();
         floods.clear();
         (*deliveries, *fuel_used, *account) = Default::default();
-        let bytes =
-            entry.capacity() + scratch.capacity() + journal.room_bytes() + effects.room_bytes();
+        let bytes = entry.capacity()
+            + scratch.capacity()
+            + journal.room_bytes()
+            + effects.room_bytes()
+            + events.room_bytes();
         if bytes <= KEPT_BYTES_MAX {
             SPARE.set(Some(self));
         }

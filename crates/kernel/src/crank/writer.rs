@@ -13,6 +13,7 @@ use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTE
 use crate::apps::Program;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
+use crate::crank::emit::{emit, recipients};
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::{check_new_map, check_old_writes, has_newer_root};
 use crate::crank::parts::branches::refuse_branch;
@@ -25,7 +26,7 @@ use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
-use crate::{Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+use crate::{Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// How many of a branch's changes may wait for a home that is overloaded.
 const ASKS_OF_BUSY_HOME_MAX: u64 = 16;
@@ -151,14 +152,18 @@ impl Answers for Writer<'_, '_> {
                 answer.extend_from_slice(draw.as_bytes());
             }
             Ask::Emit { topic, data } => {
-                self.crank.work.effects.emit(Event::new(self.crank.id, self.actor, topic, data)?);
+                emit(
+                    &mut self.crank.work.effects,
+                    (self.crank.id, self.actor),
+                    (topic, data),
+                    &[],
+                )?;
             }
             Ask::EmitTo { actor_type, ids, topic, data } => {
-                let event = Event::new(self.crank.id, self.actor, topic, data)?;
-                let event = event.addressed_to(actor_type, &ids)?;
-                let fuel = event.fuel_for_copies();
-                self.crank.work.effects.emit(event);
-                return Ok(EFFECT_FUEL + fuel);
+                let (from, to) = ((self.crank.id, self.actor), recipients(actor_type, &ids)?);
+                return Ok(
+                    EFFECT_FUEL + emit(&mut self.crank.work.effects, from, (topic, data), &to)?
+                );
             }
             Ask::Return(result) => return self.give_result(result, question),
             Ask::Undone(message) => self.declare_undone(message, question)?,

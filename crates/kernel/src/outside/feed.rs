@@ -93,8 +93,7 @@ impl Feed {
     pub fn publish(&mut self, events: &[Event], (era, batch, time): (Era, BatchIndex, Time)) {
         let era = self.shifted(era);
         let (extent, mut scratch) = (&mut *self.extent, Vec::new());
-        let unaddressed = events.iter().filter(|event| event.recipients.is_empty());
-        for Event { actor, topic, data, .. } in unaddressed {
+        for Event { actor, topic, data, .. } in events {
             extent.last += 1;
             if extent.eras.last().is_none_or(|first| first.era != era) {
                 extent.eras.push(Cursor { number: extent.last, era });

@@ -11,7 +11,7 @@ use crate::parts::claims::CrankClaims;
 use crate::tasks::isolation::Access;
 use crate::tasks::task::OpenCall;
 use crate::tasks::undo::CrankUndos;
-use crate::{Event, Fetch};
+use crate::{EventLog, Fetch};
 
 /// What the crank under way has asked for, apart from its writes, which `Actors` journals.
 #[derive(Default)]
@@ -19,7 +19,7 @@ pub(crate) struct Effects {
     pub messages: Vec<Message>,
     /// Alarms to set or, with no message, to cancel.
     pub alarms: Vec<(Due, Option<Message>)>,
-    pub events: Vec<Event>,
+    pub events: EventLog,
     pub fetches: Vec<(Fetch, Waiter)>,
     pub offspring: Offspring,
     pub calls: Vec<OpenCall>,
@@ -48,23 +48,17 @@ pub(crate) struct Effects {
 }
 
 impl Effects {
-    pub fn emit(&mut self, event: Event) {
-        self.undos.note_event();
-        self.events.push(event);
-    }
-
     /// About how much memory it keeps for later cranks.
     pub fn room_bytes(&self) -> usize {
         let Self { messages, alarms, events, fetches, calls, located, answer, .. } = self;
         let lists = [
             messages.capacity(),
             alarms.capacity(),
-            events.capacity(),
             fetches.capacity(),
             calls.capacity(),
             located.capacity(),
         ];
-        answer.capacity() + size_of::<Message>() * lists.iter().sum::<usize>()
+        answer.capacity() + events.room_bytes() + size_of::<Message>() * lists.iter().sum::<usize>()
     }
 
     /// Forgets everything, but keeps the buffers.

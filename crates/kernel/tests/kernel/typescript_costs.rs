@@ -27,8 +27,9 @@ fn tidewater_settles_and_rejects_the_same_in_both_languages() {
             }
             seen.push(cluster.view(contract, "summary", &()));
         }
-        assert_eq!(cluster.events().count(), seen.iter().filter(|it| *it == "settled").count());
-        seen.extend(cluster.events().map(|event| {
+        let events = || cluster.outputs().flat_map(|it| it.emitted.iter()).map(|it| it.decode());
+        assert_eq!(events().count(), seen.iter().filter(|it| *it == "settled").count());
+        seen.extend(events().map(|event| {
             let data: Value = serde_cbor_2::from_slice(&event.data).unwrap();
             json!([event.recipients, event.topic, data])
         }));

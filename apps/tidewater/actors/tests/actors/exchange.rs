@@ -118,7 +118,7 @@ impl Exchange {
             let outputs = self.kernel.run(&batch).unwrap();
             self.deliveries += outputs.deliveries;
             self.fuel += outputs.fuel_used;
-            self.events.extend(outputs.events);
+            self.events.extend(outputs.emitted.iter().map(|event| event.decode()));
             replies.extend(outputs.notices.into_iter().filter_map(reply));
             batch.inputs.clear();
             match outputs.pressure.next_due {

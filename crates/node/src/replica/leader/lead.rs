@@ -283,7 +283,7 @@ impl Replica {
             self.respond(cx, origin, Response::Reply(reply));
         }
         self.call_out(cx, outputs.fetches);
-        if outputs.events.iter().any(|event| event.recipients.is_empty()) {
+        if !outputs.events.is_empty() {
             self.tell_listeners(outputs.batch);
         }
     }

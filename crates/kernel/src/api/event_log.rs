@@ -1,0 +1,131 @@
+//! Events as a batch gathers them: encoded, in one buffer.
+//!
+//! An [`Event`] for two recipients is nine allocations. Most events are only hashed and copied into an index, so they
+//! are decoded only for whoever wants to look at them.
+
+use crank_abi::Address;
+use serde_bytes::Bytes;
+
+use crate::collections::encoding::{append, decode, take};
+use crate::{Event, RequestId};
+
+/// Events, in the order in which they were emitted.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct EventLog {
+    bytes: Vec<u8>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Entry {
+    length: usize,
+    is_addressed: bool,
+    crank: u64,
+    request: Option<RequestId>,
+}
+
+/// One event of an [`EventLog`].
+#[derive(Debug, Clone, Copy)]
+pub struct EncodedEvent<'a> {
+    bytes: &'a [u8],
+    entry: &'a Entry,
+}
+
+impl EventLog {
+    /// Adds an event that the given crank of the batch has emitted.
+    pub fn add(
+        &mut self,
+        crank: u64,
+        emitter: Address<'_>,
+        (topic, data): (&str, &[u8]),
+        recipients: &[Address<'_>],
+    ) {
+        let start = self.bytes.len();
+        append(&mut self.bytes, &(emitter, topic, Bytes::new(data), recipients));
+        let (length, is_addressed) = (self.bytes.len() - start, !recipients.is_empty());
+        self.entries.push(Entry { length, is_addressed, crank, request: None });
+    }
+
+    /// Its events.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = EncodedEvent<'_>> {
+        let mut rest = &self.bytes[..];
+        self.entries.iter().map(move |entry| {
+            let bytes = rest.split_off(..entry.length).expect("the entries add up to the bytes");
+            EncodedEvent { bytes, entry }
+        })
+    }
+
+    /// All of its events' bytes, one after another.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub(crate) fn room_bytes(&self) -> usize {
+        self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
+    }
+
+    pub(crate) fn decode_all(&self) -> Vec<Event> {
+        self.iter().map(EncodedEvent::decode).collect()
+    }
+
+    /// Those that are for their kernel's feed.
+    pub(crate) fn decode_unaddressed(&self) -> Vec<Event> {
+        self.iter().filter(|it| !it.entry.is_addressed).map(EncodedEvent::decode).collect()
+    }
+
+    /// Moves another's events to its end. Both keep their room.
+    pub(crate) fn append(&mut self, other: &mut Self) {
+        self.bytes.append(&mut other.bytes);
+        self.entries.append(&mut other.entries);
+    }
+
+    /// Notes the request that the latest crank has answered.
+    pub(crate) fn note_answer(&mut self, crank: u64, request: RequestId) {
+        let own = self.entries.iter_mut().rev().take_while(|entry| entry.crank == crank);
+        own.for_each(|entry| entry.request = Some(request));
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.bytes.clear();
+        self.entries.clear();
+    }
+}
+
+impl<'a> EncodedEvent<'a> {
+    /// Its [`Event`] in postcard, which leaves out what [`origin`](Self::origin) gives.
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Its [crank](Event::crank) and its [request](Event::request).
+    pub fn origin(self) -> (u64, Option<RequestId>) {
+        (self.entry.crank, self.entry.request)
+    }
+
+    /// The same as [`Event::feeds`], without an allocation.
+    pub fn feeds(self) -> impl Iterator<Item = Address<'a>> {
+        let ((emitter, _topic, _data, count), mut rest) =
+            take::<(Address<'_>, &Bytes, &Bytes, usize)>(self.bytes)
+                .expect("the log has encoded it");
+        let recipients = std::iter::from_fn(move || {
+            let recipient;
+            (recipient, rest) = take(rest)?;
+            Some(recipient)
+        });
+        (count == 0).then_some(emitter).into_iter().chain(recipients)
+    }
+
+    /// The event.
+    pub fn decode(self) -> Event {
+        let (crank, request) = self.origin();
+        Event { crank, request, ..decode(self.bytes).expect("the log has encoded it") }
+    }
+}

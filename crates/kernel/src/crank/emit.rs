@@ -1,0 +1,49 @@
+//! The rules for an event that an actor emits.
+//!
+//! Readers and their tokens know a split actor only by its own name, so no event names a branch.
+
+use crank_abi::{Address, home_id};
+use smallvec::SmallVec;
+
+use crate::api::rules::{BYTE_FUEL, RECIPIENTS_MAX};
+use crate::guest::{Halt, check_size};
+use crate::tasks::effects::Effects;
+use crate::{DeliveryId, NAME_BYTES_MAX, VALUE_BYTES_MAX};
+
+/// Adds an event to a crank's effects. Each feed stores its own copy, so this returns the fuel for all but the first.
+pub(crate) fn emit(
+    effects: &mut Effects,
+    (delivery, emitter): (DeliveryId, Address<'_>),
+    (topic, data): (&str, &[u8]),
+    recipients: &[Address<'_>],
+) -> Result<u64, Halt> {
+    check_size("an event's topic", topic, NAME_BYTES_MAX)?;
+    check_size("an event", data, VALUE_BYTES_MAX)?;
+    effects.undos.note_event();
+    let emitter = Address { id: home_id(emitter.id), ..emitter };
+    effects.events.add(delivery.position, emitter, (topic, data), recipients);
+    Ok(BYTE_FUEL * (recipients.len().saturating_sub(1) * data.len()) as u64)
+}
+
+/// An actor that is named twice gets the event once.
+pub(crate) fn recipients<'a>(
+    actor_type: &'a str,
+    ids: &[&'a str],
+) -> Result<SmallVec<[Address<'a>; 2]>, Halt> {
+    if !(1..=RECIPIENTS_MAX).contains(&ids.len()) {
+        let count = ids.len();
+        return Err(Halt::violation(format!(
+            "an event is addressed to {count} actors; it may have 1 to {RECIPIENTS_MAX}"
+        )));
+    }
+    check_size("an actor's type", actor_type, NAME_BYTES_MAX)?;
+    let mut recipients = SmallVec::<[Address<'a>; 2]>::new();
+    for id in ids {
+        check_size("an actor's id", id, NAME_BYTES_MAX)?;
+        let id = home_id(id);
+        if recipients.iter().all(|earlier| earlier.id != id) {
+            recipients.push(Address { actor_type, id });
+        }
+    }
+    Ok(recipients)
+}
