@@ -42,11 +42,15 @@ A look-up reads one list of pointers from each run, so its time grows with the h
 The target is under 10% of the throughput. All runs are of `saturate-wide --contracts 100000`, on three nodes and eight cores of a crowded machine.
 Alternating runs differed twofold among themselves, so each pair ran at the same time, on the same cores. That leaves each cluster few cores, and a dearer settlement then also means smaller batches.
 
-| Against | Fewer settled, in each pair |
-|---|---|
-| The first version, against `8df1a4d7` with neither events nor index | 24, 12, 13 and 22% |
+| Pairs | Change in settlements a second, in % | In CPU a settlement |
+|---|---|---|
+| The first version, against `8df1a4d7` with neither events nor index | -24, -12, -13, -22 | +21, +18, +14, +20 |
+| With one buffer for events, against the same program and a Tidewater that does not emit | -6, -3, +7, -13, -7 | +9, +12, 0, +17, +9 |
+| One program and app on both sides | +5, -5 | -5, +6 |
 
-In a profile of such a pair, the index's threads took 3 µs of 246 a settlement. The allocator took 3.6 more than before, fresh memory 2.6 and copying 2.0: an event was nine allocations, which another thread often freed.
+So emitting costs about 6% of the throughput, though the noise is nearly as large. Keys are indexed on both sides of the second row, so the two rows do not show what the buffer gained by itself.
+
+In a profile of a pair of the first kind, the index's threads took 3 µs of 246 a settlement. The allocator took 3.6 more than before, fresh memory 2.6 and copying 2.0: an event was nine allocations, which another thread often freed.
 A batch now gathers its events in one buffer (`kernel/src/api/event_log.rs`).
 
 ## Wrong guesses
