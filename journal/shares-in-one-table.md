@@ -56,6 +56,9 @@ On 24 small nodes, at 11,164 requests a second and a usual p99 of 53 ms:
 | `small-moving` | Nothing given up. At worst 3.6 and 31 times usual in two runs, and 6.4 with plain ids | Missed, or not shown: seconds far from any change were as slow |
 | `small-thin` | All answered, and 0.02 points more rejected than unsplit. The p99 rose to 1.4 s | The wait is missed |
 
+**History.** `history-size --rate 15000 --seconds 30` gave 158 and 169 bytes a settlement, against 97 at `c45a34cd`, so that target is still missed. The same market on one node
+for 20 s gave 110 against 107. The cause of the rest on three nodes was not found.
+
 **Moving firms.** The split is no longer the cost. But contracts lie beside their buyer, so one kernel has a sixth of all requests. With `--case moving --headroom 16` it needs 8.3 times
 an even share of fuel, and the p99 is then 20 ms or less throughout. A real kernel must have that much to spare, until contracts can be moved.
 
@@ -79,3 +82,4 @@ So splitting still costs such a firm a little. The profile is flat: deciding and
 - That a message with no guest is far cheaper for the home than a call to its handler. It costs about as much.
 - That an actor with few assets can lend all of them, since its recalls are few. A fault test needs one that is nearly gone to be refused while another kernel is down.
 - That the simulator's stories cover its seeds. Its judge read every message between parts as JSON, and only seeds that lost a table found that.
+- That a row with a right checksum is well formed. The drill of `crank fault diverge` alters a row before its checksum is made, and a replica then panicked on its table.

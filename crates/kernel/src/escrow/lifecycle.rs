@@ -52,7 +52,7 @@ pub(crate) fn extra_changes(fuel: u64, split_above: u64) -> u64 {
 /// One branch's part of the half of the home's reserve that it would lend.
 pub(super) fn share_of(account: &Account, status: &Status) -> Rights {
     let (Rights { spend, room }, branches) = (account.home_rights(status), status.branches);
-    let at_first = account.first_rights(status).room * i64::from(branches);
+    let at_first = account.first_rights(status).room.wrapping_mul(branches.into());
     let (lent, parts) = (at_first.wrapping_add(account.set_aside().room), 2 * i64::from(branches));
     // The home keeps all other room, since a deposit cannot wait for a recall.
     let spare = BRANCHES_NET_MAX.saturating_sub(lent).max(0);
@@ -227,7 +227,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         let bits = (u64::BITS - least.leading_zeros()) as u8;
         self.status.usual_bits = match self.status.usual_bits {
             0 => bits,
-            usual => bits.clamp(usual - 1, usual + 1),
+            usual => bits.clamp(usual - 1, usual.saturating_add(1)),
         };
     }
 

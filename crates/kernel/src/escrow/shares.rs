@@ -57,6 +57,9 @@ impl Shares {
 
     /// Looks in such bytes.
     pub fn find(bytes: &[u8], asset: &str) -> Option<Share> {
+        // The library would panic at a root that is out of range. A fault drill alters just these last bytes of a row.
+        let [root @ .., _, _, _, _] = *bytes.last_chunk::<12>()?;
+        (u64::from_le_bytes(root) < bytes.len() as u64).then_some(())?;
         let found = fst::Map::new(bytes).ok()?.get(asset);
         found.map_or(Some(Share::UNLISTED), |share| share.try_into().ok().map(Share))
     }
@@ -82,4 +85,7 @@ fn a_table_has_just_the_first_names_that_fit() {
     assert!(listed > 300 && bytes.len() < 11_000, "{listed} in {}", bytes.len());
     assert!((listed..3000).all(|it| find(it) == Share::UNLISTED));
     assert_eq!(Shares::find(bytes, "000"), Some(Share::UNLISTED));
+    let mut drilled = bytes.to_vec();
+    drilled.iter_mut().rev().take(8).for_each(|byte| *byte ^= 0x55);
+    assert_eq!(Shares::find(&drilled, "000"), None);
 }
