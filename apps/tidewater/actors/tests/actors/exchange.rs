@@ -34,7 +34,10 @@ impl Exchange {
     pub fn first_of(kernels: u32) -> Self {
         static SANDBOX: LazyLock<Sandbox> =
             LazyLock::new(|| crank_code_cache::sandbox(Optimize::Speed).unwrap());
-        let kernel = Kernel::new(KernelId(0), Settings::new(kernels), SANDBOX.clone());
+        let mut settings = Settings::new(kernels);
+        // Only a window of messages may wait for a kernel that never answers.
+        settings.quotas.window_messages = 16_384;
+        let kernel = Kernel::new(KernelId(0), settings, SANDBOX.clone());
         let mut exchange = Self {
             kernel,
             requests: 0,
