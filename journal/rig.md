@@ -78,3 +78,30 @@ The quick build on 96 nodes, one run each. They saturate at 60,184 settlements a
 | `small-cold-stall` | Usual after 12 s, and 53,892 given up | Missed |
 | `small-moving` | 20 slow seconds, at worst 85 times usual, and 144,593 given up | Missed |
 | `small-thin` | It did not end within the 150 s that it was given | No result |
+
+## The whole table
+
+[docs/load.md](../docs/load.md#surges-and-failures-on-small-machines) has the rows that ran on 96 nodes of a quiet machine, and their plots. They come from `bench/results/small-machines.txt`, by `bench/table --read` and `bench/plot table`.
+The loads ran on `2dd46f7d`. The lost leaders and the unread log ran on an earlier build, which that file names, before the changes to packets and checkpoints.
+
+- **Overload** gave 89, 104 and 96%. The rate still sinks during the surge, and no second of the ten after it is usual. Before checkpoints had a steady budget, [the archives' threads were the cause](admission.md#what-a-refusal-costs). It was not measured again since.
+- **The stall** gave up 9,938, 4,381 and 3,982 requests, against 53,892 at `f2692533`. Its first usual second came 5, 3 and 3 s after it. One later second in each run was just slow, so `usual_after_s` says 11 to 14.
+- **The hot flood and the hot contract** also ran once on the earlier build. Each kept 92% and had two slow seconds, so the flood's one pass is no proof.
+- **A paused or cut-off leader** costs about 370 ms in half of the runs, and up to a second in the others. The suspect is the watchdog, which turns itself off for 5 s when its own process oversleeps. That was not confirmed.
+  The longest gap is that of the whole run, so a killed leader's may have come at another moment.
+
+The other rows ran once each, on 12 nodes at 6,000 requests a second, with a usual p99 of 50 ms that was given and not measured. The machine had about twice as much work as cores, so their times say little.
+
+| Workload | Figures | |
+|---|---|---|
+| `small-slow-disk`, on the earlier build | The lead went after 2.1 s | Met |
+| `small-memory-state`, `small-memory-quotas`, likewise | Refused at 221 and 224 of 256 MiB. No node died, nothing was given up, and the kernel's nodes restarted | Met |
+| `small-costly-actor` | It split after 0.26 s | Met |
+| `small-slow-cpu` | The lead went after 10.5 s, and 8,895 were given up. It took 2.15 s at `f2692533` on a quiet machine | Missed |
+| `small-node-returns`, with 250,000 contracts | Ready in 14 s | Missed |
+| `small-rolling-restart`, likewise | Ready in 4.5 s | Missed |
+| `many-kernels`, on its three nodes | 0.59 MiB an idle replica, and ten times the p99 | Missed |
+| `small-archive` | Not run | |
+
+`crank status` was read on nine nodes. In a surge it named each kernel that refused, and what its batches waited for. With a kernel paused, it named the streams that were stuck. It said nothing of a flood of 4,000 costly notices, and it was not checked that anyone was refused then.
+A first try of that, at a load average near 200, settled almost nothing in its last six seconds: batches took up to 735 ms, and its clients gave up after 1 s. The floor of 64 credits may be too high for a node that is so starved.
