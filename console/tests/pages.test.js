@@ -88,7 +88,8 @@ test("a split firm's page says so, and leads to its branches and back", async ()
 
     await panel(page, "Split").getByRole("link", { name: "Branch on kernel 2" }).click();
     await shows(page.locator(".heading"), /firm\/wide@branch-2.*on kernel 2.*a branch of/);
-    await shows(panel(page, "State").locator("tr"), /^"cash"/);
+    // A branch has no account until it trades.
+    await shows(panel(page, "State").locator("tr"), /generation: 1/);
     await page.locator(".heading").getByRole("link", { name: "firm/wide" }).click();
     await panel(page, "Split").waitFor();
   });

@@ -33,6 +33,7 @@ test("it asks for a token, keeps to its role, and lets go when it is revoked", a
     assert.deepEqual(await page.getByLabel("Method").locator("option").allTextContents(), [
       "balance (view)",
       "cash (view)",
+      "authorize_feed (view)",
     ]);
     assert.deepEqual(await page.context().cookies(), []);
     assert(!page.asked.some((url) => url.includes(auditor.token) || url.includes(operator.token)));
