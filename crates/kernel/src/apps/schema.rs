@@ -111,6 +111,10 @@ struct Search<'a> {
 impl<'a> Search<'a> {
     /// This and the methods that it calls give nothing if the work is too much.
     fn compare(&mut self, written: &'a Value, read: &'a Value, path: &str) -> Option<Vec<String>> {
+        let references = [written, read].into_iter().filter(|it| it.get("$ref").is_some());
+        self.spend(references.map(weight).sum(), "")?;
+        // A type that names itself in many places would otherwise be compared again for each order of those places.
+        let (written, read) = (self.target(0, written), self.target(1, read));
         if self.open.iter().any(|[one, other]| ptr::eq(*one, written) && ptr::eq(*other, read)) {
             return Some(Vec::new());
         }
@@ -144,6 +148,12 @@ impl<'a> Search<'a> {
         }
         self.open.pop();
         Some(found)
+    }
+
+    /// What a schema refers to, if it says nothing else, or the schema itself.
+    fn target(&self, side: usize, schema: &'a Value) -> &'a Value {
+        let reference = schema["$ref"].as_str().filter(|_| has_only(schema, "$ref"));
+        reference.and_then(|it| self.roots[side].pointer(it.strip_prefix('#')?)).unwrap_or(schema)
     }
 
     /// Each step may copy the path, so a long one costs more.
@@ -270,15 +280,13 @@ impl<'a> Search<'a> {
     ) -> Option<()> {
         self.spend(weight(schema) + list(&schema["enum"]).len(), "")?;
         (depth < DEPTH_MAX).then_some(())?;
-        let keywords = || schema.as_object().into_iter().flat_map(|it| it.keys());
-        let is_only = |keyword| keywords().all(|it| it == keyword || ANNOTATIONS.contains(&&**it));
-        if let Some(reference) = schema["$ref"].as_str().filter(|_| is_only("$ref")) {
-            let target = self.roots[side].pointer(reference.strip_prefix('#')?)?;
+        let target = self.target(side, schema);
+        if !ptr::eq(target, schema) {
             return self.list_cases(side, target, depth + 1, cases);
         }
         if let Some(union) = ["anyOf", "oneOf"].into_iter().find(|it| schema.get(it).is_some()) {
             // Keywords beside a union hold for each of its members, and have been spread over them if that could be done.
-            is_only(union).then_some(())?;
+            has_only(schema, union).then_some(())?;
             let mut members = list(&schema[union]).iter();
             return members.try_for_each(|member| self.list_cases(side, member, depth + 1, cases));
         }
@@ -301,6 +309,11 @@ impl<'a> Search<'a> {
         let (old, new) = if self.old_writes { (written, read) } else { (read, written) };
         format!("{}: was {old}, is now {new}", at(path))
     }
+}
+
+fn has_only(schema: &Value, keyword: &str) -> bool {
+    let mut keywords = schema.as_object().into_iter().flat_map(|it| it.keys());
+    keywords.all(|it| it == keyword || ANNOTATIONS.contains(&&**it))
 }
 
 fn is_known(keyword: &str) -> bool {

@@ -99,6 +99,21 @@ fn names_and_descriptions_make_no_difference_even_in_a_type_that_holds_itself() 
 }
 
 #[test]
+fn an_enum_that_holds_itself_in_many_variants_may_gain_one() {
+    let steps = |count: u32| {
+        let variant = |number| {
+            let (name, steps) = (format!("v{number}"), json!({"$ref": "#/$defs/Step"}));
+            record(json!({&name: {"type": "array", "items": steps}}), &[&name])
+        };
+        let variants = Vec::from_iter((0..count).map(variant));
+        json!({"$ref": "#/$defs/Step", "$defs": {"Step": {"oneOf": variants}}})
+    };
+    assert_eq!(found(&steps(10), &steps(11), NoNarrower), [""; 0]);
+    let lost = found(&steps(11), &steps(10), NoNarrower);
+    assert!(lost.iter().any(|it| it.contains("v10")), "{lost:?}");
+}
+
+#[test]
 fn a_schema_that_would_take_for_ever_is_refused() {
     let bomb = |title| {
         let level = |depth: u32| {
