@@ -19,13 +19,14 @@ pub(crate) struct Lineage(#[serde(with = "crank_abi::words")] u64);
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Offspring([u64; 3]);
 
+/// These numbers go into the keys of calls to the outside, so no format may change them.
 #[derive(Clone, Copy)]
 enum Kind {
     Message,
     Escrow,
     Fetch,
-    Forward,
-    Repair,
+    Forward = 4,
+    Repair = 5,
 }
 
 impl Lineage {
@@ -97,4 +98,11 @@ impl Offspring {
         self.0[kind as usize] += 1;
         self.0[kind as usize] + earlier.0[kind as usize]
     }
+}
+
+#[test]
+fn forwards_and_repairs_have_the_lineages_that_format_5_gave_them() {
+    let in_format_5 = |kind, nth| Lineage::hash(&[kind, nth, 0, 0], 7);
+    assert_eq!(Lineage(7).forward(Offspring::default(), true), in_format_5(4, 0));
+    assert_eq!(Lineage(7).repair(9), in_format_5(5, 9));
 }

@@ -30,7 +30,7 @@ impl State {
         let mut answered = Vec::new();
         for message in streams.sent_to(peer, theirs.received)? {
             let handle = handle_in(&message)?.filter(|it| self.mail.slots.owner(it.vat) == peer);
-            answered.extend(handle.as_ref().map(Sign::of));
+            answered.extend(handle.as_ref().map(Sign::of_call));
         }
         let is_whole = answered.len() <= ENTRIES_MAX
             && streams.recent.last_forgotten(peer, Way::Out) <= theirs.received;

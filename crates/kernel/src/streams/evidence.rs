@@ -64,26 +64,31 @@ pub(crate) struct Evidence {
 }
 
 impl Sign {
-    pub fn of(value: &impl Serialize) -> Self {
+    fn of(value: &impl Serialize) -> Self {
         Self(xxh3_64(encode(&mut Vec::new(), value)) >> 8)
     }
 
-    pub fn of_request(account: Account) -> Self {
-        Self::of(&account)
+    /// Signs are stored, and cannot be converted. So this hashes the bare fields, however an account is encoded.
+    pub fn of_request(Account { principal, method, actor, request }: Account) -> Self {
+        Self::of(&(principal, method, actor, request))
+    }
+
+    pub fn of_call(handle: &Handle) -> Self {
+        Self::of(handle)
     }
 
     /// Of the request that a frame is for, or of the call that it answers.
     pub fn of_frame(frame: &Frame) -> Result<Option<Self>, Fault> {
         let Some(message) = frame.message() else { return Ok(None) };
         Ok(match message.open()?.body {
-            Body::Start(start) => Some(Self::of(&start.origin.account)),
-            Body::Reply(waiter, _) => Some(Self::of(&Handle { vat: message.lane.to, waiter })),
+            Body::Start(start) => Some(Self::of_request(start.origin.account)),
+            Body::Reply(waiter, _) => Some(Self::of_call(&Handle { vat: message.lane.to, waiter })),
             Body::Wake(..) => None,
         })
     }
 
     pub fn all_of(account: Account, handles: &[Handle]) -> impl Iterator<Item = Self> {
-        [Self::of(&account)].into_iter().chain(handles.iter().map(Self::of))
+        [Self::of_request(account)].into_iter().chain(handles.iter().map(Self::of_call))
     }
 }
 
@@ -139,6 +144,13 @@ impl Evidence {
 
     /// Whether a peer may have given lost batches the reply to a call, or the call itself.
     pub fn may_have_answered(&self, handle: Handle) -> bool {
-        self.lacks_answers || self.answered.contains(&Sign::of(&handle))
+        self.lacks_answers || self.answered.contains(&Sign::of_call(&handle))
     }
+}
+
+#[test]
+fn signs_that_format_5_has_stored_still_name_their_requests() {
+    let (principal, method, actor, request) = ([1, 2, 3, 4], [5, 6], [7, 8], [9, 10, 11, 200]);
+    let stored = Sign::of(&crank_format_5::id::Account { principal, method, actor, request });
+    assert_eq!(Sign::of_request(Account { principal, method, actor, request }), stored);
 }

@@ -1,0 +1,19 @@
+# After an upgrade, a request that a vouch had given up was not recognised, and some calls to the outside had other keys
+
+An independent check found both by reading. No run has shown them.
+
+## Cause
+
+A hash cannot be converted, so what goes into it must not change. Two inputs had:
+
+- A kernel remembers the requests that lost batches passed on by a hash of their account's encoding, and that had gained a length byte. If two kernels had lost batches before the upgrade,
+  and a peer made such a request's message anew after it, the message would have run a second time, with no incident.
+- A lineage hashes the number of its kind, and the removal of one kind had renumbered forwards and repairs. After the restore of an old export, the outside would have seen a repeated call under a new key.
+
+## Fix
+
+Both hashes are as in format 5 again. One difference stays, and is in [the manual](../../docs/upgrading-crank.md#an-export): an undo now takes a message's number, so later messages have other lineages than they had.
+
+## Test
+
+`signs_that_format_5_has_stored_still_name_their_requests` and `forwards_and_repairs_have_the_lineages_that_format_5_gave_them`.
