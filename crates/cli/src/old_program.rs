@@ -27,7 +27,8 @@ impl OldFlag {
         let Some(path) = self.old.clone().or(installed.exists().then_some(installed)) else {
             bail!(Usage(format!(
                 "this needs the `crank` of format {FORMAT}, and no {INSTALLED_AS} is installed \
-                 beside this program; name it with --old PROGRAM"
+                 beside this program; name it with --old PROGRAM. It is the program that your old \
+                 cluster ran"
             )));
         };
         let (name, program) = (path.display().to_string(), OldProgram(path));

@@ -73,12 +73,19 @@ impl Rollback {
         let encoded: String = app.bytes().map(|byte| format!("%{byte:02x}")).collect();
         let (path, body) =
             (format!("/v1/apps/{encoded}/rollback"), json!({"module": module, "note": why.note}));
-        let advice = || format!("to try again: crank rollback {app} --to {module}");
-        let done = remote.post(&path, &body).await.with_context(advice)?;
+        let done = remote.post(&path, &body).await.map_err(|it| advise(it, &app, &module))?;
         report.result(
             &done,
             format!("rolled {app} back to {}, module {module}", cell(&done["version"])),
         );
         Ok(())
+    }
+}
+
+/// A plain repeat of a rollback that may have happened would roll forward again. A module that is unfit stays so.
+fn advise(error: anyhow::Error, app: &str, module: &str) -> anyhow::Error {
+    match error.downcast_ref::<crank_client::Error>() {
+        Some(refusal) if refusal.problem.code == "bad_module" => error,
+        _ => error.context(format!("to try again: crank rollback {app} --to {module}")),
     }
 }

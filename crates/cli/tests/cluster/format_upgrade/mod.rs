@@ -155,6 +155,9 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     assert!(split["batches"].as_array().unwrap().len() > 1, "{split}");
     market.check(&new);
     expect_notices(&mut new, "d", "f1", 5000);
+    let rollback = new.crank().args(["rollback", "tidewater"]).args(PATIENT).output().unwrap();
+    let said = String::from_utf8_lossy(&rollback.stderr);
+    assert!(said.contains("cannot be active again") && !said.contains("try again"), "{said}");
 
     // In the end, no disk is left that the upgrade has written.
     market.trade_during(&mut new, |new| market.await_answers(new, 200));
