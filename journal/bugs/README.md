@@ -101,6 +101,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [given-up-results-come-back](given-up-results-come-back.md): A kernel stayed halted for good after `--give-up-results-of`.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [hash-map-fakes-an-effect](hash-map-fakes-an-effect.md): A call that changed nothing counted as an effect, so its undo made money.
+- [hashes-drift-across-formats](hashes-drift-across-formats.md): After an upgrade, a request that a vouch had given up was not recognised, and some calls to the outside had other keys.
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
 - [hidden-i128-builds](hidden-i128-builds.md): In Rust, a 128-bit integer that serde cannot read was deployed.
 - [hidden-variant-misread](hidden-variant-misread.md): In Rust, an untagged variant that an alias hid arrived as another.
@@ -163,6 +164,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [old-task-carries-a-value](old-task-carries-a-value.md): A row that an old task carried out of its map, or swapped, lost its new fields.
 - [old-task-copies-then-removes](old-task-copies-then-removes.md): An old task could still lose a row's new fields, if it copied the row first or found no room for its result.
 - [old-task-held-for-other-work](old-task-held-for-other-work.md): An old task that takes a row out, does other work and puts it back pauses its vat.
+- [old-task-lists-two-refunds](old-task-lists-two-refunds.md): An old task's incident listed two refunds for one charge, and did not say that none was sent.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
 - [old-task-moves-and-blanks](old-task-moves-and-blanks.md): A frozen card that an old task moved arrived thawed.
 - [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
@@ -197,6 +199,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
 - [recalls-outlast-their-split](recalls-outlast-their-split.md): Refused changes left an actor unreadable for good.
 - [recount-too-large](recount-too-large.md): An actor with a long history of assets cannot be read while it recovers.
+- [recursive-enum-too-intricate](recursive-enum-too-intricate.md): An enum that holds itself in several variants could not be changed at all.
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
@@ -240,6 +243,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [retry-after-restore-new-key](retry-after-restore-new-key.md): After a restore, the retry of a dead letter paid the outside again under a new key.
 - [revert-crosses-a-destroy](revert-crosses-a-destroy.md): A change that was taken back after a destroy gave the successor its amounts.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
+- [rollback-advises-in-vain](rollback-advises-in-vain.md): A rollback to an unfit module was refused with the advice to try again.
 - [rollback-destroys-split-actor](rollback-destroys-split-actor.md): Code without an escrow destroyed a split actor, whose branches then sold for its successor.
 - [rollback-drops-fields](rollback-drops-fields.md): After a rollback, any write dropped the newer version's fields.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.

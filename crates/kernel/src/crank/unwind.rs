@@ -19,6 +19,9 @@ use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::tasks::undo::Status;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
+const UNDOS_UNSENT: &str = "; its undos were not sent, since its module is from before `crank upgrade`: \
+                            `crank incidents list --json` has them";
+
 impl Crank<'_> {
     /// Fails a task whose crank has been rolled back.
     pub fn fail(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
@@ -102,7 +105,11 @@ impl Crank<'_> {
             self.state.leave_holds(task)?;
         }
         if task.undos.is_marked() || !self.state.holds_left_by(task)?.is_empty() {
-            let incident = self.incident(Some(task), failure.clone())?;
+            let mut incident = self.incident(Some(task), failure.clone())?;
+            // Those of any other incident have been sent, and must not be made again.
+            if task.undos.is_list_only() && !incident.undos.is_empty() {
+                incident.failure.message += UNDOS_UNSENT;
+            }
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
         }

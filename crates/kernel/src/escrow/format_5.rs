@@ -130,3 +130,25 @@ impl Message {
         })
     }
 }
+
+/// The change that began it may have ended with an earlier branch's answer.
+#[test]
+fn a_recall_that_is_in_transit_brings_every_right_home() {
+    for branch_room in [0, 1 << 50] {
+        let status = old::Status { generation: 3, branch_room, ..Default::default() };
+        let at_home = Status::from_old(old::Status { branches: 1, ..status });
+        let at_branch = Status::from_old(status);
+        let recall = Some(old::Recall { generation: 3, awaited: 1, until_ms: 0, large_change: 5 });
+        // Of 100, the home has lent 40, and the branch has spent 10.
+        let home = old::Account { owned: 100, outgoing: 40, incoming: 0, recall };
+        let branch = old::Account { owned: -10, outgoing: -40, ..Default::default() };
+        let mut home = Account::from_old(home, Some(&at_home)).at_home(&at_home, Default::default);
+        let mut branch = Account::from_old(branch, None);
+        assert!(!home.has_all_rights() && home.recall(1).is_empty());
+        assert!(branch.is_borrower(&at_branch));
+
+        home.take_back(3, branch.give_back(&at_branch));
+        assert!(home.has_all_rights());
+        assert_eq!(home.home_rights(&at_home), Rights { spend: 90, room: i64::MAX - 90 });
+    }
+}

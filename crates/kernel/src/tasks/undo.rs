@@ -267,6 +267,10 @@ impl Undos {
             self.list.retain(|undo| undo.status != Status::Old(Some(call.id)));
         }
         let handover = match verdict {
+            // Its incident would otherwise list two undos for one change, and an operator might make both.
+            Verdict::Returned { handover, .. } if self.is_list_only => {
+                Handover { undos: &[], ..*handover }
+            }
             Verdict::Returned { handover, .. } => *handover,
             Verdict::Failed(_) | Verdict::FailedAtOnce(..) => Handover::default(),
             Verdict::Stalled(_) => return self.mark(),
@@ -360,4 +364,29 @@ impl Undos {
     pub fn check(&self) -> Result<(), Fault> {
         self.list.iter().try_for_each(|undo| undo.message.check())
     }
+}
+
+#[test]
+fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() {
+    use crate::messages::message::CallName;
+    use crate::tasks::task::Wait;
+
+    let undo = |status| Undo {
+        message: Stored::new(b"refund".to_vec()),
+        written_for: ModuleTag::default(),
+        lineage: Lineage::default(),
+        status,
+    };
+    let name = CallName { id: CallId(0), stamp: Default::default() };
+    let own = Status::Old(Some(name.id));
+    let mut caller = Undos::of_old_task(vec![undo(own)], (false, false), false);
+    caller.list_only();
+
+    let mut callee = Undos { list: vec![undo(Status::Due)], has_effects: true, ..Undos::default() };
+    let mut buffer = Vec::new();
+    let handover = callee.hand_over(Some(&mut buffer));
+    let verdict = Verdict::Returned { result: &[], handover, account: Default::default() };
+    caller.end_call(OpenCall::plain(name, Wait::Reply), &verdict);
+    assert_eq!(Vec::from_iter(caller.list().iter().map(|it| it.status)), [own]);
+    assert!(caller.is_marked());
 }

@@ -357,6 +357,33 @@ fn keys_give_their_first_answers_until_they_expire() {
 }
 
 #[test]
+fn keys_give_their_first_answers_from_a_run_that_the_conversion_has_filled() {
+    use crank_format_5::keys::{Item, Outcome};
+
+    let recording = Recording::read("relics");
+    let mut moment = recording.end();
+    let key = |number: u32| {
+        let digest = *Hash::of(&number.to_le_bytes()).0.first_chunk().unwrap();
+        Item::Key { digest, fingerprint: [0; 8], batches_run: 0, ahead_ms: 0 }
+    };
+    let items = [Item::Batch(1, 0, [0; 32]), Item::Outcome(Outcome::Returned(encode(&())))];
+    let items = items.into_iter().chain((0..12_000).map(key));
+    let items: Vec<u8> = items.flat_map(|it| postcard::to_allocvec(&it).unwrap()).collect();
+    let last_page = [&[crank_format_5::section::KEY_PAGES][..], &[u8::MAX; 8]].concat();
+    let page = postcard::to_allocvec(&(0_u64, items)).unwrap();
+    for kernel in 0..KERNELS {
+        moment.records[kernel].insert(last_page.clone().into(), page.clone().into());
+        let converted = moment.convert_kernel(kernel, &[]).unwrap();
+        assert!(converted.records.keys().any(|key| crank_kernel::file_name(key).is_some()));
+    }
+
+    let cluster = &mut moment.convert(&[]).unwrap();
+    let calls = moment.calls.iter().filter(|call| call.method == "freeze");
+    let tickets = Vec::from_iter(calls.map(|call| (call, call.repeat(cluster))));
+    tickets.iter().for_each(|(call, ticket)| _ = call.wait(cluster, *ticket).bytes());
+}
+
+#[test]
 fn timers_fire_or_are_cancelled_and_an_older_versions_task_keeps_the_newer_fields() {
     with_relics(|cluster, moment| {
         assert!(cluster.call("clerk/b", "cancel_timer", &()).result::<bool>());
@@ -388,6 +415,7 @@ fn an_old_task_that_fails_lists_its_undos_and_sends_none() {
             );
             // Only a clerk may call it.
             let incident = incident_of(cluster, &fate);
+            assert!(incident.failure.message.contains("its undos were not sent"));
             let [refund] = &incident.undos[..] else { panic!("{incident:?}") };
             assert_eq!(cluster.resolve(&incident, Remedy::Call(refund.clone())), Fate::Done);
             cluster.drain();
