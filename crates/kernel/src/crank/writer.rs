@@ -439,7 +439,9 @@ impl<'a> Writer<'a, '_> {
     }
 
     pub fn register_undo(&mut self, envelope: Envelope<'_>, status: Status) -> Result<(), Halt> {
-        let Start { written_for, lineage, .. } = self.start(envelope, Manner::OneWay);
+        let written_for = self.crank.state.apps.written_for(self.program, envelope.to);
+        let now = &mut self.crank.work.effects.offspring;
+        let lineage = self.task.lineage.next_undo(envelope.method, self.task.offspring, now);
         let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
         let undos = &mut self.crank.work.effects.undos;
         undos.register(Undo { message, written_for, lineage, status });

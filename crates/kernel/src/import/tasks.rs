@@ -17,7 +17,7 @@ use crate::api::id::{ModuleTag, TaskId};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::encode;
 use crate::crank::parts::old_rows;
-use crate::messages::lineage::Lineage;
+use crate::messages::lineage::{Lineage, Offspring};
 use crate::messages::message::CallName;
 use crate::state::State;
 use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
@@ -63,7 +63,8 @@ fn convert(state: &State, old: &old::Task<'_>, messages: &MessageConverter) -> R
     };
     (task.origin, task.answered, task.next_call) =
         (origin(old.origin)?, old.answered, old.next_call);
-    (task.lineage, task.offspring) = (Lineage::from_bytes(old.lineage), unchanged(&old.offspring)?);
+    (task.lineage, task.offspring) =
+        (Lineage::from_bytes(old.lineage), Offspring::from_format_5(old.offspring));
     // Format 5 kept neither time.
     (task.began, task.last_ran) = (state.head.time, state.head.time);
     for call in &old.calls {

@@ -15,9 +15,9 @@ use crate::{Attempt, FetchKey};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lineage(#[serde(with = "crank_abi::words")] u64);
 
-/// How many messages and calls have been made. The escrow's count apart, since they depend on how an actor is split.
+/// How many messages, calls and undos have been made. The escrow's count apart, since they depend on how an actor is split.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offspring([u64; 3]);
+pub(crate) struct Offspring([u64; 4]);
 
 /// These numbers go into the keys of calls to the outside, so no format may change them.
 #[derive(Clone, Copy)]
@@ -25,8 +25,9 @@ enum Kind {
     Message,
     Escrow,
     Fetch,
-    Forward = 4,
-    Repair = 5,
+    Undo,
+    Forward,
+    Repair,
 }
 
 impl Lineage {
@@ -57,10 +58,18 @@ impl Lineage {
         if self == Self::default() { other() } else { self }
     }
 
-    /// Of the next message, undo or timer, after those of earlier cranks and of this one.
+    /// Of the next message or timer, after those of earlier cranks and of this one.
     pub fn next_message(self, method: &str, earlier: Offspring, now: &mut Offspring) -> Self {
         let kind = if method == ESCROW { Kind::Escrow } else { Kind::Message };
         self.child(kind, now.count(kind, earlier))
+    }
+
+    /// Of the next undo. Those of an app count apart and from 0, as they did in format 5.
+    pub fn next_undo(self, method: &str, earlier: Offspring, now: &mut Offspring) -> Self {
+        match method {
+            ESCROW => self.next_message(method, earlier, now),
+            _ => self.child(Kind::Undo, now.count(Kind::Undo, earlier) - 1),
+        }
     }
 
     /// The key of the next call to the outside. It covers the request, so that no key stands for two.
@@ -90,6 +99,10 @@ impl Lineage {
 }
 
 impl Offspring {
+    pub fn from_format_5([messages, escrows, fetches]: [u64; 3]) -> Self {
+        Self([messages, escrows, fetches, 0])
+    }
+
     pub fn add(&mut self, more: Self) {
         self.0.iter_mut().zip(more.0).for_each(|(count, more)| *count += more);
     }
@@ -105,4 +118,13 @@ fn forwards_and_repairs_have_the_lineages_that_format_5_gave_them() {
     let in_format_5 = |kind, nth| Lineage::hash(&[kind, nth, 0, 0], 7);
     assert_eq!(Lineage(7).forward(Offspring::default(), true), in_format_5(4, 0));
     assert_eq!(Lineage(7).repair(9), in_format_5(5, 9));
+}
+
+#[test]
+fn an_undo_moves_no_later_messages_lineage() {
+    let (task, none) = (Lineage(7), Offspring::default());
+    let (mut with_undo, mut without) = (none, none);
+    assert_eq!(task.next_undo("refund", none, &mut with_undo), Lineage::hash(&[3, 0, 0, 0], 7));
+    let next = |made| task.next_message("pay", none, made);
+    assert_eq!(next(&mut with_undo), next(&mut without));
 }
