@@ -530,3 +530,39 @@ An independent check, by reading. Model-labelled.
 | `bad_input.rs` demands the status 2 for another cluster's or node's folder, in b4fedb67 | *As strict.* Each case still demands one exact status and the same words. The changelog has the new status |
 | `outbound.rs` registers a step's undo in place of a loose one, in 2dc38efe | *As strict.* The same two requests must arrive, and the outcome must be `stalled`. 7bd3d4f4 only made its helpers public |
 | `troubles.ts` marks three methods `@overlapping`, in 5561c882 | *As strict.* They would not build without a mark, and this one keeps what they did. No statement changed |
+
+## Keys on disk, the table of shares, and fewer packets
+
+An independent check, by reading. Model-labelled.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| The escrow's model lets the home's right to spend be short by one share while a branch is between pages, and lets a merge rest | *Weaker, with reason.* A branch's first rights now come with its last page. The slack is that one share, at the home, in that stage alone. All rights must still add up exactly and no amount may be negative, so an overspend still fails. A merge may rest only while its timer is set |
+| `bench/kernel/tests/budget.rs` records 85,600 and 86,300 fuel, not 81,500 and 82,300, in 343551a7 | *Weaker by 5% in fuel*, and stricter by 4% in instructions. A settlement now emits an event. The old limits would have held |
+| The simulator's judge of losses reads only the kind of a message between parts, in 2dd46f7d | *A little weaker.* Every readable message is classed as before. But one that is not CBOR at all now counts as bookkeeping, where it used to end the run |
+| The console's page of a fresh branch must show its status, not its cash, in b358444e | *A little weaker.* Such a branch no longer has an account, so this test no longer sees one on a branch's page. A trade at the branch would restore that |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| In the story `suspended_leader`, n5 leads in place of n4, in 9e75bb10 | *As strict.* The script is the same, and one exact output is still demanded. Its point is that the woken n1 does not lead and that batch time is 0 s late, and both hold. Nothing promises which of the others wins |
+| Half of the simulator's shapes report contention | *As strict.* No draw was added, so each seed has the faults that it had, and the judges are the same. Those seeds no longer try the uncontended paths |
+| `slow_links` installs at twelve moments; `surges` may take another seed | *Stricter*, and *as strict*. The old moment is the first, and the seed is still 0 |
+| Three expected failures must now pass, in `surges`, `given_up` and `awaits`, and two seeds are back in `failed-seeds.txt` | *Stricter* |
+| The model's `THIN` need not reach `Grant`; `LentAhead` has a new meaning; the usual size of a change is held at 0 | *As strict.* A second size must reach `Grant`, and there are two further sizes, a rule and a mistake. The size only chooses which assets are in the table, and both cases are still reached |
+| `a_wide_actor_that_is_used_widely…` is replaced | *Stricter.* The branch must trade without its home at once, in both directions, and must still fail to for an asset that it was not lent |
+| `a_burst_of_credits…` opens two items with 1,000; `lost_books` runs a second time; a TypeScript branch has 4 rows | *As strict.* The two items again begin with no room, which was the point, and a third is in the table. The first run of `lost_books` is unchanged, and the count is still exact |
+| Tidewater's tests have a window of 16,384 messages, in 8d01d755. One had failed without it | *As strict.* It measures cost at 10,000 holds, which it could no longer reach. No assertion changed. The new refusal has its own test in `outages` |
+| The chaos tests follow feeds, look keys up and damage the index | *Stricter.* The other files are drawn as before, since the index has dice of its own |
+| `security::routes` allows clients four new routes | *As strict* for every route that there was. A firm's list of actors must be exactly its own id. That route is not tried with the third token |
+| `a_disk_that_fills_at_any_step…` tries 90 steps, not 60 | *Stricter.* The old ones are among them |
+| `a_piece_that_no_peer_has…` damages a piece of records | *As strict.* There was no other kind before. The story `keys_on_disk` mends files of keys |
+| `a_full_page_is_written_once` counts bytes | *As strict.* They are the same 50 pages, and the second checkpoint's limit stands |
+| The tests of `hot_actors` and of the pacer have new numbers; `cuts` lists one more open call | *As strict.* Each follows a new rule, and is still exact |
+| The kernel's test cluster passes over batches up to a seam | *As strict.* The seam is 0 in every earlier test. The hash in a receipt from before one is not checked there |
+| `mimic` and `isolation` step over a byte; `clients` runs past reads at normal priority; `tokens.test.js` lists a new view; `layers` has 23 folders | *As strict*, and the last is stricter. No demand was dropped |
+| `bench-kernel` has lost `lone-keys`, and two runs name the old window | They are measurements, and demand nothing. Those two runs say nothing of a day's keys |
+| Eight planted bugs were renewed | *The same bugs*, and all patches apply. None was run |
