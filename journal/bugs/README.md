@@ -118,6 +118,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [join-secret-read-once](join-secret-read-once.md): A node went on showing a join secret that had been replaced.
 - [kept-results-exhaust-memory](kept-results-exhaust-memory.md): Kept results had no bound.
 - [kept-versions-slow-deploys](kept-versions-slow-deploys.md): With many large versions that had to be kept, each deploy stopped a kernel for seconds.
+- [key-dated-hours-ahead](key-dated-hours-ahead.md): A UUIDv7 that was dated hours ahead was admitted again after a vouch.
 - [last-issuer-drains-away](last-issuer-drains-away.md): The last seed with the authority's key was removed.
 - [late-body-called-bad](late-body-called-bad.md): A sound request was called bad because its node had been paused.
 - [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.

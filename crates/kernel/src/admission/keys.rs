@@ -174,6 +174,11 @@ impl Keys {
         now.0.saturating_sub(from.0) > self.window.0
     }
 
+    /// Whether a UUIDv7 is dated later than a clock that is about right would have it.
+    pub fn is_too_far_ahead(&self, made: Time, now: Time) -> bool {
+        made.0.saturating_sub(now.0) > self.window.recent().0
+    }
+
     /// What the keys' clock says at a batch time.
     pub fn clock(&self, now: Time) -> Time {
         let (Time(clock), Time(at)) = self.open.clock;

@@ -132,10 +132,10 @@ impl State {
                  in batches that are lost; read the state of all that the request touches before \
                  sending it again under a new key",
             ),
-            // It would have to be kept until its own time, however far off that is.
-            (None, Some(made)) if self.keys.is_past_window(now, made) => (
+            // It would have to be kept until its own time, and till then would pass for one made after any reopening.
+            (None, Some(made)) if self.keys.is_too_far_ahead(made, now) => (
                 Code::KeyExpired,
-                "this UUIDv7 key is dated more than the window ahead; check the client's clock",
+                "this UUIDv7 key is dated too far ahead; check the client's clock",
             ),
             (None, _) => return Ok(Ok(None)),
         };
