@@ -72,8 +72,7 @@ The targets are 35 and 50 ms, so both were missed. A beat of 4 ms is now the lea
 
 1. **Packets.** A leader now has 2,300 each way at the peak's rate, and 3,000 at three times that, with seven peers.
 2. **Time that hosts take.** A few machines lost 0.4 to 0.9 of their two cores, and went on leading. The worst took 8.1 ms to save a batch where most took 3.3 to 5.3. The rule for [slow leaders](slow-leaders.md) saw neither a slow disk nor half of the CPU gone.
-   It now counts stolen time, both for who leads and for who goes on standby. Leaders will then often not be the preferred ones, so all nodes stay connected, and not only to those.
-   Neither change was in these runs.
+   Counting stolen time for who leads and who goes on standby was tried, [and lost](the-peak-on-small-machines.md#leads-that-flee-from-stolen-time). All nodes now stay connected, and not only to preferred leaders.
 3. **Reads of split firms,** which fence every kernel, about once a second. One pair of runs had a p99 of 48 ms without reads and 57 with. The home now adds up the branches in one walk, which took a read of 64 branches from 9.5 to 6.7 ms more than one of `cash`.
    The next step is to lift the fences once the home's state is fixed, before its view runs.
 

@@ -2,15 +2,15 @@
 //!
 //! A majority hides a slow follower, but every request that touches a kernel waits for its leader. So a slow machine
 //! should not lead. Latency cannot tell which one that is: leading is most of the work, so a busy leader always answers
-//! later than its followers, and so would each of them in its place. Only three figures are compared, which load cannot fake:
+//! later than its followers, and so would each of them in its place. Only two figures are compared, which load cannot fake:
 //!
 //! - **How long the disk takes for a sync,** without any wait for a core. All replicas write the same batches. A disk
 //!   that stalls makes no syncs meanwhile, so a plain mean would hide the stalls. Each sync counts for as long as it took.
 //! - **How much CPU the machine has been seen to give.** While a process waits for a core, what it uses is all that there
 //!   is. At other times there is at least as much as it has ever used since.
-//! - **How much time its host takes from it,** if it is a virtual machine. That delays every wake-up, however light the load.
 //!
 //! The same windows tell whether threads *contend* for cores, which is when a node spends time to save packets.
+//! Time that a virtual machine's host takes counts only for that: it wanders from machine to machine faster than leads can follow.
 //!
 //! All are taken over several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
 
@@ -25,8 +25,6 @@ const WINDOWS: usize = 5;
 
 /// A smaller difference between two disks is noise, and not worth a change of leader.
 const SYNC_MARGIN_US: u64 = 3_000;
-/// The same for stolen time. Most busy leaders on shared hosts lose less, and their batches do not show it.
-const STOLEN_MARGIN_PERMILLE: u32 = 80;
 /// Threads contend for cores once they wait for this part of the time, and until it is under half of that.
 const CONTENDED_PERMILLE: u32 = 100;
 
@@ -54,7 +52,6 @@ pub struct Speed {
     /// The most that the process has used since it was last short of CPU, or what it gets if it is now.
     millicores: u32,
     is_short_of_cpu: bool,
-    stolen_permille: u32,
 }
 
 #[derive(Default)]
@@ -74,9 +71,8 @@ pub struct Speedometer {
 struct Window {
     millicores: u32,
     is_short_of_cpu: bool,
-    /// The part of the time that it waited for a core, here or at the host, and the latter alone.
+    /// The part of the time that it waited for a core, here or at the host.
     waited_permille: u32,
-    stolen_permille: u32,
     sync_us: Option<u32>,
 }
 
@@ -114,11 +110,6 @@ impl Speed {
         self.is_short_of_cpu
     }
 
-    /// Orders machines by the time that their hosts take from them, least first. Small differences do not count.
-    pub fn stolen_grade(speed: Option<Self>) -> u32 {
-        speed.map_or(0, |speed| speed.stolen_permille / (STOLEN_MARGIN_PERMILLE / 2))
-    }
-
     /// This speed, if every sync took so much longer.
     pub fn delayed_by(self, delay: Duration) -> Self {
         Self { sync_us: self.sync_us.saturating_add(saturated(delay.as_micros())), ..self }
@@ -139,7 +130,6 @@ impl Speed {
             2 * u64::from(more) > halves * u64::from(less) + (halves - 2) * margin
         };
         exceeds(self.sync_us, other.sync_us, SYNC_MARGIN_US)
-            || exceeds(self.stolen_permille, other.stolen_permille, STOLEN_MARGIN_PERMILLE.into())
             || (self.is_short_of_cpu && exceeds(other.millicores, self.millicores, 0))
     }
 }
@@ -167,7 +157,6 @@ impl Speedometer {
             millicores: permille(cpu),
             is_short_of_cpu: cpu_wait > span / 2,
             waited_permille: permille(cpu_wait + stolen),
-            stolen_permille: permille(stolen.min(span)),
             sync_us: (syncs > 0).then(|| saturated(sync_squares / syncing.as_micros().max(1))),
         };
 
@@ -179,11 +168,7 @@ impl Speedometer {
             false => self.millicores.max(self.windows[0].millicores),
         };
         let (sync_us, millicores) = (self.median(|it| it.sync_us), self.millicores);
-        // It comes in bursts, and is counted in hundredths of a second.
-        let stolen_permille =
-            self.windows.iter().map(|it| it.stolen_permille).sum::<u32>() / WINDOWS as u32;
-        self.speed =
-            sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu, stolen_permille });
+        self.speed = sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu });
     }
 
     /// Whether the node's thread waits for a core a tenth of the time.
@@ -240,18 +225,20 @@ mod tests {
         assert!(after(&[(5, 1_500, 10, 1), (3, 200, 90, 1)]).is_much_slower_than(follower));
     }
 
-    fn with_stolen(percent: u32) -> Speed {
+    fn with_stolen(percent: u32) -> Speedometer {
         let mut meter = Speedometer::default();
         let sync = Usage::of_sync(Duration::from_millis(1));
         let usage = Usage { stolen: Usage::WINDOW * percent / 100, ..sync };
         (1..=5).for_each(|window| meter.note(usage, Instant(Usage::WINDOW * window)));
-        meter.read(Instant(Usage::WINDOW * 5)).unwrap()
+        meter
     }
 
     #[test]
-    fn a_machine_is_slower_if_its_host_takes_much_more_of_its_time() {
-        let gives_way = |(ours, its)| with_stolen(ours).is_much_slower_than(with_stolen(its));
-        assert_eq!([(25, 1), (6, 0), (25, 15)].map(gives_way), [true, false, false]);
+    fn time_that_a_host_takes_is_contention_and_no_reason_to_give_up_a_lead() {
+        let meters = [25, 1].map(with_stolen);
+        assert_eq!(meters.each_ref().map(Speedometer::is_contended), [true, false]);
+        let [robbed, spared] = meters.map(|it| it.read(Instant(Usage::WINDOW * 5)).unwrap());
+        assert!(!robbed.is_much_slower_than(spared));
     }
 
     /// After 2 s of syncs that take 1 ms, with a stall of 30 ms after every so many.

@@ -12,7 +12,6 @@ use crank_kernel::BatchIndex;
 use crate::archive::Checkpoint;
 use crate::message::{Hashes, StatusReport, Vote};
 use crate::replica::gate::Gate;
-use crate::speed::Speed;
 use crate::{Build, Instant, Members, NodeId};
 
 /// How many agreed checkpoints are remembered, for followers that are that many behind.
@@ -20,9 +19,6 @@ const CHECKPOINTS_REMEMBERED: usize = 16;
 
 /// The most hashes in one notice.
 const NOTICE_HASHES: usize = 1024;
-
-/// A follower keeps up if it is at most so many batches behind the furthest.
-const LEVEL_WITHIN: u64 = 2;
 
 pub struct HashQuorum {
     me: NodeId,
@@ -99,19 +95,13 @@ impl HashQuorum {
             .and_modify(|follower| follower.heard = follower.heard.and(Some(now)));
     }
 
-    /// Puts on standby those that a majority does not need, unless some are already. Of those that keep up,
-    /// the ones stay whose hosts take least from them.
+    /// Puts on standby those that a majority does not need, unless some are already. Those that are furthest stay.
     pub fn stand_by(&mut self) {
         if self.followers.values().any(|follower| follower.is_standby) {
             return;
         }
         let mut ranked = Vec::from_iter(self.members.all().filter(|&node| node != self.me));
-        let furthest = self.followers.values().map(|it| it.voted_through.0).max().unwrap_or(0);
-        ranked.sort_by_key(|node| {
-            let Follower { voted_through, said, .. } = &self.followers[node];
-            let lags = voted_through.0 + LEVEL_WITHIN < furthest;
-            (lags, Speed::stolen_grade(said.speed.filter(|_| !lags)), Reverse(*voted_through))
-        });
+        ranked.sort_by_key(|node| Reverse(self.followers[node].voted_through));
         let suffice = |&count: &usize| {
             self.members.is_quorum(|node| node == self.me || ranked[..count].contains(&node))
         };

@@ -187,11 +187,8 @@ impl Replica {
         // A slow leader hears its followers late, so only the successor need have been heard just now.
         let is_slow =
             quorum.followers().any(|it| is_quicker(&it) && members.voters.contains(&it.0));
-        let grade = |(_, follower): &(NodeId, &Follower)| Speed::stolen_grade(follower.said.speed);
-        let quicker = ready.clone().filter(is_quicker);
         if has_lasted(&mut transfer.slow_since, is_slow, now, timing.slow_for())
-            && let Some(best) = quicker.clone().map(|it| grade(&it)).min()
-            && let Some(successor) = most_preferred(members, quicker.filter(|it| grade(it) == best))
+            && let Some(successor) = most_preferred(members, ready.clone().filter(is_quicker))
         {
             self.reluctance.begin(cx);
             cx.remark(self.id, Remark::TooSlow);
