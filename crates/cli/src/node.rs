@@ -141,6 +141,7 @@ impl Options {
             http_listen: self.http,
             data_dir: self.data_dir,
             kernel: self.tuning.kernel(self.kernels),
+            is_key_window_chosen: self.tuning.key_window_ms.is_some(),
             timing: self.tuning.timing()?,
             limits: self.tuning.limits()?,
             request_timeout: self.tuning.request_timeout(),

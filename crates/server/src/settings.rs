@@ -37,6 +37,8 @@ pub struct Settings {
     pub replicas: usize,
     /// What every kernel is born with.
     pub kernel: crank_kernel::Settings,
+    /// Whether the operator chose the key window. If not, that of an existing cluster holds.
+    pub is_key_window_chosen: bool,
     /// The node's timeouts.
     pub timing: Timing,
     /// The node's bounds.

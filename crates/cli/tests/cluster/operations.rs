@@ -291,6 +291,17 @@ fn replicas_spread_over_zones_as_nodes_name_them_and_a_stranger_is_told_why_not(
 }
 
 #[test]
+fn another_key_window_is_refused_even_if_it_is_the_default() {
+    let mut cluster = setup(3, 1).flags(["--key-window-ms", "900000"]).start().unwrap();
+    cluster.kill(&[2]).unwrap();
+    cluster.set_flag(2, "--key-window-ms", "86400000").unwrap();
+    cluster.restart(&[2]).unwrap();
+    cluster.wait_until_ended(2).unwrap();
+    let log = cluster.log(2).unwrap();
+    assert!(log.contains("--key-window-ms 900000, and keeps that: no flag can change it"), "{log}");
+}
+
+#[test]
 fn a_cluster_finds_itself_again_after_every_address_has_changed() {
     // Of the control kernel's five nodes, only one is a seed.
     let mut cluster = setup(8, 1).flags(["--secure"]).start().unwrap();

@@ -65,6 +65,7 @@ pub fn settings() -> Settings {
         trial: Default::default(),
         archiving: Default::default(),
         feed_retention: Duration::ZERO,
+        is_key_window_chosen: false,
         explaining: Default::default(),
         outbound: crate::Allowed::default(),
         allow_faults: false,

@@ -105,9 +105,13 @@ impl Membership {
         let kernel = settings.kernel.for_cluster(&charter.kernel);
         if std::mem::replace(&mut settings.kernel, kernel) != settings.kernel {
             let window_ms = settings.kernel.key_window_ms;
-            tracing::warn!(
+            let kept = format!(
                 "this cluster was founded with --key-window-ms {window_ms}, and keeps that"
             );
+            if settings.is_key_window_chosen {
+                return Err(StartError::Settings(format!("{kept}: no flag can change it")));
+            }
+            tracing::warn!("{kept}");
         }
         if last.address != profile.peer {
             let member = Some(Member { cluster: charter.id, node: me, incarnation: last.clone() });
