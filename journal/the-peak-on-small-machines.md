@@ -10,3 +10,33 @@
 The smallest cluster that answers both is the rehearsal: 8 kernels of five replicas on 40 machines, and two generators.
 
 The first rehearsal left a third, for a second one of the same size: do leaders now leave the machines whose hosts take their time, and does the p99 then meet its target, also through faults? No host takes time from one node of the rig.
+
+## The first rehearsal
+
+At `9e75bb10`, in single runs of 10 to 25 s. [The designs for packets](packets.md#on-40-machines) have their own table. The first deploy took 2.8 s, and there was no election.
+
+**Load does not make the tail.** At 400 requests a second the p99 was already 44 ms, against 45 to 53 at 18,750. We had guessed that fewer packets would bring it under 35. They only saved CPU.
+A bare UDP round trip had a p99 of 3 to 5 ms between good machines, and 11 to 18 where hosts took 0.5 to 0.9 of the two cores. A settlement makes several in a row, so what is left to cut is the number of hops.
+
+In a closed loop it saturated at 65,000 settlements a second, but fell from 94,000 to 43,000 within the run, and about 5,000 requests were given up. That is not explained.
+
+## The second rehearsal
+
+[Its figures](../docs/performance.md#forty-small-machines) miss the first row, so the full cluster was not tried. The first deploy took 2.7 s.
+
+### Leads that flee from stolen time
+
+`444cf67b` had a leader give way to a follower whose host took much less of its time, and put the worst followers on standby. It lost. In under nine minutes, leaders stepped down 114 times, 70 of them as too slow, and the p99 was no better.
+It seems that stolen time moves between machines within seconds, and that a machine loses more once it leads, since it then asks for more. The rule is removed, and the build without it has not run on such machines.
+Stolen time still counts as contention, which slows the beat.
+
+### Faults, and the history
+
+At the peak's rate, one machine lost power and another was cut off, for 10 s each. The p99 stayed at 46 ms, five of 60 seconds were over 50, and nothing was given up.
+That does **not** show a leader's failure. The two were chosen as preferred leaders, but leads had wandered, and the longest silence of a kernel was 63 ms, so they were probably followers. Ask who leads just before the fault.
+
+The history of all runs, 886,801 batches in 1.28 GB, was exported in 28 s and replayed in 50 s. Every hash and state root matched, and so did 5,757,655 messages between kernels. Signatures were not checked.
+
+## Not tried
+
+320 machines, the loss of 16 at once, a flood and relays at the peak, and machines of eight cores.
