@@ -541,7 +541,7 @@ An independent check, by reading. Model-labelled.
 |---|---|
 | The escrow's model lets the home's right to spend be short by one share while a branch is between pages, and lets a merge rest | *Weaker, with reason.* A branch's first rights now come with its last page. The slack is that one share, at the home, in that stage alone. All rights must still add up exactly and no amount may be negative, so an overspend still fails. A merge may rest only while its timer is set |
 | `bench/kernel/tests/budget.rs` records 85,600 and 86,300 fuel, not 81,500 and 82,300, in 343551a7 | *Weaker by 5% in fuel*, and stricter by 4% in instructions. A settlement now emits an event. The old limits would have held |
-| The simulator's judge of losses reads only the kind of a message between parts, in 2dd46f7d | *A little weaker.* Every readable message is classed as before. But one that is not CBOR at all now counts as bookkeeping, where it used to end the run |
+| The simulator's judge of losses reads only the kind of a message between parts, in 2dd46f7d | *A little weaker.* Every readable message is classed as before. But one that is not CBOR at all now counts as bookkeeping, where it used to end the run. It has since been made to end the run again, which was not checked independently |
 | The console's page of a fresh branch must show its status, not its cash, in b358444e | *A little weaker.* Such a branch no longer has an account, so this test no longer sees one on a branch's page. A trade at the branch would restore that |
 
 ### As strict

@@ -144,9 +144,9 @@ fn is_bookkeeping(call: &Invocation) -> bool {
 
 /// Only its kind is read, since JSON cannot express a table of shares.
 fn is_message(call: &Invocation, kind: &str) -> bool {
-    let kinds =
-        || serde_cbor_2::from_slice::<BTreeMap<String, serde_cbor_2::Value>>(&call.argument);
-    call.method == "#escrow" && kinds().is_ok_and(|it| it.contains_key(kind))
+    use serde_cbor_2::Value::{Map, Text};
+    let message = || serde_cbor_2::from_slice(&call.argument).expect("parts speak CBOR");
+    call.method == "#escrow" && matches!(message(), Map(it) if it.contains_key(&Text(kind.into())))
 }
 
 fn name(first: &Delivery) -> String {
