@@ -39,3 +39,7 @@ I had left one-way messages without the bit so that a notification could not blo
 
 A task does not record whom it has called, since each settlement would pay for that. The list asks every kernel who holds the call's handle instead. A trade that lasts a few milliseconds has often ended by then, and shows only "a reply".
 Actors are kept by their hashes, so a page of them looks at every one. An ordered index would cost each actor memory.
+
+## At full size
+
+A close [meets its 300 ms](../docs/performance.md#one-large-machine). The largest firm's first read at a snapshot is far too slow, probably since it replays every kernel. That calls for the checkpoint at the cut.

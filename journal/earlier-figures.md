@@ -248,3 +248,19 @@ The two profiles are `perf record` of the nodes on the crowded machine. What is 
 
 Both sides of three larger choices were built and compared: [when to run a batch](running-ahead.md), [how to keep a waiting task](tasks-as-diffs-or-journals.md),
 and [how to encode values](encoding.md).
+
+## Before events, the index and keys on disk
+
+Three alternating runs of `--quick` builds on one quiet machine of 32 cores.
+
+| | `c45a34cd` | `3f95ea55` | Ratio of medians | Target |
+|---|---|---|---|---|
+| `saturate-wide --seconds 12`: thousands settled a second | 76, 86, 93 | 142, 151, 146 | 1.7 | 3.5, missed |
+| The same: µs of CPU a settlement | 378, 341, 316 | 184, 182, 185 | 0.54 | 0.25, missed |
+| The same: the generator's µs a request | 19.8, 17.9, 17.4 | 11.1, 10.7, 11.3 | 0.62 | 0.33, missed |
+| `saturate-wide --protocol nine --seconds 8`: thousands a second | 23, 28, 27 | 46, 48, 46 | 1.7 | 3, missed |
+| `hot-actor`: thousands of deliveries a second | 109, 118, 130 | 170, 180, 181 | 1.5 | 3, missed |
+| `replay --count 2000000`: thousands of deliveries a second of CPU | 43, 45, 41 | 67, 62, 71 | 1.6 | 4, missed |
+| `bench-kernel node --settlements 300000 --contracts 500000`: µs a settlement | 71, 68, 70 | 35, 34, 35 | 0.50 | 0.2, missed |
+| `single`: p50 in ms | 2.7, 2.4, 2.4 | 2.3, 2.3, 2.5 | 0.96 | No worse |
+| `relay`: p50 in ms | 18.7, 18.0, 18.0 | 16.5, 16.8, 16.9 | 0.93 | No worse |

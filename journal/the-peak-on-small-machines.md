@@ -40,3 +40,8 @@ The history of all runs, 886,801 batches in 1.28 GB, was exported in 28 s and re
 ## Not tried
 
 320 machines, the loss of 16 at once, a flood and relays at the peak, and machines of eight cores.
+
+## The peak on one large machine
+
+It [is not held](../docs/performance.md#one-large-machine). A settlement took 214 µs there, so the peak needs the whole machine, and it was not profiled. The p99 was 119 ms in the first 10 s, and about 30 s from then until 180 s.
+The idle CPU that `bench/crowd.py` reports cannot be trusted: it adds up living threads only, and came out below zero.
