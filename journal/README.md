@@ -1,7 +1,7 @@
 # Journal
 
 Why things are as they are: each problem, the options with their numbers, and the guesses that were wrong. An entry is true of
-the day that it was written. [The docs](../docs/architecture.md) say what is true now.
+the day that it was written. [The docs](../docs/internals/architecture.md) say what is true now.
 
 ## Actors and the sandbox
 

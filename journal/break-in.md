@@ -47,5 +47,5 @@ token. No browser was used.
 
 ## Left open
 
-A token's holder can still do harm within its allowance: [security.md](../docs/security.md#limits) lists how. Those were reasoned about
+A token's holder can still do harm within its allowance: [security.md](../docs/operations/security.md#limits) lists how. Those were reasoned about
 and not measured. An allowance for the whole cluster, counted in fuel and bytes, would be the cure.

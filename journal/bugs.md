@@ -232,7 +232,7 @@ for a client to stop a kernel, and nothing that differs between replicas. Each o
 - **A Rust map with integer keys could not be read** as a TypeScript `Record`, or in Rust with string keys, though its JSON could.
 - **A `#` method or an `accessor` field of a TypeScript actor worked until the actor was stored,** and then threw. The build refuses them.
 
-One limit remains, and `docs/upgrades.md` now states it: a field that a call sets to its first value stores nothing, so it follows a
+One limit remains, and `docs/guide/upgrades.md` now states it: a field that a call sets to its first value stores nothing, so it follows a
 later version's first value. That has since been [fixed](bugs/first-value-forgotten.md).
 
 Suspected from reading and not reproduced: methods are compared only with the active version, so a field that one version drops and the
@@ -250,7 +250,7 @@ stole a job that waited for that module. The first fix only made the receipts se
 compiles on a pool of its own, whoever calls it, and receipts are checked in the replay's pass. Found by the independent check, and then by a review.
 
 **An independent review of the audit code** read all of `crates/audit`, `crates/cli/src/export.rs`, the commands in `crates/cli/src/audit` but for
-`actor.rs`, `console.rs` and `words.rs`, `crates/server/src/restoring.rs` and `docs/auditing.md`. Each of these has a test that failed before its fix:
+`actor.rs`, `console.rs` and `words.rs`, `crates/server/src/restoring.rs` and `docs/operations/auditing.md`. Each of these has a test that failed before its fix:
 
 - An export with a whole kernel left out passed `history verify --keys`. Nodes signed the settings only inside a hash that the asker chose, so an
   auditor's token was enough to have other settings signed. Each node now signs its own.
@@ -338,7 +338,7 @@ limits what it sends to all kernels together.
 
 **`balance` ran out of fuel with 2,000 symbols on 256 kernels,** and the branches' results, at 9.7 MB, were over their limit too. The sum copied each name
 and compared it three times. It now borrows the name and usually compares it once, which raises the most that it adds from under 384,000 amounts to over 570,000.
-The limit on results is 14 MiB. The cost still grows with assets times kernels, and [splitting.md](../docs/splitting.md#limits) says where it ends.
+The limit on results is 14 MiB. The cost still grows with assets times kernels, and [splitting.md](../docs/guide/splitting.md#limits) says where it ends.
 
 **Readers of a very large balance slowed the home's kernel.** With 11 MB of results for each read and 32 readers, the median of a trade on that
 kernel went from 2 ms to 78 ms, and the worst took 1.1 s (a debug build on a busy machine). Passes were spaced by their branches, and are now spaced by their bytes too.

@@ -99,7 +99,7 @@ release builds of 0465ac0, and no run with split firms has been longer. One more
 | 5, 567532164, `--moves` | 75 | 39 | 86 | 205,826 | 40,995 | 14,006 | 3,561 | 3,604, 2,335 | 491,813 | passed |
 | 3, 2815622048, `--secure --moves` | 25 | 14 | 31 | 52,809 | 9,288 | 2,956 | 833 | 887, 548 | 187,564 | passed |
 
-Neither these runs nor `checks/promises` judge the following promises of [splitting.md](../docs/splitting.md):
+Neither these runs nor `checks/promises` judge the following promises of [splitting.md](../docs/guide/splitting.md):
 
 - An actor splits and merges by itself. No rule looks for that, and `checks/promises` splits no firm at all.
 - A split actor merges and corrects itself after a forced recovery. Only `checks/promises` forces one, and its firms are whole.

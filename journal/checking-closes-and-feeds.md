@@ -1,6 +1,6 @@
 # An independent check of closes, feeds and look-ups
 
-It read the code against [closing.md](../docs/closing.md) and [feeds.md](../docs/feeds.md), and recorded what clients saw while nodes failed. It found three bugs:
+It read the code against [closing.md](../docs/operations/closing.md) and [feeds.md](../docs/guide/feeds.md), and recorded what clients saw while nodes failed. It found three bugs:
 [one in closes](bugs/close-misses-a-credit.md) and [one in look-ups](bugs/decision-hides-a-later-call.md) by reading, and [one in feeds](bugs/new-feed-has-expired.md) in its first run, which that ended.
 
 Three more runs, also before the fixes, had 3 nodes and 6 kernels on a busy machine, under `tidewater load` at 4,000 requests a second for 70 s: one with `--skew clearing --funding thin`, and two with `--skew moving`.

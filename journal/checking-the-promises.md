@@ -64,7 +64,7 @@ This was a release build, with all clusters side by side on 32 cores, at a load 
 and no node panicked. Ten clusters ran to their end, among them four of the five that had stopped on `f9b989a`.
 
 `beset` stopped in its second fault, `lead_from_behind_a_cut`, which failed `detours` and `recovers`. That fault cuts the link between followers of two kernels, and tells both to lead. It chose node 4 for kernel 0,
-and node 1 for another kernel. But node 1 led kernel 0, so it was told to hand over to the one follower that it could not hear. It kept the lead, as [documented](../docs/node.md): the preferred leader must be ready.
+and node 1 for another kernel. But node 1 led kernel 0, so it was told to hand over to the one follower that it could not hear. It kept the lead, as [documented](../docs/internals/node.md): the preferred leader must be ready.
 Node 4 said that it waited for a leader. Kernel 0 committed 6,200 batches in those two minutes, and clients had 6,496 answers, none a 503, with 12 attempts unanswered. The code that hands over has not changed since the fault was written.
 
 So [the check was wrong](replaced-tests.md#a-handover-across-a-cut-link), and earlier runs had not drawn such a pair. With that mended, `beset` ran once more, alone, with the same programs and seed. It met all its six faults and reached its end.

@@ -7,7 +7,7 @@ a rule for when it may say so. All of this was settled by reasoning, on Tidewate
   the next would report `failed` with the write still there.
 - *Each call needs its own undo.* The guest interface does not pair them, and a task's own writes have no call.
 - *An undo covers its own crank.* This was the first rule, and every undo was always sent.
-- *Each effect is paired with one undo.* This is the rule now, and [kernel.md](../docs/kernel.md#cranks-and-tasks) states it.
+- *Each effect is paired with one undo.* This is the rule now, and [kernel.md](../docs/internals/kernel.md#cranks-and-tasks) states it.
 
 **Why the first rule was wrong.** It asked that an undo be harmless where its call had failed. Tidewater's is, because a hold has a
 ticket, so no test noticed. An independent check wrote `charge(100).undoWith(refund(100))` against a wallet of 50, and was left

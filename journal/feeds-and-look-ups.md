@@ -35,7 +35,7 @@ A restore or a vouch changes what lies before a place. The batch that carries a 
 2 MiB of excerpts become a few hundred entries (`index/src/run.rs`). With one keyspace, a run and the note that it is there cannot come apart in a power failure.
 The roofline is compressing about 350 bytes a trade, which is near 1 µs. The index's threads take 2.2 µs a copy at a tenth of the size, and 3.3 at full size, where pointers are compacted.
 
-A look-up reads one list of pointers from each run, so its time grows with the history, but slowly. [The manual](../docs/feeds.md#costs) has the figures.
+A look-up reads one list of pointers from each run, so its time grows with the history, but slowly. [The manual](../docs/guide/feeds.md#costs) has the figures.
 
 ## What it costs the main job
 

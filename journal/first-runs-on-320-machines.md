@@ -13,7 +13,7 @@ Six machines lost part of their network by themselves within 25 minutes and were
 two are short. There were 30,000 firms throughout, and 2,000,000 contracts only in `peak`; the rest had 32,000 to 500,000. All requests carried one token.
 
 [`bench/results/scale.jsonl`](../bench/results/scale.jsonl) has the summaries, failed runs included, with each one's flags and commit. (The commits were rebased
-after they were built, so unrelated changes lie under them.) The last settings were as below. The four flags of the node no longer exist, since [the beat](../docs/node.md#the-beat) replaced them.
+after they were built, so unrelated changes lie under them.) The last settings were as below. The four flags of the node no longer exist, since [the beat](../docs/internals/node.md#the-beat) replaced them.
 
     bench/fleet node ... -- --packets 1500 --gather-us 3000 --batch-fuel 24000000 --batches-in-flight 8
     bench/fleet load NAME ... -- --firms 30000 --contracts 2000000 --skew clearing --rate 150000 --threads 1 --packets 3500 --timeout-ms 5000
@@ -122,4 +122,4 @@ These are single runs, of b8ca3fc, over simulated links with no loss or jitter. 
 
 **For 1,500,000 requests a second**, an estimate from these costs: at 596 settlements a machine, uniform trades need about 2,300 such machines (450 kernels) at saturation,
 and twice that for short waits. At that many kernels nearly every message is its own packet, so streams need a grid of relays, with some 20 peers each. With clearing skew
-the largest firm would take 900,000 deliveries a second, four times what one fast core can run, so it has to [split](../docs/splitting.md), as firms now do.
+the largest firm would take 900,000 deliveries a second, four times what one fast core can run, so it has to [split](../docs/guide/splitting.md), as firms now do.

@@ -7,7 +7,7 @@ With 320 machines one is always broken, so replicas must move. Raft has a well-k
 model shows the harm: two of three are replaced, the leader comes back on a disk from before, hears both of the members
 that it remembers, and helps to elect a log without a committed entry.
 
-[docs/membership.md](../docs/membership.md) has what was built. **Every other option below was rejected by reasoning alone.**
+[docs/internals/membership.md](../docs/internals/membership.md) has what was built. **Every other option below was rejected by reasoning alone.**
 
 ## When new members take effect
 

@@ -15,7 +15,7 @@ Only the last was built.
 | Drop packets from other kernels while memory is full | The tasks that fill it may be waiting for those very packets |
 | **The node measures itself, and each batch carries one of three levels** | Nothing can be left out of the count, the usual path pays one comparison, and the fixed quotas remain as what they are good for: sharing a kernel among principals |
 
-[The rule](../docs/kernel.md#memory) judges only a handler's first step, because that can be taken back with nothing to undo. There are two levels because work that was admitted needs
+[The rule](../docs/internals/kernel.md#memory) judges only a handler's first step, because that can be taken back with nothing to undo. There are two levels because work that was admitted needs
 room to end: a trade whose second step adds a row must not fail at the first sign of shortage.
 
 A follower that is full does not stop all requests, since one node's leak would then stop the cluster. A full node is not called unfit to lead either: that would hold up the very changes of members that relieve it.

@@ -7,7 +7,7 @@ in five steps. An old disk cannot be told from a good one by looking at it, so t
 start, and must therefore be cheap: no election, and no stall for the rest of the group.
 
 The outline was clear from the start: abstain, ask the peers, adopt the highest term, and keep a floor under
-votes. [docs/recovery.md](../docs/recovery.md) has what was built. Only that was built and checked. **Every
+votes. [docs/operations/recovery.md](../docs/operations/recovery.md) has what was built. Only that was built and checked. **Every
 other option below was rejected by reasoning alone.**
 
 ## The hard part: three of four

@@ -68,7 +68,7 @@ Checked by reading, by someone who wrote none of these changes.
 |---|---|
 | `a_new_actor_is_stored_unless_it_could_be_made_again` became `a_new_actor_is_stored_by_any_method_but_a_view` | *As strict*. That `clock.now` stores nothing was the bug. The other five cases are unchanged, and a view is now the one that must store nothing |
 | `security/events.rs` expects `: end` after the last cursor | *Stricter*. It demands the same cursor, and the last frame too |
-| The TypeScript example in `docs/testing.md` logs its total before it wipes it | *As strict* as a test of the simulator: the same test must find the same loss. The example as it was now throws, and `reset` in `stale.rs` tests that shape |
+| The TypeScript example in `docs/guide/testing.md` logs its total before it wipes it | *As strict* as a test of the simulator: the same test must find the same loss. The example as it was now throws, and `reset` in `stale.rs` tests that shape |
 
 The test app `quirks` now hides the likeness of `Buy` and `Sell` behind an alias, since the build refuses it in plain sight. That is *as strict*, by an independent reading: serde sees the same type, and the test still demands that a sale is refused at run time.
 
@@ -108,7 +108,7 @@ All were checked by someone who did not write them. That was by reading, but for
 | The tests of `rejoin` vouch for a majority, and expect a term of the new era. The model breaks `HearEnough` without a vouch | *As strict*: every outcome is still demanded. [A vouch for one replica](bugs/failed-vouch-stops-kernel.md) no longer has any effect |
 | The simulator lets a replica halt as left out after a vouch | Only in seeds that have moved or have a second storm, which no earlier seed had. Such a replica is wiped, and must then serve. *As strict* for the earlier kinds of seed. The new kinds would not notice a needless halt, which only the stories in `vouching.rs` forbid |
 | The stories in `vouching.rs` read through the first node that is up, and the survivor that misses a move is also cut off | *As strict.* Node 1 may now have been removed, and is still the door wherever it is up. The cut is mended before the survivor starts, so the old case is the same, and the one without a restart is new |
-| Beside a wiped majority, the simulator restores no backup from before the last change of members | *Less strict, and it excused a bug.* In seed 501108 of `majority-wipe,kill,pause,partition,loss,move,paused-vat,remedy`, all three voters' disks were bad, and no log held the change. But node 3 ran throughout, and had been referred to the new members, so the loss [could have been detected](bugs/referral-proves-a-loss.md). A story that is expected to fail now shows that. The old fault can also make losses that [nobody can detect](../docs/recovery.md#what-cannot-be-detected), so it was not put back. Seeds therefore no longer try such a backup even where a former member has a record of the change |
+| Beside a wiped majority, the simulator restores no backup from before the last change of members | *Less strict, and it excused a bug.* In seed 501108 of `majority-wipe,kill,pause,partition,loss,move,paused-vat,remedy`, all three voters' disks were bad, and no log held the change. But node 3 ran throughout, and had been referred to the new members, so the loss [could have been detected](bugs/referral-proves-a-loss.md). A story that is expected to fail now shows that. The old fault can also make losses that [nobody can detect](../docs/operations/recovery.md#what-cannot-be-detected), so it was not put back. Seeds therefore no longer try such a backup even where a former member has a record of the change |
 | The simulator's operator vouches once more, if it has itself restarted a node since the vouch and the kernel stays shut | *The operator was wrong*: a vouch does not outlast a restart. Seed 500933 of those faults showed it. The kernel must still reopen, and keep what was within reach. It is a little looser: any such restart earns the second vouch, whether or not it is why the first failed |
 
 ## Who may sign a history

@@ -246,7 +246,7 @@ and every other pair is judged as before, with the same limits.
 An independent check read the failed run's record, the documents and the code, and ran nothing. *The test was wrong, and the new one is as strict.*
 
 - The order makes a replica lead "whenever it can", and its 200 says only that the map has it. Node 4 was 6,200 batches behind, and rightly not made leader. The other four served.
-- Nothing untrue was said: node 4 was `catching_up`, and named the remedy, which is to mend the links. By reading, `crank move leader` would not report success. As [documented](../docs/operations.md), it waits
+- Nothing untrue was said: node 4 was `catching_up`, and named the remedy, which is to mend the links. By reading, `crank move leader` would not report success. As [documented](../docs/operations/cluster.md), it waits
   until the link is back, or fails if healing undoes the order. Every five seconds it says that it waits, and to see `crank status`.
 - Both clusters that have this fault always have a pair to draw. With five replicas any two kernels give one. With three, there would be none only if all four kernels were on the same three nodes and had four different leaders.
 - No rule demands the handover after such a cut has healed, and none did before.

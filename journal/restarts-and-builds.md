@@ -15,7 +15,7 @@ None but the last was built, so these are arguments and not measurements.
 | Put each hash in the next batch | Free, but the last batches have no next one, and those are the ones in question after a crash |
 | Mark each batch with its leader's build, whose result is then the true one | It survives lost disks. But if the first upgraded node leads and dies, the others can never confirm its last batch |
 | Refuse to start on another build after a crash | A node that is killed during a rolling upgrade would need an operator, though its peers can confirm everything |
-| **Each replica never contradicts its own votes** | Majorities overlap, so this is enough. The hash rides on writes that are made anyway. [node.md](../docs/node.md#restarts) has the rules |
+| **Each replica never contradicts its own votes** | Majorities overlap, so this is enough. The hash rides on writes that are made anyway. [node.md](../docs/internals/node.md#restarts) has the rules |
 
 A build is the XXH3 of the program's file. A commit misses edits that are not committed, and a hash of the source misses the compiler and its flags. The file's hash also makes a cheap test of two
 real builds: it copies `crank`, and edits one of the kernel's answers in the copy. The price is that a rebuild of the same commit may be another build, so operators must keep the old file.

@@ -18,7 +18,7 @@ two replies come back. No hold needs a name or a row, since it lives in the firs
 - **A firm learns of its own shortfall first.** If the firm that asked goes second and the first is short, the second is checked before the
   reason is given. Otherwise a firm could find another's balance by offering trades that it knows will fail.
 - **A firm that trades with itself** holds both assets and releases them, in three deliveries.
-- **A refusal is not an effect.** A firm that is [split](../docs/splitting.md) may recall its branches' rights before it says no. Those writes
+- **A refusal is not an effect.** A firm that is [split](../docs/guide/splitting.md) may recall its branches' rights before it says no. Those writes
   and messages are marked as bookkeeping, or a trade that failed afterwards would stall though nothing had moved.
 
 ## Nine deliveries: the first protocol

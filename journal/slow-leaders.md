@@ -19,7 +19,7 @@ Only the last was built. The others failed on paper.
 | How late a sleeping thread wakes | The scheduler favours sleepers, so a neighbour hardly shows |
 | Cores and quota as the system states them | They miss a neighbour, and time that the host takes |
 | A probe that burns CPU | Under a quota it takes that CPU from the node |
-| **The disk's own time, and the most CPU that a machine has been seen to give** | As BBR describes a path by its least delay and its greatest rate. [node.md](../docs/node.md#elections) has the rule |
+| **The disk's own time, and the most CPU that a machine has been seen to give** | As BBR describes a path by its least delay and its greatest rate. [node.md](../docs/internals/node.md#elections) has the rule |
 
 A process whose main thread waits for a core half of the time is getting all that there is. An idle follower has at least what it has ever used, and a start or a catch-up shows that well.
 An overloaded leader uses as much as its followers ever have, so it stays.

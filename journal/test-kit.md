@@ -46,7 +46,7 @@ The platform's judge stays on. If it objects, the report says that the bug is ou
 | Bug | Found |
 |---|---|
 | The auction checks a bid, awaits the wallet, and accepts it without looking again | By 12 of the first 100 seeds |
-| A counter hands its count over, and zeroes it after the await (`docs/testing.md`) | Within the default 100, in both languages |
+| A counter hands its count over, and zeroes it after the await (`docs/guide/testing.md`) | Within the default 100, in both languages |
 | The saga's shipment has the wrong undo (planted by hand, and not kept) | By seed 5 |
 
 The right auction passes 2,000 seeds of each of its tests, and the saga 500. Those runs found no bug in the platform, though storms

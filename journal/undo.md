@@ -7,7 +7,7 @@ and put it back, or that returned with a harmless call still open, counted as ha
 
 The cause is that one bit answered two questions. "May anything be left?" must err towards yes. "Should the refund be sent?" may not err at all, and only the callee knows.
 
-**Chosen.** [The rule](../docs/sdk.md#the-rule-for-undo): whoever makes a change registers its undo in the same step, and undos travel up with replies.
+**Chosen.** [The rule](../docs/guide/sdk.md#the-rule-for-undo): whoever makes a change registers its undo in the same step, and undos travel up with replies.
 The cautious bit stays, as the *mark*, and only chooses between `failed` and `stalled`.
 
 The options below were weighed by reasoning. Only the chosen design was built.

@@ -4,7 +4,7 @@
 
 Format 6 refused all that `c45a34cd` had stored. A pure function now converts one kernel's state. This entry is about all that surrounds it: how to get that state out of a cluster
 that was killed, with logs of unequal length and no checkpoint at their end; and how years of history stay auditable with no old kernel in the source.
-[The manual](../docs/upgrading-crank.md) says what was built.
+[The manual](../docs/operations/upgrading-crank.md) says what was built.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Who is let in
 
-The rules are in [docs/security.md](../docs/security.md). This is why they are those. Options that are marked *reasoned*
+The rules are in [docs/operations/security.md](../docs/operations/security.md). This is why they are those. Options that are marked *reasoned*
 were not built.
 
 ## Where the authority's key lives

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An actor that recurses without end can overflow the native stack before the sandbox's depth limit, and that stops its kernel.
-docs/sandbox.md promises a `Trap` for it. But a frame's weight counts locals and instructions, while the compiler may give
+docs/internals/sandbox.md promises a `Trap` for it. But a frame's weight counts locals and instructions, while the compiler may give
 a stack slot to every local at every place where branches meet. The module passes every check and the trial. One call then
 halts every replica, and the call is in the log, so a restart or a repair meets it again."""
 from lib import *

@@ -2,7 +2,7 @@
 """A crank's fuel is meant to be "about 100 ms of work", but a loop of ten instructions can take minutes to spend it.
 Fuel counts instructions, and where two branches meet the compiled code may copy every local, which costs no fuel.
 The module passes every check and the trial. Each call of it then stops its kernel on every replica for minutes, and with it
-all other apps there. docs/sandbox.md: a guest that loops for ever gets `OutOfFuel`; the brief: one actor must not starve a kernel."""
+all other apps there. docs/internals/sandbox.md: a guest that loops for ever gets `OutOfFuel`; the brief: one actor must not starve a kernel."""
 from lib import *
 import sys
 LOCALS = 9000

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A branch asks its home for a hold, and the branch's kernel then loses its disks. After `crank vouch` the home first forgets all holds, and then grants
 the one that was still waiting, to a task that was written off. Nobody ends it, so the firm can never spend that cash again.
-docs/recovery.md: a split actor's "open holds are forgotten, also those of stalled tasks"."""
+docs/operations/recovery.md: a split actor's "open holds are forgotten, also those of stalled tasks"."""
 from lib import *
 import itertools, sys, threading, traceback
 def end(code, words):

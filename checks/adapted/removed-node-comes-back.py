@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Whoever has a removed node's disk can put that node back into the cluster, and undo revocations, through any node that was down during the removal.
-docs/security.md says that a removed node cannot speak to the others. But a node that starts takes calls by its old map, believes any
+docs/operations/security.md says that a removed node cannot speak to the others. But a node that starts takes calls by its old map, believes any
 peer's news of a later map, and the control plane then takes that map over from it. The thief has only identity.pem; the join secret was replaced.
 On loopback the thief must win a race of a few milliseconds, so the script starts that node up to 15 times.
 If it never wins, it holds the other nodes still for the first second of one more start, as a slow link would."""

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One deploy of a 44 KB module stops kernel 0 for good, on every replica and again after every restart.
 The module passes the trial in the child process, which only compiles. The kernel then compares two schemas of its manifest
-inside the batch, with no bound on the pairs of alternatives (here 67 million, each with 2,000 members). docs/sandbox.md and journal/compile-bombs.md
+inside the batch, with no bound on the pairs of alternatives (here 67 million, each with 2,000 members). docs/internals/sandbox.md and journal/compile-bombs.md
 promise that a module which would exhaust the replicas is refused before it enters any log."""
 from lib import *
 import sys

@@ -11,6 +11,6 @@ scrape_configs:
     # crank token new --principal prometheus --role operator --lifetime 90d
     authorization: {credentials_file: crank.token}
     tls_config: {ca_file: ca.pem}
-    # A list such as [{"targets": ["alpha:7401", "beta:7401"]}]. docs/monitoring.md makes it from the cluster.
+    # A list such as [{"targets": ["alpha:7401", "beta:7401"]}]. docs/operations/monitoring.md makes it from the cluster.
     file_sd_configs:
       - files: [nodes.json]

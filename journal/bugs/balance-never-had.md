@@ -18,7 +18,7 @@ admitted it, chaos left such reads out of its search for an order, and the simul
 
 A leader that answers for a branch raises a fence behind that batch: later batches run, but nothing that follows from them leaves. The home is then read
 linearizably, and each fence is lifted by a linearizable read that proves that it stood. A lease that ends or a leader that changes costs another pass.
-[node.md](../../docs/node.md#combined-reads) has the details. It is all in the node, so it holds for actors in either language.
+[node.md](../../docs/internals/node.md#combined-reads) has the details. It is all in the node, so it holds for actors in either language.
 
 Three other ways were thought through, and not built. Reading twice never ends for a busy firm. A leader that puts off its next batch stops its whole
 kernel, and readers of several firms would either starve it or break each other's holds. A logged hold makes reads write, and fail on a full disk.

@@ -16,7 +16,7 @@ A stream that began with the oldest event gave no cursor while that was `0`. So 
 
 A stream that was given no cursor always begins by giving one.
 
-The tester also noted that a client's `after="now"` means the moment at which its loop first connects. That is no gap, and `docs/outside.md` now says it.
+The tester also noted that a client's `after="now"` means the moment at which its loop first connects. That is no gap, and `docs/guide/outside.md` now says it.
 
 ## Test
 

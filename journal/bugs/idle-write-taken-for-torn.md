@@ -30,4 +30,4 @@ The last write before a crash still lacked its stamp, and a lone replica lost a 
 saved, so each such write takes two syncs. That was not measured. `bad_disks::damage_to_what_a_lone_replica_confirmed_just_before_a_crash_is_noticed` failed without that.
 
 Other kernels have the batch on a peer too. The stamp is left out only if the log has no room for it even in its reserve.
-To lose that write unnoticed then takes a crash and damage to it as well, on a kernel's only disk, which is beyond [what is assumed](../../docs/guarantees.md#what-is-assumed).
+To lose that write unnoticed then takes a crash and damage to it as well, on a kernel's only disk, which is beyond [what is assumed](../../docs/guide/guarantees.md#what-is-assumed).

@@ -14,7 +14,7 @@ The incident keeps the argument, and its bytes were counted against the very req
 
 ## Fix
 
-The incident is counted apart from its request (`kernel/src/recovery/doubt.rs`). It still counts for the same principal, method and actor, so memory stays bounded. The refusal now says that nothing is owed, and so does `docs/incidents.md`.
+The incident is counted apart from its request (`kernel/src/recovery/doubt.rs`). It still counts for the same principal, method and actor, so memory stays bounded. The refusal now says that nothing is owed, and so does `docs/operations/incidents.md`.
 
 ## Test
 

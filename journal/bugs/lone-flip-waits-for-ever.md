@@ -27,7 +27,7 @@ The search takes one heartbeat for a batch of 2 KiB, and hours for one of a mega
 ## Limits
 
 Two flipped bits in one batch cannot be found in this way. If both flip before the batch is written or sent, and the other replicas are no majority without this one, the kernel stays shut. It gives no wrong answer.
-That is beyond [what is assumed](../../docs/guarantees.md#what-is-assumed): the replica's disk is damaged, and a group of one has none to spare. For a group of two voters it is [an open bug](two-flips-stop-two-voters.md).
+That is beyond [what is assumed](../../docs/guide/guarantees.md#what-is-assumed): the replica's disk is damaged, and a group of one has none to spare. For a group of two voters it is [an open bug](two-flips-stop-two-voters.md).
 
 ## Independent check
 

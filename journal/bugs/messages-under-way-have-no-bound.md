@@ -55,4 +55,4 @@ of up to 4 KiB each. `kernel/backlogs::the_messages_that_requests_send_at_a_repl
 - To fail such a crank was built, and did the harm above: a pause or an outage then leaves requests half applied.
 - To hold its lane was reasoned about, and not built. Other principals' messages would wait behind it, and if the messages that fill the room are behind it too, the lane never moves again.
 - To park its vat sooner bounds nothing, since each of thousands could first send a crank's worth.
-- To keep a reply with its task, and put its crank off like a sleep, would pass the test. It was not built: later messages of the same sender would overtake that reply, against [the promised order](../../docs/guarantees.md), and a crank that a message began would be as free as before.
+- To keep a reply with its task, and put its crank off like a sleep, would pass the test. It was not built: later messages of the same sender would overtake that reply, against [the promised order](../../docs/guide/guarantees.md), and a crank that a message began would be as free as before.

@@ -37,6 +37,6 @@ Its first form subtracted two readings of the steady clock without a floor. `abs
 ## Independent check
 
 With node 3 dead, node 2 was suspended for a minute, and both its clocks lost that time. Node 1 restarted meanwhile. The kernel went on, with batch time a minute late.
-That is within [the stated limit](../../docs/guarantees.md) for a sleeper and a restart beside a bare majority, and it was not changed. The two see just what they would if node 2 had not slept and node 1's clock were a minute fast, and then they must go on.
+That is within [the stated limit](../../docs/guide/guarantees.md) for a sleeper and a restart beside a bare majority, and it was not changed. The two see just what they would if node 2 had not slept and node 1's clock were a minute fast, and then they must go on.
 If the sleeper's wall clock has run on, batch time is not late: the story `sleeper_and_restart` shows that.
 By reading, one wrong wall clock alone cannot get in, since a follower keeps only a time that a leader has told it.

@@ -21,7 +21,7 @@ of its own, so the peers that start find a commit that no log holds, and stay sh
 
 The same held for a follower that hears its leader and is sent no entries. Raft tells it only of commits that it holds, so the leader's verdict now carries that position too.
 
-Nothing of this is saved. Had node 3 restarted too, nothing could have told, and [the limits](../../docs/recovery.md#what-cannot-be-detected) say so.
+Nothing of this is saved. Had node 3 restarted too, nothing could have told, and [the limits](../../docs/operations/recovery.md#what-cannot-be-detected) say so.
 
 ## Test
 

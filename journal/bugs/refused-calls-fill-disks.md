@@ -32,7 +32,7 @@ A principal that sends large calls all the time needs a higher rate. One more re
 ## What the rate alone bounds
 
 A refused call of up to 512 bytes is not charged to that account if the refusal is not the caller's fault, as at a paused vat. That breaks no promise. It spends the principal's rate like a valid call, and adds no more
-than one would, so the principal stays within [its allowance](../../docs/security.md#limits). To charge it would shut a principal out of healthy actors for an operator's pause.
+than one would, so the principal stays within [its allowance](../../docs/operations/security.md#limits). To charge it would shut a principal out of healthy actors for an operator's pause.
 
 ## Independent check
 

@@ -15,7 +15,7 @@ its subject begins again further down, and did so only where the chain of causes
 
 ## Fix
 
-It begins again wherever the chain breaks. So a trace that is not truncated has the delivery that was asked for. These repairs are traced on their own, as [the guide](../../docs/auditing.md) now says.
+It begins again wherever the chain breaks. So a trace that is not truncated has the delivery that was asked for. These repairs are traced on their own, as [the guide](../../docs/operations/auditing.md) now says.
 
 ## Test
 

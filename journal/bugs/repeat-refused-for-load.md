@@ -6,7 +6,7 @@ Found by [the check of the promises](../checking-the-promises.md).
 
 ## How it showed
 
-`docs/kernel.md` said that a repeat is never refused for load. In the storm, 127 repeats got 429 from a full node or leader.
+`docs/internals/kernel.md` said that a repeat is never refused for load. In the storm, 127 repeats got 429 from a full node or leader.
 
 ## Cause
 
@@ -17,7 +17,7 @@ The kernel looks a key up before any of its limits. But only the kernel knows ke
 Clients can send repeats faster than any node can look them up, and one of a request that still runs must be kept until that ends. A node that refused none would need memory without a bound.
 To look a key up ahead of a full queue only moves the limit, since every new request would have to be looked up too.
 
-No answer is wrong. `refused` [speaks of one attempt](../../docs/http.md#errors), and says nothing of earlier ones with the same key. The document now says which limits can refuse a repeat.
+No answer is wrong. `refused` [speaks of one attempt](../../docs/guide/http.md#errors), and says nothing of earlier ones with the same key. The document now says which limits can refuse a repeat.
 
 ## Test
 

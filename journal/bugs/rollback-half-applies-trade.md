@@ -42,5 +42,5 @@ So a kernel that has lost two deploys may need both again.
 
 Forwards, retries, calls between apps and the heirs of dropped modules were read, and no fault was found. A timer that sets itself again stays on rolled-back code only while the active
 version cannot read its argument. To move it would change its meaning, so that was left.
-That was later reproduced (`in_flight::a_timer_that_sets_itself_again_keeps_its_code_until_a_release_can_stand_in`), and is what [the guide](../../docs/upgrades.md#rolling-back) says. The old code would drop the
+That was later reproduced (`in_flight::a_timer_that_sets_itself_again_keeps_its_code_until_a_release_can_stand_in`), and is what [the guide](../../docs/guide/upgrades.md#rolling-back) says. The old code would drop the
 timer's fee, and to stop it would end confirmed work. A mended release that can stand in takes the timer over, and the rolled-back module is then dropped.

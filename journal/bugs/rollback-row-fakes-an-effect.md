@@ -23,4 +23,4 @@ It was seen to fail without the fix.
 
 ## Cost
 
-One more migration when such a row is overwritten. Such a write drops the newer version's fields, as [any write after a rollback does](../../docs/upgrades.md), and now does so behind a `failed` too.
+One more migration when such a row is overwritten. Such a write drops the newer version's fields, as [any write after a rollback does](../../docs/guide/upgrades.md), and now does so behind a `failed` too.

@@ -25,5 +25,5 @@ To send it always would be simpler. But `undo(+40); sleep; apply(-40); fail` wou
 
 ## Cost
 
-A task's record has one more byte, within format 5. An undo that follows one change and is written for the next as well, against [the guide](../../docs/splitting.md#holds), is now sent beside the revert.
+A task's record has one more byte, within format 5. An undo that follows one change and is written for the next as well, against [the guide](../../docs/guide/splitting.md#holds), is now sent beside the revert.
 It was already sent whole at a home, and after a refusal.

@@ -16,7 +16,7 @@ A timer may run any method of its actor, but its retry was checked like a call.
 
 The incident remembers that it was a timer, and its retry is checked like one. What that handler forwards is checked as usual.
 
-The tester also saw that such a retry reaches the successor of an actor that was destroyed meanwhile. That is no bug: a retry is a new delivery by the operator, to whichever actor has the name, as that of a message is. `docs/incidents.md` now says so.
+The tester also saw that such a retry reaches the successor of an actor that was destroyed meanwhile. That is no bug: a retry is a new delivery by the operator, to whichever actor has the name, as that of a message is. `docs/operations/incidents.md` now says so.
 
 ## Test
 

@@ -26,7 +26,7 @@ A proxy made for each delivery took a waiting task past its test's limit of 4,00
 ## Test
 
 `stale::a_write_fails_if_it_would_undo_a_change_that_its_handler_has_not_seen`, and `mistakes/awaits.ts`. Both were seen to fail without the fix.
-The check also caught the bug that [the guide to testing](../../docs/testing.md) plants, so that example now reads its field again before it wipes it.
+The check also caught the bug that [the guide to testing](../../docs/guide/testing.md) plants, so that example now reads its field again before it wipes it.
 
 ## Cost
 

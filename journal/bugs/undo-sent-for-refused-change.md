@@ -25,7 +25,7 @@ In a crank that the escrow ends, changes and undos must take turns and end with 
 To pardon only an undo that stands before the root's write was rejected. `undo(cancel); orders += 1; apply(..)` has that form, and its undo is for both changes.
 
 An undo that follows a change is still taken to be for that change alone. `orders += 1; undo(cancel); apply(..)` makes the same asks as a handler whose undo is only for the field,
-so the kernel cannot tell them apart. [The guide](../../docs/splitting.md#holds) says so.
+so the kernel cannot tell them apart. [The guide](../../docs/guide/splitting.md#holds) says so.
 
 ## Test
 

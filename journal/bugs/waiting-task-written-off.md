@@ -97,5 +97,5 @@ and [a reopening that waited behind a cut link](reopening-waits-behind-a-cut-lin
 - It made four runs with five real nodes and 30,035 orphaned messages, before those two fixes. With the peer's history pruned to the shared store, only the five touched requests were written off. So it was with 10,000 untouched ones
   waiting, when either kernel's leader was killed just after the reopening. With the store away the untouched ones were written off too, within two seconds, which is the second case that is still open.
 
-A UUIDv7 key that was made during the outage is refused as `key_expired` if a peer holds messages of lost batches. That is what `docs/recovery.md` says, and nothing that survives says when the lost batches ended. The refusal's words
+A UUIDv7 key that was made during the outage is refused as `key_expired` if a peer holds messages of lost batches. That is what `docs/operations/recovery.md` says, and nothing that survives says when the lost batches ended. The refusal's words
 said "before its kernel lost batches", and now say "before its kernel was reopened".

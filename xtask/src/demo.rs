@@ -55,7 +55,7 @@ impl Options {
         ensure!(report.ok, "the books do not agree");
 
         heading(
-            "Adding up cash and every symbol at both closes, with the query in docs/closing.md",
+            "Adding up cash and every symbol at both closes, with the query in docs/operations/closing.md",
         );
         let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB)?.join("duckdb");
         let (assets, off) = cluster.compare_closes(&duckdb)?;

@@ -108,7 +108,7 @@ impl Installed {
     fn settles_a_trade(&self, root: &Path) {
         let share = root.join("share/crankworks");
         let cluster = self.cluster(&share.join("tidewater.wasm"));
-        let page = fs::read_to_string(share.join("docs/install.md")).unwrap();
+        let page = fs::read_to_string(share.join("docs/guide/install.md")).unwrap();
         for call in page.lines().filter_map(|line| line.strip_prefix("    crank call ")) {
             let words = call.splitn(3, ' ').map(|word| word.trim_matches('\''));
             run(cluster.crank().arg("call").args(words)).unwrap();

@@ -119,7 +119,7 @@ def _is_sealed(file):
 
 
 def _readings(file):
-    """A segment's body, with its root and signatures if it may end with those: see docs/storage.md."""
+    """A segment's body, with its root and signatures if it may end with those: see docs/internals/storage.md."""
     content = file[:-16]
     readings = {content[:-1]: (None, [])} if content[-1:] == b"\0" else {}
     # A flag, the root, a count, and 97 bytes for each signature. Then comes the checksum.

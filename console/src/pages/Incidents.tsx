@@ -1,4 +1,4 @@
-// Stalled tasks and dead letters, with their remedies. docs/incidents.md says when to use which.
+// Stalled tasks and dead letters, with their remedies. docs/operations/incidents.md says when to use which.
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";

@@ -9,7 +9,7 @@
 //! None of them knows anything that the public documents do not say.
 //!
 //! `market.rs` is the place to begin: it shapes Tidewater's trades so that every read spells out
-//! exactly which requests have taken effect. `docs/chaos.md` lists the faults and the checks.
+//! exactly which requests have taken effect. `docs/internals/chaos.md` lists the faults and the checks.
 
 mod clients;
 pub mod judge;

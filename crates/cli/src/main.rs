@@ -1,4 +1,4 @@
-//! `crank`: runs, uses and audits Crankworks clusters. `docs/running.md` is its guide.
+//! `crank`: runs, uses and audits Crankworks clusters. `docs/operations/running.md` is its guide.
 
 mod actors;
 mod address;

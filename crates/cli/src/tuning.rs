@@ -13,7 +13,7 @@ use crate::report::Usage;
 
 /// Whatever is not given keeps the default of the part that uses it.
 #[derive(Clone, clap::Args, Serialize)]
-#[command(next_help_heading = "Tuning (docs/running.md gives the defaults)")]
+#[command(next_help_heading = "Tuning (docs/operations/running.md gives the defaults)")]
 #[serde(rename_all = "kebab-case")]
 pub struct Tuning {
     /// Between a leader's heartbeats

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::Cluster;
 
-const MANUAL: &str = include_str!("../../../docs/closing.md");
+const MANUAL: &str = include_str!("../../../docs/operations/closing.md");
 
 impl Cluster {
     /// Closes the day into a folder of the cluster's, and gives the command's report. It tries again while trades stay

@@ -1,4 +1,4 @@
-//! Outcomes by key, and events by recipient. `docs/feeds.md` describes both for their users.
+//! Outcomes by key, and events by recipient. `docs/guide/feeds.md` describes both for their users.
 //!
 //! ```text
 //! follower ─▶ excerpts ─▶ recent (memory) ─▶ runs (disk) ◀─ replay, for a gap

@@ -5,7 +5,7 @@
 //! the rights to a change makes it at once. Any other change goes to the home, which recalls the branches'
 //! rights if it must, and refuses only what the actor as a whole cannot afford.
 //!
-//! The kernel keeps the amounts, and this file only asks it. `docs/splitting.md` is the guide.
+//! The kernel keeps the amounts, and this file only asks it. `docs/guide/splitting.md` is the guide.
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;

@@ -15,7 +15,7 @@
 //!
 //! The closure runs once for each seed, against a new cluster that has the app deployed. The seed decides the
 //! cluster's shape, its faults, and the order in which calls and messages arrive. If the closure panics, the
-//! test fails with that seed and the story of its run. `docs/testing.md` in the repository is the guide.
+//! test fails with that seed and the story of its run. `docs/guide/testing.md` in the repository is the guide.
 //!
 //! The simulator is not in this crate but in `crank`, which each test starts and talks to ([`protocol`]). So
 //! a test compiles in seconds, and runs the same module on the same kernel as production does.

@@ -1,4 +1,4 @@
-//! Who belongs in a cluster, and what they may do there. `docs/security.md` has the threat model.
+//! Who belongs in a cluster, and what they may do there. `docs/operations/security.md` has the threat model.
 //!
 //! Everything descends from one [`Authority`], which is three files:
 //!

@@ -91,7 +91,10 @@ impl Tls {
 }
 
 pub(crate) fn provider() -> CryptoProvider {
-    #[allow(deprecated, reason = "it has no post-quantum key exchange: see docs/security.md")]
+    #[allow(
+        deprecated,
+        reason = "it has no post-quantum key exchange: see docs/operations/security.md"
+    )]
     let mut provider = ring::default_provider();
     // AES-128 first: four rounds fewer than the default's first choice, on every byte.
     let aes_128 = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;

@@ -1,4 +1,4 @@
-// Runs an app's own tests in the simulator, over many seeds. `docs/testing.md` in the repository is the guide.
+// Runs an app's own tests in the simulator, over many seeds. `docs/guide/testing.md` in the repository is the guide.
 
 /**
  * Declares a test. It runs once for each seed, against a new cluster that has the app deployed. If it throws,

@@ -2,7 +2,7 @@
  * Write actors whose every delivery happens in one recorded order.
  *
  * An actor is an exported class marked {@link actor}. Its fields are its state, and {@link ctx} is
- * everything else that it can reach. `docs/typescript.md` in the repository is the guide.
+ * everything else that it can reach. `docs/guide/typescript.md` in the repository is the guide.
  *
  * @module
  */

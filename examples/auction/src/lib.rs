@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A bid's money is held in its wallet for as long as it is the best, and goes to the seller when time is up.
-//! Anyone may bid from any wallet: `docs/sdk.md` shows how to check who is calling.
+//! Anyone may bid from any wallet: `docs/guide/sdk.md` shows how to check who is calling.
 
 mod auction;
 mod wallet;

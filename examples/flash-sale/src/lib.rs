@@ -8,7 +8,7 @@
 //!
 //! Each order is an actor of its own, so orders are spread over all kernels. Each takes its stock from the
 //! sale's branch on its own kernel. The sale never sells more than its stock, and it refuses an order only
-//! if all branches together have too little. `docs/splitting.md` is the guide.
+//! if all branches together have too little. `docs/guide/splitting.md` is the guide.
 
 mod order;
 mod sale;

@@ -1,3 +1,3 @@
-//! Tidewater, with the fault that `docs/auditing.md` hunts. `build.rs` gives it away.
+//! Tidewater, with the fault that `docs/operations/auditing.md` hunts. `build.rs` gives it away.
 
 include!(concat!(env!("OUT_DIR"), "/lib.rs"));

@@ -1,4 +1,4 @@
-//! The state at a snapshot, as Parquet. `docs/closing.md` describes the columns.
+//! The state at a snapshot, as Parquet. `docs/operations/closing.md` describes the columns.
 //!
 //! Each kernel becomes one file of each table. What takes several kernels to know goes into one more: the balances of
 //! split actors, and the messages that were between two kernels.

@@ -1,7 +1,7 @@
 //! History as Parquet, for questions that are best put in SQL.
 //!
 //! Each leg becomes one file of each table, so they are written side by side, and DuckDB reads a table
-//! as `'DEST/deliveries/*.parquet'`. Values are JSON. `docs/auditing.md` describes the columns.
+//! as `'DEST/deliveries/*.parquet'`. Values are JSON. `docs/operations/auditing.md` describes the columns.
 
 pub(crate) mod file;
 mod keys;

@@ -1,4 +1,4 @@
-//! The commands that replay and explain a history. `docs/auditing.md` is their guide.
+//! The commands that replay and explain a history. `docs/operations/auditing.md` is their guide.
 
 mod actor;
 mod console;

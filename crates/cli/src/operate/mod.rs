@@ -1,4 +1,4 @@
-//! Operators' commands. `docs/operations.md` and `docs/incidents.md` are their guides.
+//! Operators' commands. `docs/operations/cluster.md` and `docs/operations/incidents.md` are their guides.
 
 mod apps;
 mod incidents;

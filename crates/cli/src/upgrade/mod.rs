@@ -1,4 +1,4 @@
-//! `crank upgrade`: carries a stopped cluster from the earlier format to this one. `docs/upgrading-crank.md` is its guide.
+//! `crank upgrade`: carries a stopped cluster from the earlier format to this one. `docs/operations/upgrading-crank.md` is its guide.
 //!
 //! ```text
 //! each node                                       once

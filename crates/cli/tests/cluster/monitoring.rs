@@ -45,8 +45,8 @@ fn every_alert_is_tested_and_documented() {
     let tested = promtool().args(["test", "rules"]).arg(&tests).output().unwrap();
     assert!(tested.status.success(), "{}", String::from_utf8_lossy(&tested.stderr));
 
-    let [rules, tests, guide] =
-        [rules, tests, deploy("../docs/monitoring.md")].map(|it| fs::read_to_string(it).unwrap());
+    let [rules, tests, guide] = [rules, tests, deploy("../docs/operations/monitoring.md")]
+        .map(|it| fs::read_to_string(it).unwrap());
     assert_eq!(words(&rules, "Crank"), words(&tests, "Crank"));
     assert!(words(&rules, "Crank").is_subset(&words(&guide, "Crank")));
 }
@@ -84,7 +84,7 @@ fn prometheus_sees_a_cluster_work_and_fail() {
 
     // A rule that names a metric which does not exist would only ever be silent.
     let [rules, dashboard, guide] =
-        ["prometheus/alerts.yml", "grafana/dashboard.json", "../docs/monitoring.md"]
+        ["prometheus/alerts.yml", "grafana/dashboard.json", "../docs/operations/monitoring.md"]
             .map(|path| fs::read_to_string(deploy(path)).unwrap());
     let named = [rules, dashboard.clone(), guide].concat();
     for name in words(&named, "crank_").union(&words(&named, "process_")) {

@@ -1,4 +1,4 @@
-//! `docs/testing.md`, followed in each language from a folder outside the repository, and the ways in which a
+//! `docs/guide/testing.md`, followed in each language from a folder outside the repository, and the ways in which a
 //! test can go wrong that it lists.
 //!
 //! A block that starts with a file's name is saved, or applied if it is a diff. The command in a `console` block
@@ -11,7 +11,7 @@ use std::process::Command;
 use crank_forge::lay;
 
 const CRANK: &str = env!("CARGO_BIN_EXE_crank");
-const GUIDE: &str = include_str!("../../../../docs/testing.md");
+const GUIDE: &str = include_str!("../../../../docs/guide/testing.md");
 
 const FETCHING: &str = r#"
 -    #[view]

@@ -1,4 +1,4 @@
-//! `docs/tutorial.md`, followed in each language from a folder outside the repository.
+//! `docs/guide/tutorial.md`, followed in each language from a folder outside the repository.
 //!
 //! A block of code that starts with a file's name is saved, and the reload awaited. A `console` block is
 //! typed into a shell, and each command must print what is shown, where `…` stands for anything.
@@ -11,7 +11,7 @@ use crank_harness::{Cluster, Setup};
 use serde_json::Value;
 
 const CRANK: &str = env!("CARGO_BIN_EXE_crank");
-const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../../docs/guide/tutorial.md");
 
 #[test]
 fn the_tutorial_holds_in_rust() {

@@ -1,4 +1,4 @@
-//! The HTTP API, over HTTP/1.1 and HTTP/2. `docs/http.md` describes it for its users.
+//! The HTTP API, over HTTP/1.1 and HTTP/2. `docs/guide/http.md` describes it for its users.
 
 mod actors;
 mod answer;

@@ -1,4 +1,4 @@
-//! What the server counts as it goes. `docs/monitoring.md` describes it for its users.
+//! What the server counts as it goes. `docs/operations/monitoring.md` describes it for its users.
 //!
 //! Whatever happens once a request is counted by atomic addition here, or by plain addition in the
 //! node's [`Tally`](crank_node::Tally). All else is looked up only when somebody asks for a [`Scrape`].

@@ -1,4 +1,4 @@
-//! Makes the calls that kernels led here want made to the world outside. `docs/outside.md` describes them.
+//! Makes the calls that kernels led here want made to the world outside. `docs/guide/outside.md` describes them.
 //!
 //! The kernel bounds how many calls are open. Here each origin has a bound of its own on attempts, so that one slow
 //! server neither takes every socket nor holds up calls to another.
@@ -88,7 +88,10 @@ impl Caller {
 /// It goes only where the URL says, and only when we say: no redirect, no proxy, and no retry of its own.
 fn connect() -> Result<Client, String> {
     // It fails only if another part of this process has done the same.
-    #[allow(deprecated, reason = "it has no post-quantum key exchange: see docs/security.md")]
+    #[allow(
+        deprecated,
+        reason = "it has no post-quantum key exchange: see docs/operations/security.md"
+    )]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let builder = || {
         let builder = Client::builder().redirect(redirect::Policy::none()).retry(retry::never());

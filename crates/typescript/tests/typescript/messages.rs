@@ -55,7 +55,7 @@ fn the_top_of_a_file_has_no_time_or_chance() {
 
 #[test]
 fn the_guides_code_builds() {
-    let blocks = include_str!("../../../../docs/typescript.md").split("```ts\n").skip(1);
+    let blocks = include_str!("../../../../docs/guide/typescript.md").split("```ts\n").skip(1);
     let blocks: Vec<_> = blocks.map(|block| block.split_once("```").unwrap().0).collect();
     let paths: Vec<_> = (0..blocks.len()).map(|number| format!("src/block{number}.ts")).collect();
     assert!(blocks.len() >= 5);

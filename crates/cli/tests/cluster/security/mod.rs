@@ -54,7 +54,7 @@ impl Token {
         Self { id, text }
     }
 
-    /// As `docs/security.md` has it for a firm.
+    /// As `docs/operations/security.md` has it for a firm.
     fn of_firm(cluster: &Cluster, firm: &str, more: &str) -> Self {
         let scopes = format!("--scope firm/{firm}/* --scope contract/*/settle");
         Self::new(cluster, format!("--principal firm/{firm} {scopes} {more}").trim())

@@ -91,7 +91,10 @@ impl Bucket {
         let timeout = humantime::parse_duration(&timeout)
             .map_err(|error| StoreError::Failed(format!("AWS_TIMEOUT is invalid: {error}")))?;
         // It fails only if another part of this process has done the same.
-        #[allow(deprecated, reason = "it has no post-quantum key exchange: see docs/security.md")]
+        #[allow(
+            deprecated,
+            reason = "it has no post-quantum key exchange: see docs/operations/security.md"
+        )]
         let _ = rustls::crypto::ring::default_provider().install_default();
 
         let builder = builder.with_bucket_name(name).with_retry(retries.config());
