@@ -1,7 +1,7 @@
 # Journal
 
 Why things are as they are: each problem, the options with their numbers, and the guesses that were wrong. An entry is true of
-the day that it was written. [The docs](../docs/internals/architecture.md) say what is true now.
+the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## Actors and the sandbox
 
@@ -60,6 +60,7 @@ the day that it was written. [The docs](../docs/internals/architecture.md) say w
 - [Failover](failover.md): failed nodes, restarts and idleness, as measured.
 - [Slow leaders](slow-leaders.md): signs of a slow or silent machine that load does not produce.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
+- [The model check of rejoining](rejoin-model.md): its scenarios, and the harm that each rule prevents.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
 - [The control plane](control-plane.md): where the map lives, who is alive, founding once and moving little.
@@ -116,6 +117,7 @@ the day that it was written. [The docs](../docs/internals/architecture.md) say w
 - [The test kit](test-kit.md): an author's own test, in another process, directing one seed.
 - [Chaos](chaos.md): judging a real cluster from outside, and the long runs.
 - [Checking the promises again](checking-the-promises.md): the requests and faults that the independent check had left out, and its runs.
+- [Results of the independent check](promise-check-results.md): its last full runs.
 - [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
 - [The time that the tests take](test-time.md): running side by side, and compiling each module once.
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.

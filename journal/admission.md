@@ -9,7 +9,7 @@ of the load to catch up: 1.4 s if a third of all trades need the stalled kernel,
 
 ## The rule
 
-A newcomer is refused if what would be served before it takes too long to drain. [docs/internals/node.md](../docs/internals/node.md#load) says how a leader applies that, and [docs/internals/kernel.md](../docs/internals/kernel.md#pushing-back) how a vat does.
+A newcomer is refused if what would be served before it takes too long to drain. [docs/internals/node.md](../docs/internals/node.md#load) says how a leader applies that, and [docs/internals/kernel.md](../docs/internals/kernel.md#backpressure) how a vat does.
 
 ## Causes, and what each change gained
 

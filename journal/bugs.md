@@ -338,7 +338,7 @@ limits what it sends to all kernels together.
 
 **`balance` ran out of fuel with 2,000 symbols on 256 kernels,** and the branches' results, at 9.7 MB, were over their limit too. The sum copied each name
 and compared it three times. It now borrows the name and usually compares it once, which raises the most that it adds from under 384,000 amounts to over 570,000.
-The limit on results is 14 MiB. The cost still grows with assets times kernels, and [splitting.md](../docs/guide/splitting.md#limits) says where it ends.
+The limit on results is 14 MiB. The cost still grows with assets times kernels, and [splitting.md](../docs/limits.md#split-actors) says where it ends.
 
 **Readers of a very large balance slowed the home's kernel.** With 11 MB of results for each read and 32 readers, the median of a trade on that
 kernel went from 2 ms to 78 ms, and the worst took 1.1 s (a debug build on a busy machine). Passes were spaced by their branches, and are now spaced by their bytes too.

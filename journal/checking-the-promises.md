@@ -2,7 +2,7 @@
 
 [The independent check](../checks/promises/README.md) passed all its 47 rules on `72f2b53`, in which a review then reproduced over a hundred bugs. Its clients sent only plain
 trades, its keys never expired, and its firms never split. So its full run gained [four clusters and 13 rules](../checks/promises/README.md#the-hard-cases), written by people who wrote none of the fixes.
-It later gained two more clusters and four rules, for [faults that last](#faults-that-last). Two further clusters and two rules judge what a vouch leaves, and floods of large messages. They first ran [on `3a9ff9e5`](../checks/promises/RESULTS.md#the-run-on-3a9ff9e5).
+It later gained two more clusters and four rules, for [faults that last](#faults-that-last). Two further clusters and two rules judge what a vouch leaves, and floods of large messages. They first ran [on `3a9ff9e5`](promise-check-results.md#the-run-on-3a9ff9e5).
 [PROMISES.md](../checks/promises/PROMISES.md) has the verdict for each promise.
 
 ## The runs

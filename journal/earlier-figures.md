@@ -264,3 +264,21 @@ Three alternating runs of `--quick` builds on one quiet machine of 32 cores.
 | `bench-kernel node --settlements 300000 --contracts 500000`: µs a settlement | 71, 68, 70 | 35, 34, 35 | 0.50 | 0.2, missed |
 | `single`: p50 in ms | 2.7, 2.4, 2.4 | 2.3, 2.3, 2.5 | 0.96 | No worse |
 | `relay`: p50 in ms | 18.7, 18.0, 18.0 | 16.5, 16.8, 16.9 | 0.93 | No worse |
+
+## The kernel alone, as given at `222e0743`
+
+    cargo run --release -p bench-kernel
+
+These are the CPU time of one thread inside `Kernel::run`, with hashing, keys and change tracking, and every answer checked. They were taken on a
+shared AMD EPYC that was heavily overloaded, so an idle one is quicker.
+
+| | A delivery | A settlement |
+|---|---|---|
+| `small`: 1,000 actors on one kernel | 1.8 to 2.3 us | 9 to 12 us, and 89,000 instructions |
+| `node --contracts 200000 --warm-up 200000 --settlements 300000`: 64 kernels in turn | 4.2 to 4.8 us | 21 to 24 us |
+| `node --contracts 200000 --settlements 100000 --app tidewater-nine`, of nine deliveries | 4.3 to 5.9 us | 39 to 53 us |
+| `hot-actor`: a one-way notice to one actor, sending included | 1.9 to 2.6 us | |
+
+A settlement's event is not in these figures. With it `small` takes 93,000 instructions and 86,000 fuel, so `BATCH_FUEL` is about 90 of them. An idle contract takes about 160 B.
+[The journal](kernel-second-design.md) has the profile, and the figures of `bench-kernel scales` for large rows, maps and joins. `bench/kernel/tests/budget.rs` fails if a settlement's fuel or instructions rise by a tenth. It needs Valgrind.
+`bench-kernel surge` holds each kernel to a budget of fuel, and shows how cold starts, stalls, thin funds and moving firms load a hot firm's kernel. Its figures are the same on any machine.

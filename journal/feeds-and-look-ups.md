@@ -35,7 +35,7 @@ A restore or a vouch changes what lies before a place. The batch that carries a 
 2 MiB of excerpts become a few hundred entries (`index/src/run.rs`). With one keyspace, a run and the note that it is there cannot come apart in a power failure.
 The roofline is compressing about 350 bytes a trade, which is near 1 µs. The index's threads take 2.2 µs a copy at a tenth of the size, and 3.3 at full size, where pointers are compacted.
 
-A look-up reads one list of pointers from each run, so its time grows with the history, but slowly. [The manual](../docs/guide/feeds.md#costs) has the figures.
+A look-up reads one list of pointers from each run, so its time grows with the history, but slowly. [The manual](#costs) has the figures.
 
 ## What it costs the main job
 
@@ -66,3 +66,25 @@ A batch now gathers its events in one buffer (`kernel/src/api/event_log.rs`).
 - Keys from before an upgrade from format 5 are not indexed, since only the old program can run those batches.
 - Nothing was measured on separate machines. There, a node with followers asks up to 64 others twelve times a second.
 - That expired events give their room back has not been seen at scale. The store frees it only as it compacts.
+
+## Costs
+
+One node with 64 kernels, saturated on eight cores of a busy machine, with its data in memory. 202 firms followed their feeds, the largest among them. Each column is one run of
+`bench/run feeds --nodes 1 --replicas 1 --rate 0 --in-flight 8192 --seconds S`, on the quick build.
+
+| | 1,830,000 trades | 21,400,000 trades, or over 100,000,000 deliveries |
+|---|---|---|
+| Settled a second | 101,000 | 111,000 |
+| From a trade's answer to its event: p50, p99 | 79, 133 ms | 60, 145 ms |
+| A look-up of the oldest keys and of unused ones: p50, worst of 400 | 2.7, 7.6 ms | 2.9, 13 ms |
+| `crank trace --key` | 2.1 s | 1.9 s |
+| A small firm's whole feed | 108 events in 29 ms | 447 in 192 ms |
+| The largest firm's | 634,000 in 2.9 s | 6,590,000 in 32 s |
+| Disk for a trade, in one copy | 161 bytes | 159 |
+
+On a disk, with the page cache dropped before each, look-ups among 1,600,000 trades a kernel took at most 9 ms. With three nodes at 15,000 requests a second, events were heard within 78 ms at p99.
+
+Emitting costs Tidewater about 6% of its saturated throughput, and 9% more CPU. Those are medians of five noisy pairs, which [a section above](#what-it-costs-the-main-job) lists.
+
+By extrapolation, a day of 500,000,000 trades on 64 kernels takes **80 GB for each copy**, or 1.25 GB for each follower's replica. A look-up in that day takes **under 50 ms**, and a small firm reads
+the day's feed in about 5 s. Memory does not grow with the history: it is 2 to 4 MiB for each kernel that a node indexes, and about 50 MiB of buffers.

@@ -126,7 +126,7 @@ Checked by someone who wrote none of them. The verdicts rest on reading unless a
 | A log may be cut where a majority of any group since that batch has held it | *Sound*, and the same as before for a group that never changes |
 | A removed replica may delete what a group without it holds | *Too loose*: what it held was forgotten at each restart, and the check then passed for any group. It now counts the most that it ever held, and that group must also hold all that came before it, as the documents say. 4,000 seeds pass, and a planted early dismissal, which its author could not get the simulator to find, falls at seed 141 |
 | A replica is alone if it has heard from nobody who was ever a member | *The same* for a group that never changes, and for one that does it is all that a replica with an old list can know. A leader's input is still held to the members in its own log |
-| A wound must leave whole a majority of every group that the replica was ever in | *Sound*: it is [the documented assumption](../docs/operations/recovery.md#when-members-change), and the same as before without moves. No majority is wiped after a move, which the simulator's guide admits |
+| A wound must leave whole a majority of every group that the replica was ever in | *Sound*: it is [the documented assumption](../docs/internals/rejoin.md#when-members-change), and the same as before without moves. No majority is wiped after a move, which the simulator's guide admits |
 | The remarks `pruned` and `history_lost` were not counted, as out of any seed's reach | *It hid a real bug* (run): `history_lost` was made, falsely, in 4 seeds of 1,000 ([bugs.md](bugs.md)). Either now fails a seed in which no majority was wiped |
 | The rejoin model's healing asks only the present members to catch up and fall silent | *The same* for a group that never changes, but for one assertion, now restored: that a new group falls silent. "A majority goes on alone" is not checked where members change, though [recovery.md](../docs/operations/recovery.md) said so. It no longer does; the simulator's sieges try that |
 | `without_a_control_plane…` killed the nodes that really keep the map | *Right, but it lost a case*: the kernel's nodes had restarted with every seed down, and now were seeds themselves. All three now restart with a dead node for their only seed |

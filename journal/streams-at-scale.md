@@ -9,7 +9,7 @@ on them at 500 batches a second, and the hottest 135%. Then I measured. With onl
 were at 1.8 cores of 2 and p50 was 77 ms. Our own threads had 0.65 of that. The rest was the machines' tunnels, at about 190 µs a packet out and in. So a
 machine can carry some 5,000 each way and do nothing else, and 64 unreplicated kernels at half the peak had a p99 of 12 s.
 
-All figures are single short runs on noisy machines. [scale.md](../docs/scale.md) has the set-up and the raw summaries.
+All figures are single short runs on noisy machines. [The first runs on 320 machines](first-runs-on-320-machines.md) has the set-up and the raw summaries.
 
 ## Designs
 

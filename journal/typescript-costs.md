@@ -53,3 +53,21 @@ To have the kernel gather the replies, as it does for Rust's `join`, was rejecte
 
 - That the fixed cost of a crank lay in its many small calls. Inlining some of them gained 6%.
 - A test of the id's length before the search for a branch's mark. It would have helped only the benchmark's short ids, so it was taken out.
+
+## Single cranks
+
+From `cargo bench -p crank-typescript`, in the sandbox alone. A crank has 500 million fuel, and 5,000 to 10,000 take a microsecond.
+
+| A crank that | Fuel | And leaves a task of |
+|---|---|---|
+| adds to a field | 150,000 | |
+| changes a field and a row | 250,000 | |
+| sleeps | 240,000 | 3.7 KB |
+| changes a field, registers an undo, and calls | 430,000 | 4.1 KB |
+| resumes that, changes a field, and answers | 170,000 | |
+| reads and writes 200 strings in its fields | 1,100,000 | |
+
+A value takes several times as much if its type has a record, a tuple, `unknown`, or a union of objects with no common tag.
+
+Rust takes a few microseconds, so write an actor that must take 100,000 deliveries a second in Rust. A module is
+about 1.3 MB, and each node takes about two seconds of CPU time to compile it.

@@ -1,4 +1,4 @@
-# The alarms of docs/operations/cluster.md, and three on what clients see. Each cluster is one job, whose name begins with `crank`.
+# docs/operations/monitoring.md says what to do about each alert. Each cluster is one job, whose name begins with `crank`.
 # The 50 ms of CrankCallsSlow is only an example: any bucket's bound will do.
 groups:
   - name: crank-nodes

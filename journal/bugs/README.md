@@ -1,7 +1,7 @@
 # One file for each bug
 
 Each says how the bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. [bugs.md](../bugs.md) has earlier ones, and
-[the README](../../README.md#known-issues) lists those that are open.
+[the README](../../docs/limits.md#known-issues) lists those that are open.
 
 ## Fixed, or shown to be no bug
 

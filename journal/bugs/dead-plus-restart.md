@@ -14,7 +14,7 @@ A replica that starts may have an old disk, so it must hear witnesses who overla
 
 ## Fix
 
-The leader [demotes](../../docs/operations/recovery.md#a-member-that-is-away) a voter that no member has heard for three election timeouts, through a joint step. A replica that starts
+The leader [demotes](../../docs/internals/rejoin.md#a-member-that-is-away) a voter that no member has heard for three election timeouts, through a joint step. A replica that starts
 beside voters that run then need not hear it. The model check was extended first, and found no harm. It does find a lost commit if the joint step is left out, or if five become three.
 
 - **It is promoted when it is heard, not when it has caught up.** A voter that is behind is what the group had before, and every moment of waiting is one in which the other two are both needed.

@@ -16,7 +16,7 @@ then took the forged map over.
 ## Fix
 
 A node asks others before it hears a new process of a peer, and takes news only from one that it has seen to be a member on a confirmed map
-([security.md](../../docs/operations/security.md#old-maps); `trust/witnesses.rs` asks, and `trust/testimony.rs` decides). The check belongs to the peer's process and not to
+([security.md](../../docs/internals/control.md#old-maps); `trust/witnesses.rs` asks, and `trust/testimony.rs` decides). The check belongs to the peer's process and not to
 this node's start, so it also covers a node that was paused or cut off. An answer counts only from the node that was asked. No delta undoes a removal or a revocation.
 
 That last rule alone was not enough: the stale node would keep the forged map, and pass on all its other facts. Nor was a wait at the start that gives up after a

@@ -35,7 +35,7 @@ By reading, it can hand a replica forged batches of a later term, and that repli
 - **It is a new process, and S reaches another node that has missed the removal.** In one run R has restarted and heard X, which S could not reach. Then X and the control plane died, and S and R must serve. In the other, R is the thief of a removed disk.
 
 Only a rule that stops kernels when the control plane stops could tell these apart. That reason does not hold for a new process and the control kernel itself, which is why that case is fixed.
-[security.md](../../docs/operations/security.md#old-maps) states the limit.
+[security.md](../../docs/internals/control.md#old-maps) states the limit.
 
 ## Independent check
 

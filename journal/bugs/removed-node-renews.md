@@ -14,7 +14,7 @@ A seed judged petitions by its own map, however old. It would also have made a n
 
 ## Fix
 
-A seed has its map [confirmed](../../docs/operations/security.md#old-maps) for each petition of a node, and for each token. The petitioner's own word does not count towards its
+A seed has its map [confirmed](../../docs/internals/control.md#old-maps) for each petition of a node, and for each token. The petitioner's own word does not count towards its
 renewal. A node now tries the join secret first, which needs no confirmation, so renewal still goes on while the control plane is down.
 
 ## Test

@@ -12,7 +12,7 @@ With 0.33 s of delay each way on every link, the nodes of a secure cluster of fi
 
 ## Cause
 
-Before a node hears a new process of a peer, it [asks others](../../docs/operations/security.md#old-maps) about it. Each question has a connection of its own, and so takes three round trips.
+Before a node hears a new process of a peer, it [asks others](../../docs/internals/control.md#old-maps) about it. Each question has a connection of its own, and so takes three round trips.
 A round of questions ended after 1.2 s and dropped all that were open. If every answer took longer, none was ever heard, however often the node asked, and whatever its election timeout.
 
 ## Fix

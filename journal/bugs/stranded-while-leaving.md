@@ -10,7 +10,7 @@ After the vouch it stayed shut, and that replica said that it was `loading a che
 
 ## Cause
 
-That is what [a vouch cannot mend](../../docs/operations/recovery.md#vouching). To go on would give up the whole kernel, which a disk that comes back might save,
+That is what [a vouch cannot mend](../../docs/operations/recovery.md#forced-recovery). To go on would give up the whole kernel, which a disk that comes back might save,
 so it is the operator's to decide. The simulator knew of this state, but looked for it only among the wanted replicas.
 
 Two things in the trace mislead. The "furthest log" that "ends at 0" is the furthest of the voters, and the survivor's own log names it a learner.

@@ -27,7 +27,7 @@ A silent loss is worse than a wait, so the code is as it was before. No format o
 
 The group waits, and gives no wrong answer. The holder's `reason` says that `its copy of batch N is damaged, and it waits for an intact one`.
 
-To end the wait, stop that node, move its data folder away, and start it empty. It is rebuilt from the other voter, and no vouch is needed. If that voter has restarted too, a demoted member [must be heard](../../docs/operations/recovery.md#a-member-that-is-away) as well.
+To end the wait, stop that node, move its data folder away, and start it empty. It is rebuilt from the other voter, and no vouch is needed. If that voter has restarted too, a demoted member [must be heard](../../docs/internals/rejoin.md#a-member-that-is-away) as well.
 First make sure that no other node's disk is old or damaged. If one is, the batch may have been confirmed, and would be lost without a word.
 
 A replica without peers may have confirmed that batch, and nothing holds its bytes. No fix can reach that, so it stays shut.

@@ -18,7 +18,7 @@ up again with whichever process spoke to it.
 
 Every start of a node is an incarnation, ordered by disk and then by start, and a node hears only the latest. A witness saves a peer's new disk
 before it speaks to it, and tells others on every connection ahead of its next frame. A replica voids what the earlier process promised.
-[recovery.md](../../docs/operations/recovery.md#a-disk-that-was-replaced) has the argument. It covers an old machine that was only paused, and a copy of a disk
+[recovery.md](../../docs/internals/rejoin.md#a-disk-that-was-replaced) has the argument. It covers an old machine that was only paused, and a copy of a disk
 that starts beside its original. The table of incarnations replaces the table of moves.
 
 Three simpler designs were rejected on paper:

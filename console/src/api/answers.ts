@@ -1,4 +1,4 @@
-// What the API answers. docs/guide/http.md and docs/operations/auditing.md say what each member means.
+// What the API answers. docs/guide/http.md and docs/operations/api.md list its routes.
 
 /** An actor's own data. An integer that a number cannot hold is a bigint. */
 export type Json = null | boolean | number | bigint | string | Json[] | { [name: string]: Json };

@@ -14,7 +14,7 @@
 //! `verdict.rs` says which answers are enough, and `vouch.rs` which are once an operator has accepted a loss.
 //! `roster.rs` makes sure that a promise of an earlier
 //! boot, still in flight or in a leader's tally, is not counted after the witnesses have spoken.
-//! `docs/operations/recovery.md` has the argument, the cost and the limits, and `model/` checks
+//! `docs/internals/rejoin.md` has the argument, the cost and the limits, and `model/` checks
 //! this very code.
 //!
 //! # What the caller must do

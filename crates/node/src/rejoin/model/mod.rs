@@ -5,7 +5,7 @@
 //! exchanges are cut short at any one message, which then strays: it may arrive at any later time,
 //! and again and again. A pause or a partition is merely a stretch without some exchanges.
 //!
-//! `checks.rs` and `absences.rs` list the scenarios, and `docs/operations/recovery.md` what they came to.
+//! `checks.rs` and `absences.rs` list the scenarios, and `journal/rejoin-model.md` what they came to.
 
 mod absences;
 mod checks;

@@ -12,7 +12,7 @@
 //!
 //! A replica counts only after it has heard witnesses who overlap every majority. So every majority
 //! with the earlier process in it holds a witness who bars that process, and who tells the leader so.
-//! `docs/operations/recovery.md` has the whole argument.
+//! `docs/internals/rejoin.md` has the whole argument.
 //!
 //! In a secure cluster a peer may be heard before it is known not to have been removed. What it says of
 //! other nodes is then a *rumour*. That bars an earlier process here, which is all that the argument needs.

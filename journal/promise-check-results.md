@@ -1,14 +1,14 @@
-# Results
+# Results of the independent check
 
 These are the last three full runs, each made once with a release build, by someone who wrote none of the code. No rule in them saw a wrong answer or lost data.
 
 | Commit | Seed | Load | Result | Why |
 |---|---|---|---|---|
 | `3a9ff9e5` | 968348 | 120 to 390 | **56 passed, 10 failed** | Five of the 13 clusters [stopped early](#the-run-on-3a9ff9e5). Each reached its end later, at a lower load |
-| `b6ab516` | 991386 | 50 to 200 | **62 passed, 2 failed**: `detours` and `recovers`, in 419 s | Ten clusters ran to their end. In `beset` the check [asked a leader to hand over across a cut link](../../journal/checking-the-promises.md#the-run-on-b6ab516). With that mended, `beset` alone ran to its end, and no rule objected to its record |
-| `f9b989a` | 496310 | 100 to 250 | **51 passed, 13 failed** | Five clusters stopped early, through [a bug, a mistake of the check and a busy machine](../../journal/checking-the-promises.md#the-run-on-f9b989a). A second bug failed `shape`. Both are fixed |
+| `b6ab516` | 991386 | 50 to 200 | **62 passed, 2 failed**: `detours` and `recovers`, in 419 s | Ten clusters ran to their end. In `beset` the check [asked a leader to hand over across a cut link](checking-the-promises.md#the-run-on-b6ab516). With that mended, `beset` alone ran to its end, and no rule objected to its record |
+| `f9b989a` | 496310 | 100 to 250 | **51 passed, 13 failed** | Five clusters stopped early, through [a bug, a mistake of the check and a busy machine](checking-the-promises.md#the-run-on-f9b989a). A second bug failed `shape`. Both are fixed |
 
-[PROMISES.md](PROMISES.md) has the counts of evidence from `b6ab516`.
+[PROMISES.md](../checks/promises/PROMISES.md) has the counts of evidence from `b6ab516`.
 
 ## The run on 3a9ff9e5
 
@@ -45,14 +45,14 @@ They found three bugs that no rule here sees:
 
 ## Before the hard cases
 
-[The journal](../../journal/checking-the-promises.md) has the other runs since the hard cases were added. The last full runs before that, with trades of five deliveries, were made once each by someone who wrote none of the code. The check then split no firm: [chaos](../../journal/chaos.md#split-firms) did.
+[The journal](checking-the-promises.md) has the other runs since the hard cases were added. The last full runs before that, with trades of five deliveries, were made once each by someone who wrote none of the code. The check then split no firm: [chaos](chaos.md#split-firms) did.
 
 | Commit | Seed | Took | Result | Evidence for `saved`, `committed-reads`, `lost-disks` |
 |---|---|---|---|---|
 | `0465ac0`, release build | 288002 | 282 s | 47 passed, 0 failed | 31,394; 27,252; 232 |
 | `9ae1272`, dev build, after one more fix | 788052 | 396 s | 47 passed, 0 failed | 41,853; 37,768; 215 |
 | `0e28572`, release build | 20687 | 280 s | **39 passed, 8 failed**: two clusters did not start, since they were given a flag that is gone | 21,698; 20,993; 169 |
-| The same, with [a new fault](../../journal/replaced-tests-early.md#followers-that-carry-packets) for that flag | 20687 | 308 s | **40 passed, 7 failed**: [a stream stopped](../../journal/bugs.md) across a closed link, which ended those two clusters | 34,031; 35,759; 228 |
+| The same, with [a new fault](replaced-tests-early.md#followers-that-carry-packets) for that flag | 20687 | 308 s | **40 passed, 7 failed**: [a stream stopped](bugs.md) across a closed link, which ended those two clusters | 34,031; 35,759; 228 |
 | `7705e80`, release build, with that fixed | 20687 | 227 s | 47 passed, 0 failed | 28,314; 27,129; 214 |
 
 The rest of this page is from before that protocol. Its last full run was on `29fc80d` with the dev profile: 47 passed, 0 failed.
@@ -118,7 +118,7 @@ Commit `93980b3`, in the `dev` profile, on one shared and busy machine: one full
 | `a8172d2`, full, seed 486552; and two quick runs shortly before it | 47 passed, each | One quick run was at a load of 260 |
 | The first drafts of the wider check, quick and full | **Failed** `heals`, and so `recovers`, `events` and `store` | The check's own mistake: on five nodes it waited for the control plane's five replicas to be healed too, and they have nowhere to go. It now waits for that only once the dead node is back |
 | `299d05e`, full, seed 812853, release build | 37 passed | The last run of the check as first written |
-| `d95bf2a`, full, seed 372580 | **36 passed, 1 failed** | `judge`: a forged stale read had `min_batch`, and so was no lie. The forgery was [corrected](../../journal/replaced-tests-early.md), and is caught in the same records. The next run followed that, and a fix to clocks |
+| `d95bf2a`, full, seed 372580 | **36 passed, 1 failed** | `judge`: a forged stale read had `min_batch`, and so was no lie. The forgery was [corrected](replaced-tests-early.md), and is caught in the same records. The next run followed that, and a fix to clocks |
 | `0387a6e`, quick | 37 passed | |
 | `9d5051f`, full and quick | 36 passed, each | Findings 2 and 3 were still there, and not met or not fatal |
 | Before that: full, seed 1 | **31 passed, 5 failed** | Findings 2 and 3 failed `only-diverged` and `damage`. They ended two clusters early, which failed `recovers` and left `lost-disks`, and so its forgery, unexercised |
@@ -131,7 +131,7 @@ A few more were abandoned for mistakes in the check itself: faults or probes tha
 
 | | Found | Now |
 |---|---|---|
-| 1 | A repeated 202 named a later batch than the first | **Fixed**, within [limits](../../docs/guide/http.md#calls-and-reads): not after a restart or 10,000 batches. `key-rules` repeats two calls five times each, with other batches between |
+| 1 | A repeated 202 named a later batch than the first | **Fixed**, within [limits](../docs/guide/http.md#calls-and-reads): not after a restart or 10,000 batches. `key-rules` repeats two calls five times each, with other batches between |
 | 2 | A halt that was repaired came back with a log that was cut short | **Fixed**, where the disk has a checkpoint beyond that log. `forget_a_repair` does this on every cluster |
 | 3 | The scrub took about one segment a second, and a repair took 87 s or more | **Fixed.** The longest wait for any of 18 spoilt segments was 18 s |
-| 4 | Replicas' copies of a segment differ, in whether they hold a root | **[Documented](../../docs/internals/storage.md)**, and still so: 6 of 1,737 segments differed, each only in that way. `damage` accepts such a copy from a peer, and no other |
+| 4 | Replicas' copies of a segment differ, in whether they hold a root | **[Documented](../docs/internals/storage.md)**, and still so: 6 of 1,737 segments differed, each only in that way. `damage` accepts such a copy from a peer, and no other |
