@@ -9,6 +9,7 @@ Each node takes nine threads and some 50 MB of memory: see that the machine has 
 """
 
 import argparse
+import ctypes
 import json
 import os
 import resource
@@ -59,7 +60,11 @@ def is_whole(cluster):
 
 
 def cpu_s(node):
-    return sum(int((task / "schedstat").read_text().split()[0]) for task in Path(f"/proc/{node.pid}/task").iterdir()) / 1e9
+    """By the process's own clock, which is finer than /proc's ticks and counts threads that have ended."""
+    clock = ctypes.c_int()
+    if error := ctypes.CDLL(None).clock_getcpuclockid(node.pid, ctypes.byref(clock)):
+        raise OSError(error, os.strerror(error))
+    return time.clock_gettime(clock.value)
 
 
 def idle(nodes, seconds=10):
