@@ -11,6 +11,15 @@ The smallest cluster that answers both is the rehearsal: 8 kernels of five repli
 
 The first rehearsal left a third, for a second one of the same size: do leaders now leave the machines whose hosts take their time, and does the p99 then meet its target, also through faults? No host takes time from one node of the rig.
 
+The second left these, again for 40 machines. The rig has no host that takes time, and no real cost of waking a sleeping CPU.
+
+4. Which of the designs for fewer hops shortens the tail there, each by itself?
+5. With the winners, is the first row met, also when the machine that fails is known to lead, and beside a flood and relays?
+
+Only if it is met does the full cluster follow. One more question needs about eight machines of eight cores, which is twice what one machine has:
+
+6. How few of those hold the whole peak through the loss of one?
+
 ## The first rehearsal
 
 At `9e75bb10`, in single runs of 10 to 25 s. [The designs for packets](packets.md#on-40-machines) have their own table. The first deploy took 2.8 s, and there was no election.
