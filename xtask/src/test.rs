@@ -126,10 +126,8 @@ fn build_apps() -> Result<()> {
 }
 
 fn build_old_release() -> Result<()> {
-    if OldRelease::check_available().is_ok() {
-        OldRelease::find_or_build()?;
-        eprintln!("==> built the program of format 5");
-    }
+    OldRelease::find_or_build()?;
+    eprintln!("==> built the program of format 5");
     Ok(())
 }
 
@@ -189,10 +187,6 @@ fn cargo_on_spare_cores() -> Command {
 
 fn run_suite(cargo: &mut Command) -> Result<()> {
     cargo.args(EVERYTHING).args(["--target-dir", "target"]).env(APPS_ARE_BUILT, "true");
-    if let Err(why) = OldRelease::check_available() {
-        eprintln!("==> WARNING: `crank upgrade` is NOT tested, since {why}");
-        cargo.args(["--", "--skip", "format_upgrade::"]);
-    }
     run(cargo)
 }
 

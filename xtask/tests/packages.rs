@@ -118,8 +118,7 @@ impl Installed {
 
         // It names what is wrong with the source only once it has found the old program.
         let upgrade = run(cluster.crank().arg("upgrade").arg(&share).arg("new")).unwrap_err();
-        let has_old = upgrade.to_string().contains("is neither the folder");
-        assert_eq!(has_old, crank_forge::OldRelease::check_available().is_ok(), "{upgrade}");
+        assert!(upgrade.to_string().contains("is neither the folder"), "{upgrade}");
 
         for file in ["/console.js", "/console.css"] {
             assert_eq!(cluster.get(1, file).unwrap().status, 200, "{file}");

@@ -24,10 +24,10 @@ pub enum Error {
     },
     /// This checkout lacks a commit.
     #[error(
-        "the program of format 5 is built from commit {0}, which this checkout lacks; run \
-         `git fetch --unshallow`, or use a full clone"
+        "the program of format 5 is built from commit {0}, which this checkout lacks and could not \
+         fetch, so use a full clone: {1}"
     )]
-    NoHistory(&'static str),
+    NoHistory(String, String),
     /// Every way to get a compiler was tried.
     #[error(
         "no Rust compiler for wasm32-unknown-unknown could be installed; add that target to your \

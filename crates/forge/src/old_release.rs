@@ -23,19 +23,12 @@ impl OldRelease {
         let release = Self::in_cache();
         let _turn = lock_folder(&release.0)?;
         if !release.crank().exists() {
-            Self::check_available()?;
+            find_or_fetch(workspace(), COMMIT)?;
             let source = release.0.join("source");
             release.build(&source)?;
             fs::remove_dir_all(&source).at(&source)?;
         }
         Ok(release)
-    }
-
-    /// Fails if it is neither built nor in this checkout's history, as in a shallow clone or an archive of the source.
-    pub fn check_available() -> Result<(), Error> {
-        let has_commit = || run(git().args(["cat-file", "-e", COMMIT])).is_ok();
-        let is_available = Self::in_cache().crank().exists() || has_commit();
-        if is_available { Ok(()) } else { Err(Error::NoHistory(COMMIT)) }
     }
 
     /// Its `crank`, without the console.
@@ -56,7 +49,7 @@ impl OldRelease {
     fn build(&self, source: &Path) -> Result<(), Error> {
         fs::create_dir_all(source).at(source)?;
         let (archive, target) = (source.join("source.tar"), source.join("target"));
-        run(git().args(["archive", COMMIT, "--output"]).arg(&archive))?;
+        run(git(workspace()).args(["archive", COMMIT, "--output"]).arg(&archive))?;
         let in_source = |command: &mut Command| {
             run(command.current_dir(source).env("CARGO_TARGET_DIR", &target))
         };
@@ -73,8 +66,37 @@ impl OldRelease {
     }
 }
 
-fn git() -> Command {
+/// Deepens a shallow clone that lacks a commit, from the clone's own remote.
+fn find_or_fetch(clone: &Path, commit: &str) -> Result<(), Error> {
+    let find = || run(git(clone).args(["cat-file", "-t", commit]));
+    let deepen = || run(git(clone).args(["fetch", "--unshallow"]).env("GIT_TERMINAL_PROMPT", "0"));
+    let found = find().or_else(|_| deepen().and_then(|_| find()));
+    found.map(drop).map_err(|cause| Error::NoHistory(commit.to_owned(), cause.to_string()))
+}
+
+fn git(clone: &Path) -> Command {
     let mut git = Command::new("git");
-    git.current_dir(workspace());
+    git.current_dir(clone);
     git
+}
+
+#[test]
+fn a_shallow_clone_is_deepened_from_its_remote_or_says_why_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let [origin, away, clone] = ["origin", "away", "clone"].map(|name| folder.path().join(name));
+    let git = |place: &Path, words: &[&str]| run(git(place).args(words)).unwrap();
+    let author = ["-c", "user.name=test", "-c", "user.email=test@test.invalid"];
+    let commit =
+        [&author[..], &["commit", "--no-gpg-sign", "--allow-empty", "-m", "A commit"]].concat();
+    git(folder.path(), &["init", "origin"]);
+    git(&origin, &commit);
+    let first = git(&origin, &["rev-parse", "HEAD"]);
+    git(&origin, &commit);
+    git(folder.path(), &["clone", "--no-local", "--depth=1", "origin", "clone"]);
+
+    fs::rename(&origin, &away).unwrap();
+    let words = find_or_fetch(&clone, &first).unwrap_err().to_string();
+    assert!(words.contains("use a full clone") && words.contains("git fetch"), "{words}");
+    fs::rename(&away, &origin).unwrap();
+    find_or_fetch(&clone, &first).unwrap();
 }

@@ -30,8 +30,7 @@ impl Options {
         let is_supported = cfg!(all(target_os = "linux", target_env = "gnu"));
         ensure!(is_supported, "packages can only be made on Linux with glibc");
         // A release must be able to upgrade and replay what came before it.
-        let has_old = self.crank.is_none() || OldRelease::check_available().is_ok();
-        let old = has_old.then(OldRelease::find_or_build).transpose()?;
+        let old = OldRelease::find_or_build()?;
         let crank = match self.crank {
             Some(given) => given.canonicalize().with_context(|| given.display().to_string())?,
             None => {
@@ -45,7 +44,7 @@ impl Options {
 
         // Outside the repository, whose ignore files the packaging tools would obey.
         let staged = tempfile::tempdir()?;
-        stage(&crank, old.as_ref(), staged.path())?;
+        stage(&crank, &old, staged.path())?;
 
         // Each spends its time compressing the program on one core.
         let (staged, out) = (staged.path(), &out);
@@ -62,15 +61,13 @@ impl Options {
 }
 
 /// Lays out the files that every package holds.
-fn stage(crank: &Path, old: Option<&OldRelease>, folder: &Path) -> Result<()> {
+fn stage(crank: &Path, old: &OldRelease, folder: &Path) -> Result<()> {
     let (bin, share) = (folder.join("bin"), folder.join("share/crankworks"));
     fs::create_dir_all(&bin)?;
     fs::create_dir_all(&share)?;
     // The names of functions stay, for backtraces.
     read(command("strip", &["--strip-debug", "-o"]).arg(bin.join("crank")).arg(crank))?;
-    if let Some(old) = old {
-        read(command("strip", &["-o"]).arg(bin.join("crank-format-5")).arg(old.crank()))?;
-    }
+    read(command("strip", &["-o"]).arg(bin.join("crank-format-5")).arg(old.crank()))?;
     fs::copy(crank_forge::build_app("tidewater", false)?, share.join("tidewater.wasm"))?;
     read(command("cp", &["-R", "docs", "deploy"]).arg(share))?;
     read(command("cp", &["xtask/package/README.md", "LICENSE-APACHE", "LICENSE-MIT"]).arg(folder))?;
