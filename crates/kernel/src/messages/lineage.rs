@@ -11,7 +11,7 @@ use crate::admission::keys::Claim;
 use crate::parts::ESCROW;
 use crate::{Attempt, FetchKey};
 
-/// No two messages of one history have the same, unless a reopening has had one sent twice. The default is none.
+/// No two of the apps' messages in one history have the same, unless a reopening has had one sent twice. The default is none.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lineage(#[serde(with = "crank_abi::words")] u64);
 
@@ -84,7 +84,9 @@ impl Lineage {
     }
 
     /// Of a forwarded call. One that is only passed on stays the same, since it might have come directly.
-    pub fn forward(self, made: Offspring, runs_on: bool) -> Self {
+    pub fn forward(self, mut made: Offspring, runs_on: bool) -> Self {
+        // Whether a branch has had to ask its home may differ after a restore.
+        made.0[Kind::Escrow as usize] = 0;
         let is_passed_on = !runs_on && made == Offspring::default();
         if is_passed_on { self } else { self.child(Kind::Forward, 0) }
     }
@@ -127,4 +129,11 @@ fn an_undo_moves_no_later_messages_lineage() {
     assert_eq!(task.next_undo("refund", none, &mut with_undo), Lineage::hash(&[3, 0, 0, 0], 7));
     let next = |made| task.next_message("pay", none, made);
     assert_eq!(next(&mut with_undo), next(&mut without));
+}
+
+#[test]
+fn a_forward_has_the_same_lineage_whether_or_not_its_branch_has_asked_the_home() {
+    let (task, none, mut asked) = (Lineage(7), Offspring::default(), Offspring::default());
+    task.next_message(ESCROW, none, &mut asked);
+    assert_eq!(task.forward(asked, false), task.forward(none, false));
 }
