@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::{Account, BatchIndex, Hash, KeyDigest, Owner, Time};
 
+/// The key window of a cluster whose operator chose none.
+pub const DEFAULT_WINDOW_MS: u64 = 15 * 60 * 1000;
+
 /// A number, with its lowest byte first.
 pub type Fingerprint = [u8; 8];
 

@@ -84,6 +84,7 @@ pub enum ConvertError {
 }
 
 impl Converter {
+    /// The `settings` are the old cluster's, and the kernel gets [their successors](Settings::upgraded).
     /// Each of the `rebuilt` modules becomes its app's active one. All kernels must be given the same, in the same order.
     pub fn new(id: KernelId, settings: &Settings, sandbox: Sandbox, rebuilt: &[Bytes]) -> Self {
         let rebuilt = if id == settings.control() { Vec::new() } else { rebuilt.to_vec() };
@@ -98,8 +99,9 @@ impl Converter {
     /// Converts the kernel, once all records have been added.
     pub fn finish(self) -> Result<Converted, ConvertError> {
         let Self { id, settings, sandbox, rebuilt, records } = self;
+        let (old_window_ms, settings) = (settings.key_window_ms, settings.upgraded());
         let mut kernel = Kernel::new(id, settings.clone(), sandbox.clone());
-        fill(&mut kernel.state, &records, &sandbox, &rebuilt)?;
+        fill(&mut kernel.state, &records, &sandbox, &rebuilt, old_window_ms)?;
         drop(records);
 
         let old_apps = apps::old_active(&kernel.state.apps).map(|it| it.manifest.name.clone());
@@ -120,6 +122,7 @@ fn fill(
     records: &OldRecords,
     sandbox: &Sandbox,
     rebuilt: &[Bytes],
+    old_window_ms: u64,
 ) -> Result<(), ConvertError> {
     let mut obstacles = Obstacles::new();
     import_head(state, records)?;
@@ -128,7 +131,7 @@ fn fill(
     tasks::import(state, records, &messages, &mut obstacles)?;
     admin::import(state, records, &messages, &mut obstacles)?;
     mail::import(state, records, &messages, &mut obstacles)?;
-    keys::import(state, records)?;
+    keys::import(state, records, old_window_ms)?;
     outside::import(state, records)?;
     records.leave(&section::SCHEDULING);
     records.leave(&section::BACKPRESSURE);

@@ -43,8 +43,19 @@ pub struct EarlierCheckpoint {
 pub struct SeamRecord {
     /// The modules that were rebuilt for this format.
     pub apps: Vec<Bytes>,
+    /// The old cluster's key window. Its other settings are the new one's.
+    pub key_window_ms: u64,
     /// The converted kernel's chain hash, which stands for the old chain and for the converted state.
     pub hash: Hash,
+}
+
+impl SeamRecord {
+    /// The settings before the seam, once they are found to lead to those after it.
+    pub fn old_settings(&self, new: &Settings) -> Result<Settings, Damage> {
+        let old = Settings { key_window_ms: self.key_window_ms, ..new.clone() };
+        let differs = "its old key window does not lead to this history's";
+        Damage::unless(old.upgraded() == *new, differs).map(|()| old)
+    }
 }
 
 /// Lets `?` turn damage into the converter's error.
@@ -88,6 +99,7 @@ impl Earlier {
         let (checkpoint, seam) = both.ok_or(Damage::new("it does not end at an upgrade"))?;
         let belongs = format5::Manifest::decode(id, &checkpoint.manifest)?.summary() == self.after;
         Damage::unless(belongs, "its checkpoint does not belong to this history")?;
+        let settings = &seam.old_settings(settings)?;
         let converted =
             checkpoint.convert(id, settings, sandbox, &seam.apps).map_err(Damage::new)?;
         let (ours, theirs) = (converted.seam.hash, seam.hash);
@@ -97,7 +109,7 @@ impl Earlier {
 }
 
 impl EarlierCheckpoint {
-    /// The kernel that it becomes. It must have all of its pieces.
+    /// The kernel that it becomes, given the old cluster's settings. It must have all of its pieces.
     pub fn convert(
         &self,
         id: KernelId,

@@ -87,7 +87,7 @@ impl Conversion<'_> {
         let mut listings = listings.collect::<Result<Vec<_>>>()?;
         let index = Index {
             format: envelope::VERSION,
-            settings: kernels[0].settings().clone(),
+            settings: kernels[0].settings().upgraded(),
             cut: Text::default(),
             control: listings.pop(),
             kernels: listings,
@@ -113,7 +113,8 @@ impl Conversion<'_> {
 
         let mut last = old.history().next().ok_or_else(missing)??;
         last.checkpoint = Some(checkpoint);
-        last.seam = Some(SeamRecord { apps: self.apps.to_vec(), hash });
+        let key_window_ms = old.settings().key_window_ms;
+        last.seam = Some(SeamRecord { apps: self.apps.to_vec(), key_window_ms, hash });
         let segment = Segment::wrapping(id, last).map_err(damaged(id))?;
         let summary = segment.summary(batch).map_err(damaged(id))?;
         let mut listing = Listing::new(id, &summary);

@@ -147,5 +147,6 @@ fn latest_map(mut map: Map, exchange: &Exchange) -> Result<Map> {
         unreachable!("a query gets its own kind of answer")
     };
     map.apply(Delta::from_revision(&news).context("cannot read the cluster map")?);
+    map.upgrade_settings();
     Ok(map)
 }

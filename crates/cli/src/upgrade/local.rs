@@ -93,8 +93,7 @@ fn open_folders(source: &Path) -> Result<Folders> {
 fn copy_plan_and_keys(source: &Path, path: &Path, map: &Map) -> Result<CredentialFlags> {
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(source.join(PLAN))?)?);
     let mut plan: serde_json::Map<_, _> = read().with_context(|| format!("cannot read {PLAN}"))?;
-    // Without it, the cluster would get this release's default.
-    plan.insert("key_window_ms".into(), map.charter().kernel.key_window_ms.into());
+    plan.insert("key_window_ms".into(), map.charter().kernel.upgraded().key_window_ms.into());
     write_json(&path.join(PLAN), &plan)?;
     if plan.get("secure").is_none_or(|secure| secure != true) {
         return Ok(CredentialFlags::default());

@@ -28,8 +28,8 @@ use self::holdings::large_bytes;
 pub(crate) use self::home::KeyHome;
 use self::items::{Item, Items};
 use self::runs::Runs;
-use self::window::Window;
 pub use self::window::delay_max_ms;
+use self::window::{Floor, Window};
 use crate::api::origin::Account;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::stored::Stored;
@@ -95,6 +95,7 @@ struct OpenPage {
     last_owner: Owner,
     /// The keys' clock, and the batch time at which it last moved.
     clock: (Time, Time),
+    floor: Floor,
 }
 
 /// A page's number, high byte first. New pages then come last among a checkpoint's records, and storage
@@ -171,7 +172,7 @@ impl Keys {
 
     /// Whether a key that counts its window from the given time may have been forgotten.
     pub fn is_past_window(&self, from: Time, now: Time) -> bool {
-        now.0.saturating_sub(from.0) > self.window.0
+        now.0.saturating_sub(from.0) > self.window.0 || from < self.open.floor.made
     }
 
     /// Whether a UUIDv7 is dated later than a clock that is about right would have it.
@@ -190,9 +191,14 @@ impl Keys {
         self.open.clock = (reading, at);
     }
 
+    /// Keeps expired all that is so by now under an earlier window, which may have been shorter.
+    pub fn keep_expired(&mut self, window_ms: u64, now: Time) {
+        self.open.floor = Window(window_ms).floor(self.open.clock.0, now);
+    }
+
     /// Whether a key that ended after this reading of the keys' clock may have been forgotten.
     pub fn may_have_forgotten_since(&self, reading: Time, now: Time) -> bool {
-        self.window.has_expired(reading, self.clock(now))
+        self.window.has_expired(reading, self.clock(now)) || reading < self.open.floor.reading
     }
 
     pub fn prefetch(&self, digest: KeyDigest) {
@@ -347,7 +353,7 @@ impl Keys {
             return Ok(());
         }
         let (number, clock) = (self.open.number + 1, self.open.clock);
-        let next = OpenPage { number, clock, ..OpenPage::default() };
+        let next = OpenPage { number, clock, floor: self.open.floor, ..OpenPage::default() };
         let OpenPage { number, latest, newest_made, pieces, bytes, .. } =
             mem::replace(&mut *self.open, next);
         let mut items = Vec::with_capacity(bytes);

@@ -313,7 +313,16 @@ impl Settings {
         Self { kernels, key_window_ms: 24 * 60 * 60 * 1000, quotas: Quotas::default() }
     }
 
-    /// These, as they apply to a cluster that exists. It may have been founded under another default for the key window.
+    /// What an upgrade makes of the settings of a cluster in format 5. The old default gives way to today's.
+    pub fn upgraded(&self) -> Self {
+        let key_window_ms = match self.key_window_ms {
+            crank_format_5::keys::DEFAULT_WINDOW_MS => Self::new(self.kernels).key_window_ms,
+            chosen => chosen,
+        };
+        Self { key_window_ms, ..self.clone() }
+    }
+
+    /// These, as they apply to a cluster that exists. A node that was given no key window takes the cluster's.
     pub fn for_cluster(&self, founded: &Self) -> Self {
         let is_default = self.key_window_ms == Self::new(self.kernels).key_window_ms;
         let key_window_ms = if is_default { founded.key_window_ms } else { self.key_window_ms };

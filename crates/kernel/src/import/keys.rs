@@ -12,13 +12,18 @@ use crate::api::origin::Account;
 use crate::state::State;
 use crate::{BatchIndex, Fault, Hash, KeyDigest, Outcome, Time};
 
-pub(super) fn import(state: &mut State, records: &OldRecords) -> Result<(), Fault> {
+pub(super) fn import(
+    state: &mut State,
+    records: &OldRecords,
+    old_window_ms: u64,
+) -> Result<(), Fault> {
     for page in records.each::<[u8; 8], Page<'_>>(section::KEY_PAGES) {
         import_page(state, page?.1.items)?;
     }
     let OpenPage { pieces, clock: (clock, moved_at), .. } = records.only(section::OPEN_KEY_PAGE)?;
     import_page(state, &pieces.concat())?;
     state.keys.set_clock(Time(clock), Time(moved_at));
+    state.keys.keep_expired(old_window_ms, state.head.time);
 
     for record in records.each(section::RUNNING_KEYS) {
         let (digest, Running { fingerprint, owner, admitted, made, account }) = record?;

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use crank_abi::{HttpAnswer, HttpResponse};
 use crank_kernel::{
-    Answer, Code, Command, ConvertError, Cursor, Era, Fetched, Hash, Incident, Input, Obstacle,
-    Outcome, Query, Remedy, RequestState, Role, RootSum, Since, Version,
+    Answer, Code, Command, ConvertError, Cursor, Era, Fetched, Hash, Incident, Input, Key,
+    Obstacle, Outcome, Query, Remedy, Request, RequestState, Role, RootSum, Since, Version,
 };
 use serde_json::{Value, json};
 
@@ -353,6 +353,27 @@ fn keys_give_their_first_answers_until_they_expire() {
         }
         let again = call.repeat(cluster);
         assert_ne!(cluster.wait(again), *cluster.fate(first));
+    });
+}
+
+#[test]
+fn the_old_default_window_grows_to_a_day_and_what_had_expired_stays_so() {
+    with_relics(|cluster, _| {
+        let seam_ms = cluster.time.0;
+        let call = |cluster: &mut Cluster, age_minutes: u64| {
+            let made_ms = u128::from(seam_ms - age_minutes * 60_000);
+            let key = Key::Uuid((made_ms << 80 | 0x7000_8000 << 48).to_be_bytes());
+            let request = cluster.request("clerk/a", "write", encode(&(4, "new", 0)));
+            let ticket = cluster.submit(Request { key, ..request });
+            cluster.wait(ticket)
+        };
+        let first = call(cluster, 14);
+        first.bytes();
+        for _ in 0..23 {
+            assert_eq!(call(cluster, 14), first);
+            assert_eq!(call(cluster, 16).refusal().code, Code::KeyExpired);
+            cluster.time.0 += HOUR_MS;
+        }
     });
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use bytes::Bytes;
+use crank_format_5::keys::DEFAULT_WINDOW_MS;
 use crank_kernel::{
     ConvertError, Converted, Converter, KernelId, Key, Obstacle, Request, Settings, Time,
 };
@@ -76,7 +77,8 @@ impl Moment<'_> {
         kernel: usize,
         rebuilt: &[Bytes],
     ) -> Result<Converted, ConvertError> {
-        let settings = Settings::new(KERNELS as u32);
+        let settings =
+            Settings { key_window_ms: DEFAULT_WINDOW_MS, ..Settings::new(KERNELS as u32) };
         let mut converter =
             Converter::new(KernelId(kernel as u32), &settings, SANDBOX.clone(), rebuilt);
         self.records[kernel].iter().try_for_each(|(key, value)| converter.add(key, value))?;

@@ -7,6 +7,8 @@
 //! only put right a time that was late, and then the keys of the batches before it are younger than they
 //! look. So a quiet kernel keeps its few keys for longer than the window, which harms nobody.
 
+use serde::{Deserialize, Serialize};
+
 use crate::Time;
 
 /// The keys' clock takes steps of at most this part of the window.
@@ -24,7 +26,25 @@ pub fn delay_max_ms(key_window_ms: u64) -> u64 {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Window(pub u64);
 
+/// Where the window began before it grew. What is older may have been forgotten, so it must not pass for new.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Floor {
+    /// For the time of a UUIDv7.
+    pub made: Time,
+    /// For a reading of the keys' clock.
+    pub reading: Time,
+}
+
 impl Window {
+    /// The oldest times that have not expired, by a reading of the keys' clock and a batch time.
+    pub fn floor(self, clock: Time, now: Time) -> Floor {
+        let kept_ms = self.0.saturating_add(delay_max_ms(self.0) + self.step_ms());
+        Floor {
+            made: Time(now.0.saturating_sub(self.0)),
+            reading: Time(clock.0.saturating_sub(kept_ms)),
+        }
+    }
+
     /// Its first quarter of an hour.
     pub fn recent(self) -> Self {
         Self(self.0.min(RECENT_MS))
@@ -53,4 +73,11 @@ impl Window {
     pub fn has_passed(self, from: Time, clock: Time) -> bool {
         clock.0.saturating_sub(from.0) > self.0.saturating_add(delay_max_ms(self.0))
     }
+}
+
+#[test]
+fn a_floor_lies_exactly_where_keys_expire() {
+    let (window, clock) = (Window(RECENT_MS), Time(10 * RECENT_MS));
+    let Time(floor) = window.floor(clock, clock).reading;
+    assert!(window.has_expired(Time(floor - 1), clock) && !window.has_expired(Time(floor), clock));
 }
