@@ -120,6 +120,7 @@ export interface Incident {
   sender: string | null;
   request: string | null;
   failed_undos: Invocation[];
+  unsent_undos: Invocation[];
   repairs: {
     principal: string;
     invocation: Invocation;

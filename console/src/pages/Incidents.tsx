@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import type { Incident } from "../api/answers";
+import type { Incident, Invocation } from "../api/answers";
 import { post } from "../api/client";
 import { INCIDENTS_MAX, useIncidents } from "../cluster/watch";
 import { Field, Note, Order } from "../parts/Order";
@@ -166,13 +166,8 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
           What: of.invocation && <Invoked of={of.invocation} />,
           Why: plain(of.detail),
           From: of.sender && <Actor name={of.sender} />,
-          "Failed undos":
-            of.failed_undos[0] &&
-            of.failed_undos.map((undo) => (
-              <div>
-                <Invoked of={undo} />
-              </div>
-            )),
+          "Failed undos": listCalls(of.failed_undos),
+          "Unsent undos": listCalls(of.unsent_undos),
           Repairs:
             of.repairs[0] &&
             of.repairs.map(({ invocation, principal, ended }) => (
@@ -187,5 +182,16 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
         }}
       />
     </article>
+  );
+}
+
+function listCalls(calls: Invocation[]) {
+  return (
+    calls[0] &&
+    calls.map((call) => (
+      <div>
+        <Invoked of={call} />
+      </div>
+    ))
   );
 }

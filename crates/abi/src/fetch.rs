@@ -1,4 +1,4 @@
-//! An HTTP exchange with the world outside, as actors and nodes write it in CBOR. A kernel reads neither half.
+//! An HTTP exchange with the world outside, as actors and nodes write it in CBOR.
 
 use serde::{Deserialize, Serialize};
 

@@ -19,6 +19,7 @@ pub mod doubt;
 pub mod lost_splits;
 pub mod lost_work;
 pub mod roll_call;
+pub mod withheld_calls;
 pub mod witness;
 pub mod write_off;
 

@@ -134,8 +134,8 @@ fn describe(out: &mut String, kind: &str, incident: &Value) -> std::fmt::Result 
     for name in ["sender", "request"].into_iter().filter(|name| !incident[name].is_null()) {
         writeln!(out, "    {name}: {}", member(name))?;
     }
-    for undo in items(&incident["failed_undos"]) {
-        writeln!(out, "    failed undo: {}", call(undo))?;
+    for (label, list) in [("failed undo", "failed_undos"), ("unsent undo", "unsent_undos")] {
+        items(&incident[list]).try_for_each(|undo| writeln!(out, "    {label}: {}", call(undo)))?;
     }
     for changes in items(&incident["holds"]) {
         writeln!(out, "    open hold: {changes}")?;

@@ -42,6 +42,9 @@ impl State {
             let detail = format!("kernel {} has no open incident {number}", self.id);
             Problem::new(Code::UnknownIncident, detail)
         })?;
+        if self.is_about_withholding(number) {
+            return self.resolve_withholding(number, (remedy, accept_repeat), work).map(|()| None);
+        }
         let command = Hash::of(encode(&mut work.scratch, &(key, remedy)));
         if incident.repairs.iter().any(|repair| repair.command == command) {
             return Ok(None);

@@ -10,6 +10,7 @@ use crate::collections::encoding::{Word, encode};
 use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::message::{Body, Handover, Lane, Letter, Message, Sender, Verdict, Waiter};
+use crate::outside::fetch::Open;
 use crate::state::State;
 use crate::tasks::task::{Phase, Task};
 use crate::{Fault, Fetch, Fetched, Source};
@@ -28,6 +29,9 @@ impl Crank<'_> {
         fetch.key = self.state.fetches.unused(fetch.key);
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
+        if let Some(request) = self.request_to_withhold(&fetch) {
+            return self.withhold(task, (fetch, call), &request);
+        }
         let origin = task.origin;
         if self.state.fetches.may_open(origin, &call) {
             self.observe(|trace| trace.fetches.push(fetch.clone()));
@@ -52,14 +56,23 @@ impl Crank<'_> {
 impl State {
     /// Sends an answer on to its task, unless another came first.
     pub fn take_fetched(&mut self, fetched: &Fetched, work: &mut Work) -> Result<(), Fault> {
-        let Some((fetch, vat, waiter)) = self.fetches.close(fetched.key)? else { return Ok(()) };
-        let handover = if fetched.effects { Handover::MARKED } else { Handover::default() };
+        let Some(call) = self.fetches.close(fetched.key)? else { return Ok(()) };
+        self.answer_fetch(call, (&fetched.answer, fetched.effects), work);
+        self.fetches.open_waiting(self.head.batch, &mut work.fetches)
+    }
+
+    pub fn answer_fetch(
+        &mut self,
+        (fetch, vat, waiter): Open,
+        (result, has_effects): (&[u8], bool),
+        work: &mut Work,
+    ) {
+        let handover = if has_effects { Handover::MARKED } else { Handover::default() };
         let account = Account::default();
-        let verdict = Verdict::Returned { result: &fetched.answer, handover, account };
+        let verdict = Verdict::Returned { result, handover, account };
         let letter =
             Letter { source: Source::Delivery(fetch.delivery), body: Body::Reply(waiter, verdict) };
         let lane = Lane { to: vat, from: Sender::Clock };
         self.mail.post(Message::new(lane, &letter, &mut work.scratch));
-        self.fetches.open_waiting(self.head.batch, &mut work.fetches)
     }
 }

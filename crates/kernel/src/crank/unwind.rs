@@ -19,8 +19,8 @@ use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::tasks::undo::Status;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
-const UNDOS_UNSENT: &str = "; its undos were not sent, since its module is from before `crank upgrade`: \
-                            `crank incidents list --json` has them";
+const UNDOS_UNSENT: &str =
+    "; its undos were not sent, since its module is from before `crank upgrade`";
 
 impl Crank<'_> {
     /// Fails a task whose crank has been rolled back.
@@ -109,6 +109,7 @@ impl Crank<'_> {
             // Those of any other incident have been sent, and must not be made again.
             if task.undos.is_list_only() && !incident.undos.is_empty() {
                 incident.failure.message += UNDOS_UNSENT;
+                incident.has_unsent_undos = true;
             }
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
@@ -165,6 +166,7 @@ impl Crank<'_> {
             failure,
             undos,
             failed_undos,
+            has_unsent_undos: false,
             sender: start.and_then(|start| match start.caller {
                 Caller::Actor(sender) => Some(ActorId::new(sender.actor_type, sender.id)),
                 Caller::Client(_) => None,

@@ -16,6 +16,7 @@ use crate::admin::logbook::Decision;
 use crate::api::id::ModuleTag;
 use crate::messages::lineage::Lineage;
 use crate::state::State;
+use crate::streams::era::Withholding;
 use crate::{
     BatchIndex, Command, Fault, Finished, Hash, Incident, Invocation, LogbookEntry, OpenHold,
     Quotas, Repair, Revision, Time, Versioned,
@@ -78,6 +79,7 @@ fn incident(
         failure: old.failure,
         old_undos: (0..old.undos.len()).collect(),
         undos: calls(old.undos)?,
+        has_unsent_undos: false,
         failed_undos: calls(old.failed_undos)?,
         sender: old.sender.map(Into::into),
         request: old.request.map(Into::into),
@@ -190,7 +192,12 @@ fn import_eras(
         return Ok(());
     }
     let doubts = mem::take(&mut eras.doubts);
-    *state.eras = unchanged(&eras)?;
+    let has_lost_batches = eras.mark != 0 || !eras.recoveries.is_empty() || !eras.peers.is_empty();
+    let withholding = if has_lost_batches { Withholding::On } else { Withholding::Off };
+    // Nothing marks a request that a vouch has lost and that is sent again, so its calls could not be withheld.
+    let vouched = eras.recoveries.last().map_or(0, |recovery| recovery.time);
+    eras.keys_lost_until = eras.keys_lost_until.max(vouched);
+    *state.eras = unchanged(&(eras, withholding))?;
     for (account, doubt) in doubts {
         state.eras.doubts.insert(account.into(), unchanged(&doubt)?);
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::usage::Usage;
 use crate::api::fault::decode_own;
 use crate::api::origin::Origin;
-use crate::api::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX};
+use crate::api::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX, SMALL_REQUEST_BYTES};
 use crate::checkpoint::stored::Stored;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
@@ -24,14 +24,14 @@ use crate::{BatchIndex, Fault, Fetch, FetchKey};
 /// The calls that have no answer yet, each with who waits for it.
 pub(crate) struct Fetches {
     open: Table<FetchKey, Stored>,
-    /// Those for which the list has no room yet.
+    /// Those for which the list has no room yet, and those that are [withheld](crate::recovery::withheld_calls).
     waiting: Table<Turn, (Origin, Stored)>,
     /// Of those that are open, and of those that wait. Both follow from the calls, so they are not saved.
     weight: u64,
     usage: Usage,
 }
 
-type Open = (Fetch, VatId, Waiter);
+pub(crate) type Open = (Fetch, VatId, Waiter);
 
 /// Undos go first, and then the calls of requests that held little, so that nobody waits for all of a flood.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +40,13 @@ struct Turn {
     /// The logarithm of what its request held.
     size: u32,
     number: u64,
+}
+
+impl Turn {
+    /// The turn of a withheld call, by its incident. It is behind all others, and never comes.
+    fn withheld(number: u64) -> Self {
+        Self { is_ordinary: true, size: u32::MAX, number }
+    }
 }
 
 impl Fetches {
@@ -82,7 +89,7 @@ impl Fetches {
 
     /// A large call would wait for ever if small ones could take each bit of room as it comes free.
     pub fn may_open(&self, origin: Origin, call: &Stored) -> bool {
-        let is_next = self.waiting.first().is_none_or(|first| first.is_ordinary && origin.is_undo);
+        let is_next = self.next_turn().is_none_or(|first| first.is_ordinary && origin.is_undo);
         is_next && self.has_room_for(origin, call)
     }
 
@@ -90,6 +97,40 @@ impl Fetches {
     pub fn line_up(&mut self, (origin, call): (Origin, Stored), size: u32, number: u64) {
         self.usage.add(origin, call.len() as u64);
         self.waiting.insert(Turn { is_ordinary: !origin.is_undo, size, number }, (origin, call));
+    }
+
+    fn next_turn(&self) -> Option<Turn> {
+        self.waiting.first().copied().filter(|turn| *turn < Turn::withheld(0))
+    }
+
+    fn leave_line(&mut self, turn: Turn) -> (Origin, Stored) {
+        let (origin, call) = self.waiting.remove(&turn).expect("a call has this turn");
+        self.usage.remove(origin, call.len() as u64);
+        (origin, call)
+    }
+
+    pub fn withhold(&mut self, (origin, call): (Origin, Stored), incident: u64) {
+        self.usage.add(origin, call.len() as u64);
+        self.waiting.insert(Turn::withheld(incident), (origin, call));
+    }
+
+    pub fn is_withheld(&self, incident: u64) -> bool {
+        self.waiting.contains(&Turn::withheld(incident))
+    }
+
+    /// The incidents of all withheld calls.
+    pub fn withheld(&self) -> Vec<u64> {
+        self.waiting.range(Turn::withheld(0)..).map(|(turn, _)| turn.number).collect()
+    }
+
+    /// Has a withheld call wait only for room.
+    pub fn release_withheld(&mut self, incident: u64) {
+        let call = self.leave_line(Turn::withheld(incident));
+        self.line_up(call, SMALL_REQUEST_BYTES.ilog2(), incident);
+    }
+
+    pub fn close_withheld(&mut self, incident: u64) -> Result<Open, Fault> {
+        decode_own(self.leave_line(Turn::withheld(incident)).1.read()?)
     }
 
     /// Takes out a call, if it is open.
@@ -111,11 +152,10 @@ impl Fetches {
         batch: BatchIndex,
         opened: &mut Vec<Fetch>,
     ) -> Result<(), Fault> {
-        while let Some(&turn) = self.waiting.first()
+        while let Some(turn) = self.next_turn()
             && self.waiting.get(&turn).is_some_and(|(of, call)| self.has_room_for(*of, call))
         {
-            let (origin, call) = self.waiting.remove(&turn).expect("just found");
-            self.usage.remove(origin, call.len() as u64);
+            let (_, call) = self.leave_line(turn);
             let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
             let fetch = Fetch { key: self.unused(fetch.key), opened: batch, ..fetch };
             let call = Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter)));

@@ -269,11 +269,21 @@ impl Crank<'_> {
             "{GOES_ON}, but lost batches may have run it too, and {why}; \
              if it can call the outside, look there for what they did"
         );
+        let incident = self.incident_for_attention(task, words)?;
+        self.state.incidents.add_stalled(incident);
+        Ok(())
+    }
+
+    /// An incident about a task that goes on, and so keeps its request, holds and undos.
+    pub fn incident_for_attention(
+        &mut self,
+        task: &Task,
+        words: String,
+    ) -> Result<Incident, Fault> {
         let incident = self.incident(Some(task), Failure::new(FailureKind::Stalled, words))?;
         let (request, holds, undos, failed_undos, undos_written_for) = Default::default();
         let bare = Incident { request, holds, undos, failed_undos, undos_written_for, ..incident };
         // It must not take the room that the request has for its tasks.
-        self.state.incidents.add_stalled(Incident { origin: account.apart().into(), ..bare });
-        Ok(())
+        Ok(Incident { origin: task.origin.account.apart().into(), ..bare })
     }
 }

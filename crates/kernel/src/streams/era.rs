@@ -95,6 +95,18 @@ pub(crate) struct Eras {
     /// The number of the last roll call that this kernel has begun, and its part in that until it is over.
     pub roll_number: u32,
     pub roll_call: Option<RollCall>,
+    pub withholding: Withholding,
+}
+
+/// Whether a kernel [withholds](crate::recovery::withheld_calls) the calls to the outside that lost batches may have made.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Withholding {
+    #[default]
+    Off,
+    /// It does, but has had no such call.
+    On,
+    /// It does, and last said so in this incident.
+    Noticed(u64),
 }
 
 impl Tally {

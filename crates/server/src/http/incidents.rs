@@ -275,6 +275,7 @@ fn describe_incident(incident: &Incident) -> Members {
         ("request", raw(incident.request.map(|request| request.to_string()))),
         ("undos", all(&incident.undos)),
         ("failed_undos", all(&incident.failed_undos)),
+        ("unsent_undos", all(if incident.has_unsent_undos { &incident.undos } else { &[] })),
         ("holds", raw(Vec::from_iter(incident.holds.iter().map(changes)))),
         ("repairs", raw(Vec::from_iter(incident.repairs.iter().map(repair)))),
         ("dropped", raw(incident.dropped)),

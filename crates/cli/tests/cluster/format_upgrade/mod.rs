@@ -1,6 +1,7 @@
 //! `crank upgrade`, on what the last build of format 5 writes. That program is built from this repository's history.
 
 mod feeds;
+mod lost_calls;
 mod market;
 
 use std::fs;
@@ -101,6 +102,12 @@ fn audit(cluster: &mut Cluster, market: &Market) -> PathBuf {
     export
 }
 
+fn key_window_ms(export: &Path) -> Value {
+    let index: Value =
+        envelope::unwrap_json(&fs::read(export.join("index.json")).unwrap()).unwrap();
+    index["settings"]["key_window_ms"].clone()
+}
+
 /// Makes an export that ends at the seam say that kernel 0 was converted with another module, and mends its checksums.
 fn swap_module_at_seam(export: &Path, module: Vec<u8>) {
     let (kernel, index_file) = (KernelId(0), export.join("index.json"));
@@ -172,6 +179,7 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     // The index begins at the seam, so it cannot say that a key was never used.
     body(&new.wait_for("the index to be whole", look_up).unwrap(), 410);
     let export = audit(&mut new, &market);
+    assert_eq!(key_window_ms(&export), 86_400_000);
     fails(new.crank().arg("replay").arg(&export), "--old PROGRAM");
     for answer in [&old_answer, &market.last_answer()] {
         let mut trace = with_old(&new, &["trace"]);
