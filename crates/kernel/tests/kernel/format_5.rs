@@ -356,24 +356,33 @@ fn keys_give_their_first_answers_until_they_expire() {
     });
 }
 
+/// Calls a method under a UUIDv7 of some time.
+fn call_made_at(cluster: &mut Cluster, request: &Request, made_ms: u64) -> Fate {
+    let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
+    let ticket = cluster.submit(Request { key, ..request.clone() });
+    cluster.wait(ticket)
+}
+
 #[test]
 fn the_old_default_window_grows_to_a_day_and_what_had_expired_stays_so() {
+    let cluster = &mut Recording::read("tidewater").end().convert(&tidewater()).unwrap();
+    let request = cluster.request("firm/new", "open", encode(&json!({"cash": 1})));
+    let [recent, expired] = [14, 16].map(|minutes| cluster.time.0 - minutes * 60_000);
+    let first = call_made_at(cluster, &request, recent);
+    first.bytes();
+    for _ in 0..23 {
+        assert_eq!(call_made_at(cluster, &request, recent), first);
+        assert_eq!(call_made_at(cluster, &request, expired).refusal().code, Code::KeyExpired);
+        cluster.time.0 += HOUR_MS;
+    }
+}
+
+#[test]
+fn a_request_that_an_old_vouch_may_have_lost_is_refused() {
     with_relics(|cluster, _| {
-        let seam_ms = cluster.time.0;
-        let call = |cluster: &mut Cluster, age_minutes: u64| {
-            let made_ms = u128::from(seam_ms - age_minutes * 60_000);
-            let key = Key::Uuid((made_ms << 80 | 0x7000_8000 << 48).to_be_bytes());
-            let request = cluster.request("clerk/a", "write", encode(&(4, "new", 0)));
-            let ticket = cluster.submit(Request { key, ..request });
-            cluster.wait(ticket)
-        };
-        let first = call(cluster, 14);
-        first.bytes();
-        for _ in 0..23 {
-            assert_eq!(call(cluster, 14), first);
-            assert_eq!(call(cluster, 16).refusal().code, Code::KeyExpired);
-            cluster.time.0 += HOUR_MS;
-        }
+        let request = cluster.request("clerk/a", "ask_outside", encode(&()));
+        let fate = call_made_at(cluster, &request, cluster.time.0 - 14 * 60_000);
+        assert!(fate.refusal().detail.contains("before its kernel was reopened"));
     });
 }
 
