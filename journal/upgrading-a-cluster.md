@@ -46,6 +46,12 @@ That is a third or a fifth of the work, and a halted replica needs no special ca
 **How the machines meet.** The copies keep their addresses and reach each other through `--via`. So the map never changes, and a copy cannot dial a real node, which at `c45a34cd` would have stopped it.
 No copy starts until every node in the map holds the lock on its old folder.
 
+**The key window.** At first a cluster kept its 15 minutes, though the default had become a day. The conversion now replaces the old default. Format 5 did not record whether 900000 was chosen, so that is replaced too.
+A longer window alone would let a forgotten UUIDv7 pass for new, and revive an expired key that was still in its page. So the keys have a floor, where the old window began at the seam.
+The seam records the old window, which the old program needs for an audit. The floor is in the converted root, so the seam's hash covers that window.
+
+**A shallow clone.** It used to leave the tests of the upgrade out, with a warning. It is now deepened from its own remote, and the run fails if that cannot be done: a green run must mean that old data opens.
+
 ## Times
 
 Tidewater's full population (2,000,000 contracts and 30,000 firms, with their keys, and 180,000 trades) on 3 nodes and 8 kernels was killed, and then upgraded.

@@ -372,6 +372,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [upgrade-forgets-setting](upgrade-forgets-setting.md): In TypeScript, an upgrade forgot a setting that equalled the first value.
 - [upgrade-narrows-map-keys](upgrade-narrows-map-keys.md): An upgrade could narrow a map's keys.
 - [upgrade-narrows-string](upgrade-narrows-string.md): An upgrade could narrow a string.
+- [upgrade-repeats-outside-call](upgrade-repeats-outside-call.md): After the restore of an export in format 5, a payment was made again under another key.
 - [values-change-at-the-edge](values-change-at-the-edge.md): Values changed in silence between an actor and the outside.
 - [views-stop-a-kernel](views-stop-a-kernel.md): One burst of costly reads stopped a kernel.
 - [vouch-drops-demoted-member](vouch-drops-demoted-member.md): A vouch voted out the survivor, if that had been demoted.

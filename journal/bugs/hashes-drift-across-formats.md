@@ -14,7 +14,7 @@ A hash cannot be converted, so what goes into it must not change. Two inputs had
 
 Both hashes are as in format 5 again. Undos had also come to take a message's number, which moved the lineage of every later message. They count apart again.
 
-One difference stays, and is in [the manual](../../docs/operations/upgrading-crank.md#an-export). A handler that had only registered an undo used to forward under its own lineage. Its undos now travel with the forward, and would share a lineage with the receiver's.
+Other differences stay, so such calls are now [withheld](upgrade-repeats-outside-call.md). A handler that had only registered an undo used to forward under its own lineage. Its undos now travel with the forward, and would share a lineage with the receiver's.
 
 ## Test
 
