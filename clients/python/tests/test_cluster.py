@@ -52,6 +52,17 @@ class OnACluster(unittest.TestCase):
         self.assertEqual(then.result, ["1"])
         self.assertIn(snapshot, client.snapshots())
 
+    def test_a_call_is_cancelled_unless_it_is_too_late(self) -> None:
+        saved = self.client.submit(perform("regret", {"Sleep": 3_600_000}))
+        self.client.cancel(saved, note="sent twice")
+        with self.assertRaises(Error) as caught:
+            self.client.wait(saved)
+        self.assertEqual((caught.exception.outcome, caught.exception.code), ("failed", "cancelled"))
+        saved = self.client.submit(perform("regret", {"Add": 1}, {"Sleep": 3_600_000}))
+        with self.assertRaises(Error) as caught:
+            self.client.cancel(saved)
+        self.assertEqual((caught.exception.outcome, caught.exception.code), ("refused", "too_late"))
+
     def test_integers_ids_and_keys_arrive_as_they_are(self) -> None:
         for id in ["..", "a/b?c#d %2F+é\u2028"]:
             script = [{"Put": [2**64 - 1, id]}, {"Add": -(2**63)}, {"Emit": id}, "Count"]

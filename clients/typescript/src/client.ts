@@ -124,6 +124,19 @@ export class Client {
   }
 
   /**
+   * Cancels a saved call, and returns once that has been undone. It is refused with `too_late` if the call goes on, and with
+   * `already_ended` if that has ended otherwise. The note is for the call's trace.
+   */
+  async cancel(request: Receipt | string, { note = "" } = {}): Promise<void> {
+    const name = typeof request === "string" ? request : request.request;
+    if (name === undefined) throw new TypeError("only a call can be cancelled");
+    const key = newKey();
+    const headers = { "idempotency-key": key, "content-type": "application/json" };
+    const message: Message = { method: "POST", target: path("requests", name, "cancel"), headers, body: stringify({ note }) };
+    await this.#retry<Receipt>(message, "request", this.#effort({ key }));
+  }
+
+  /**
    * The answer to the call that had a key, however long ago, or `undefined` if there was none. It runs nothing, and
    * otherwise ends as {@link wait} does. An error that is neither `failed` nor `stalled` says nothing of the call.
    * Only auditors and admins may name another `principal`.

@@ -11,6 +11,8 @@ const ATTEMPT_LIMIT_MS = 15_000;
  * before it reads the argument, so a request that it had saved would have got its first answer.
  */
 const REFUSED_ALWAYS = ["bad_json", "bad_argument", "key_conflict"];
+/** The refusals of a cancel that every attempt gets, also one whose answer was lost. */
+const CANCEL_REFUSALS = ["too_late", "already_ended"];
 
 export class Effort {
   readonly #deadlineMs: number;
@@ -37,7 +39,7 @@ export class Effort {
     const [firstMs, lastMs] = isOverload(problem) ? [400, 4000] : [8, 1000];
     const pauseMs = (Math.min(lastMs, firstMs * 1.5 ** this.#attempts++) * (1 + Math.random())) / 2;
     if (willPass(problem) && performance.now() + pauseMs < this.#deadlineMs) return pauseMs;
-    if (problem.outcome === "failed" || problem.outcome === "stalled") {
+    if (problem.outcome === "failed" || problem.outcome === "stalled" || CANCEL_REFUSALS.includes(problem.code)) {
       return new CrankError(problem.outcome, problem, key);
     }
     // A refusal speaks only for its own attempt.

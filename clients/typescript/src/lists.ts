@@ -11,7 +11,7 @@ export interface Snapshot {
 
 /** One thing that a task waits for. A reply names who owes it, if the token may know. */
 export interface Wait {
-  for: "sleep" | "escrow" | "reply";
+  for: "sleep" | "condition" | "escrow" | "reply";
   until_ms: Integer | null;
   actor: string | null;
   method: string | null;
@@ -27,6 +27,7 @@ export interface Task {
   began_ms: number;
   waiting_since_ms: number;
   failing: boolean;
+  cancelling: boolean;
   waits: Wait[];
   wait_count: number;
 }

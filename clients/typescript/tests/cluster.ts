@@ -31,6 +31,14 @@ async function all(events: Events) {
   return heard;
 }
 
+test("a call is cancelled unless it is too late", async () => {
+  const saved = await client.submit(perform("regret", { Sleep: 3_600_000 }));
+  await client.cancel(saved, { note: "sent twice" });
+  await assert.rejects(client.wait(saved), { outcome: "failed", code: "cancelled" });
+  const marked = await client.submit(perform("regret", { Add: 1 }, { Sleep: 3_600_000 }));
+  await assert.rejects(client.cancel(marked), { outcome: "refused", code: "too_late" });
+});
+
 test("lists and snapshots", async () => {
   const saved = await client.submit(perform("listed/1", { Add: 1 }, { Emit: "hi" }, { Sleep: 3_600_000 }));
   const snapshot = await client.takeSnapshot({ close: true });

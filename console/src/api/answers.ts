@@ -187,6 +187,7 @@ export type Message =
   | ({ kind: "start" } & Call)
   | ({ kind: "reply" } & Outcome)
   | ({ kind: "fetch" } & Fetch)
+  | { kind: "cancel"; step: string }
   | { kind: "wake" };
 
 export interface Delivery {

@@ -15,9 +15,13 @@ const HUES = 6;
 export const hueOf = (kernel: number, kernels: number[]) => `hue${kernels.indexOf(kernel) % HUES}`;
 
 export function Headline({ of }: { of: Delivery }) {
-  const resumed = { start: "", reply: "on reply", fetch: "on reply", wake: "on waking" }[
-    of.message.kind
-  ];
+  const resumed = {
+    start: "",
+    reply: "on reply",
+    fetch: "on reply",
+    wake: "on waking",
+    cancel: "on a cancel",
+  }[of.message.kind];
   return (
     <span class="headline">
       <bdi class="name">{of.handler ? plain(of.handler.actor) : "nobody"}</bdi>{" "}
@@ -38,6 +42,7 @@ export function Ending({ of }: { of: Outcome }) {
 
 export function Said({ of }: { of: Message }) {
   if (of.kind === "wake") return <>a wake-up</>;
+  if (of.kind === "cancel") return <>a cancel: {plain(of.step)}</>;
   if (of.kind === "fetch")
     return (
       <>

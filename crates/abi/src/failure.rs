@@ -44,6 +44,8 @@ pub enum FailureKind {
     Unsent,
     /// An isolated method went to act on its actor's state, which another delivery had written since the method read it.
     Conflict,
+    /// A client or an operator has cancelled the request.
+    Cancelled,
 }
 
 impl Failure {

@@ -77,8 +77,13 @@ pub enum MessageView {
     Start(CallView),
     /// A call has ended.
     Reply(OutcomeView),
-    /// A sleep is over, or a call has timed out.
+    /// A sleep is over, a call has timed out, or what a condition read has been written.
     Wake,
+    /// One step in cancelling a request.
+    Cancel {
+        /// Which, in words.
+        step: String,
+    },
     /// A server outside has answered. Only an answer that is still awaited is shown so.
     Fetch(FetchView),
 }
@@ -266,6 +271,7 @@ impl From<&Content> for MessageView {
             Content::Start(invocation) => Self::Start(invocation.into()),
             Content::Reply(outcome) => Self::Reply(outcome.into()),
             Content::Wake => Self::Wake,
+            Content::Cancel(step) => Self::Cancel { step: step.clone() },
         }
     }
 }

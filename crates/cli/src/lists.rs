@@ -124,7 +124,11 @@ fn mention_silent(kernels: &[u32]) {
 fn describe_task(task: &Task) -> String {
     let (actor, method, began) = (printable(&task.actor), &task.method, date(task.began_ms));
     let request = task.request.as_ref().map(|request| format!(", request {request}"));
-    let failing = if task.failing { ", being undone" } else { "" };
+    let failing = match (task.cancelling, task.failing) {
+        (true, _) => ", being cancelled",
+        (_, true) => ", being undone",
+        _ => "",
+    };
     let mut waits = Vec::from_iter(task.waits.iter().map(describe_wait));
     let unlisted = task.wait_count.saturating_sub(waits.len() as u64);
     waits.extend((unlisted > 0).then(|| format!("{unlisted} more")));
@@ -140,6 +144,7 @@ fn describe_wait(wait: &Wait) -> String {
     let what =
         match (&*wait.what, wait.stage.as_deref(), wait.actor.as_ref().zip(wait.method.as_ref())) {
             ("sleep", ..) => "a sleep".into(),
+            ("condition", ..) => "a condition on its actor".into(),
             ("escrow", ..) => "the other parts of its actor".into(),
             (_, Some("outside"), _) => "a server outside".into(),
             (_, Some(stage), Some((actor, method))) => {

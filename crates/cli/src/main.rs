@@ -4,6 +4,7 @@ mod actors;
 mod address;
 mod audit;
 mod authority;
+mod cancel;
 mod config_file;
 mod deploy;
 mod dev;
@@ -84,6 +85,8 @@ enum Command {
     Deploy(deploy::Options),
     /// Call an actor's method
     Call(actors::Call),
+    /// Cancel a running request, and undo what it has done
+    Cancel(cancel::Options),
     /// Read an actor's view
     Read(actors::Read),
     /// Show the events that actors have emitted
@@ -182,6 +185,7 @@ impl Command {
             Self::Token(command) => block_on(command.run(report)),
             Self::Deploy(options) => block_on(options.run(report)),
             Self::Call(call) => block_on(call.run(report)),
+            Self::Cancel(options) => block_on(options.run(report)),
             Self::Read(read) => block_on(read.run(report)),
             Self::Events(options) => block_on(options.run(report)),
             Self::Actors(options) => block_on(options.run(report)),

@@ -5,6 +5,8 @@ use crate::api::{Outcome, Problem};
 /// The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up before it reads the
 /// argument, so a request that it had saved would have got its first answer instead.
 const REFUSED_ALWAYS: [&str; 3] = ["bad_json", "bad_argument", "key_conflict"];
+/// The refusals of a cancel that every attempt gets, also one whose answer was lost.
+const CANCEL_REFUSALS: [&str; 2] = ["too_late", "already_ended"];
 
 /// The attempts of one request that were in vain.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -48,6 +50,7 @@ impl Error {
     pub fn outcome(&self) -> Outcome {
         let others = self.may_have_others && !REFUSED_ALWAYS.contains(&&*self.problem.code);
         match self.problem.outcome {
+            outcome if CANCEL_REFUSALS.contains(&&*self.problem.code) => outcome,
             Outcome::Refused if self.attempts.unknown > 0 || others => Outcome::Unknown,
             outcome => outcome,
         }

@@ -28,6 +28,7 @@
 //! answer, `events` reads what actors emit, and `gateway` sends operators' requests.
 
 pub mod api;
+mod cancel;
 mod client;
 mod credentials;
 mod endpoint;
@@ -47,6 +48,7 @@ mod routes;
 mod snapshots;
 mod throttle;
 
+pub use cancel::Cancelled;
 pub use client::{Client, Config, PACKETS_PER_S, fresh_key};
 pub use crank_abi::Address;
 #[cfg(feature = "clap")]

@@ -42,6 +42,8 @@ pub struct Task {
     pub waiting_since_ms: u64,
     /// Whether it has failed, and is being undone.
     pub failing: bool,
+    /// Whether a cancel of its request has reached it, and has not been refused.
+    pub cancelling: bool,
     /// The first few things that it waits for.
     pub waits: Vec<Wait>,
     /// How many there are in all.
@@ -51,7 +53,7 @@ pub struct Task {
 /// One thing that a task waits for.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Wait {
-    /// `sleep`, `escrow` or `reply`.
+    /// `sleep`, `condition`, `escrow` or `reply`.
     #[serde(rename = "for")]
     pub what: String,
     /// When the sleep ends, or the call times out.

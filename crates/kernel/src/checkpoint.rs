@@ -87,6 +87,11 @@ pub(crate) enum Section {
     Blamed = 76,
     HeardFull = 77,
     Silence = 90,
+    Conditions = 110,
+    RequestCancels = 111,
+    TaskCancels = 112,
+    DroppedCalls = 113,
+    ForwardedRequests = 114,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

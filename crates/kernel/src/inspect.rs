@@ -157,6 +157,7 @@ impl Kernel {
             Query::Request(request, principal) => {
                 Answer::Request(state.request_state(*request, principal)?)
             }
+            Query::Handler(request, principal) => state.find_handler(*request, principal)?,
             Query::Apps => Answer::Apps(state.apps.active()),
             Query::Versions => Answer::Versions(state.apps.versions(&state.tasks)),
             Query::Streams => Answer::Streams(state.mail.streams.positions()),

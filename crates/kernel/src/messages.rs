@@ -1,5 +1,6 @@
 //! What one vat sends to another, and how that is laid out.
 
+pub mod cancel;
 pub mod letter;
 pub mod lineage;
 pub mod message;

@@ -259,6 +259,7 @@ impl State {
         self.remind_homes(at, work);
         self.tell_parts_of_loss(at, work)?;
         let number = self.eras.roll_number.max(self.eras.peers_roll_number).saturating_add(1);
+        self.call_cancels_off(at, work);
         self.begin_roll_call(number, self.id)
     }
 

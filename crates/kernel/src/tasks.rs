@@ -2,7 +2,10 @@
 
 pub mod alarms;
 pub mod calls;
+pub mod cancels;
+pub mod conditions;
 pub mod effects;
+mod holders;
 pub mod isolation;
 pub mod live;
 pub mod task;
@@ -23,7 +26,8 @@ use crate::api::id::{InVat, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::messages::message::{Body, Message, Waiter};
+use crate::messages::message::{Body, Handle, Message, Waiter};
+use crate::tasks::holders::Holders;
 use crate::tasks::isolation::WriteCounters;
 use crate::tasks::task::{Phase, Task};
 use crate::{Fault, Hash};
@@ -47,6 +51,8 @@ pub(crate) struct Tasks {
     usage: OnceCell<Box<Usage>>,
     /// Derived. By vat, those that [wait for an escrow](Task::awaits_escrow).
     undecided: BTreeMap<VatId, u64>,
+    /// Derived, when it is needed.
+    holders: Holders,
 }
 
 impl Tasks {
@@ -59,7 +65,16 @@ impl Tasks {
             bytes += task.weight();
         }
         let (write_counters, usage) = (WriteCounters::restore(saved)?, OnceCell::new());
-        Ok(Self { table, write_counters, counts, bytes, saved_bytes: bytes, usage, undecided })
+        Ok(Self {
+            table,
+            write_counters,
+            counts,
+            bytes,
+            saved_bytes: bytes,
+            usage,
+            undecided,
+            holders: Holders::default(),
+        })
     }
 
     /// Adds a task that is new, or was removed to run.
@@ -70,6 +85,7 @@ impl Tasks {
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
         self.weigh(task.origin, task.weight().cast_signed());
+        self.holders.note(&task, true);
         self.table.add(&task.name(), task);
     }
 
@@ -82,7 +98,13 @@ impl Tasks {
         count(&mut self.counts, &task, -1);
         count_undecided(&mut self.undecided, &task, -1);
         self.weigh(task.origin, -task.weight().cast_signed());
+        self.holders.note(&task, false);
         Some(task)
+    }
+
+    /// The task that is to answer a call, if it is on this kernel.
+    pub fn holder_of(&self, handle: Handle) -> Option<InVat<TaskId>> {
+        self.holders.find(handle, self.table.values().map(|task| &**task))
     }
 
     pub fn write_counters(&self) -> &WriteCounters {
@@ -203,8 +225,16 @@ impl Part for Tasks {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, write_counters, counts, bytes, saved_bytes: _, usage: _, undecided } =
-            self;
+        let Self {
+            table,
+            write_counters,
+            counts,
+            bytes,
+            saved_bytes: _,
+            usage: _,
+            undecided,
+            holders: _,
+        } = self;
         table.list(listing);
         write_counters.list(listing);
         listing.unsaved("Tasks::usage", || (bytes, self.usage().describe()));

@@ -243,6 +243,13 @@ impl Door {
                 (pending.date, pending.sent) = (Some(date), None);
                 pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
             }
+            // Every try of a cancel is told the same.
+            Response::Reply(
+                reply @ Reply::Refused(Problem {
+                    code: Code::TooLate | Code::AlreadyEnded | Code::UndoFailed,
+                    ..
+                }),
+            ) => pending.end(cx, reply),
             // The earlier try may still answer, or a later one get through.
             Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {
                 matches!(

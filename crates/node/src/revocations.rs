@@ -30,6 +30,7 @@ fn rests_on_a_token(operation: &Operation) -> bool {
                 | Query::Branch { .. }
                 | Query::Combine { .. }
                 | Query::Request(..)
+                | Query::Handler(..)
                 | Query::Actor(..)
                 | Query::Events(_)
                 | Query::DeadLetters { .. }

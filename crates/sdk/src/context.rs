@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::ops::Deref;
 use std::time::Duration;
 
-use crank_abi::{Address, Ask, Location, LogLevel, TimerId, home_id};
+use crank_abi::{Address, Ask, CallId, Location, LogLevel, TimerId, home_id};
 use serde::Serialize;
 
 use crate::actor::Handle;
@@ -166,6 +166,13 @@ impl<A: Actor> Context<A> {
         Question::new(Tag::NoReturn).tell();
     }
 
+    /// Promises that this handler answers [`Undone`](crate::Answer::Undone) if the one call that it awaits next fails and has
+    /// [left no effect](crate::Error::left_no_effect). A cancel may then fail that call, though the handler has made changes with
+    /// no undo. In an `#[isolated]` method it does nothing.
+    pub fn undo_by_hand(self) {
+        Question::new(Tag::UndoByHand).tell();
+    }
+
     #[doc(hidden)]
     pub fn undo(self, _: impl RemovedUndo) {}
 }
@@ -181,6 +188,34 @@ impl<A: Actor> Context<A> {
     pub async fn sleep(self, duration: Duration) {
         let reply = Reply::to(&Ask::Sleep { duration_ms: milliseconds(duration) });
         reply.await.expect("a sleep cannot fail");
+    }
+
+    /// Waits until a condition on this actor's fields and rows holds, and says whether it does. It is false only once the timeout has passed.
+    ///
+    /// The condition is looked at now, whenever what it has read is written, and at the timeout. It may only read. The handler goes on in
+    /// the crank of the last look, and in an `#[isolated]` method only that look counts as a read.
+    /// It is an error if the actor does not exist, or if this is a branch.
+    pub async fn wait_until(
+        self,
+        timeout: Duration,
+        condition: impl Fn(&A) -> bool,
+    ) -> Result<bool> {
+        let deadline_ms = self.now_ms().saturating_add(milliseconds(timeout));
+        let look = |actor: &A| {
+            host::tell(&Ask::BeginCondition);
+            let holds = condition(actor);
+            let until_ms = if holds { 0 } else { deadline_ms };
+            (holds, host::parse::<Option<CallId>>(&host::ask(&Ask::EndCondition { until_ms })))
+        };
+        loop {
+            match isolation::peek(|| root::view(look)) {
+                Ok((_, Some(change))) => _ = Reply::expect(change).await,
+                last => {
+                    isolation::note_read();
+                    return last.map(|(holds, _)| holds);
+                }
+            }
+        }
     }
 
     /// Ends the crank, and goes on with fresh fuel once others have had a turn.

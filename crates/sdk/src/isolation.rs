@@ -44,6 +44,14 @@ pub fn note_read() {
     }
 }
 
+/// Reads the actor, in a way that does not count unless [`note_read`] follows.
+pub(crate) fn peek<R>(look: impl FnOnce() -> R) -> R {
+    let stage = STAGE.replace(Stage::Overlapping);
+    let seen = look();
+    STAGE.set(stage);
+    seen
+}
+
 /// The handler is about to make a call. One to its own actor is a read, since the reply may tell of the state.
 #[inline(always)]
 pub(crate) fn note_call(message: &Message) {

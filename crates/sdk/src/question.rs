@@ -46,6 +46,7 @@ pub enum Tag {
     Step = 27,
     Waive = 28,
     EmitTo = 29,
+    UndoByHand = 32,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.

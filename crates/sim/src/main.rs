@@ -41,6 +41,11 @@ struct Arguments {
     /// Run the app of sagas, and not Tidewater.
     #[arg(long)]
     sagas: bool,
+    // Gains requests that wait for conditions and are cancelled. Off because it changes what each seed of the sagas draws. Turn it on
+    // after a change to either. No gain was measured. See journal/cancelling.md.
+    /// Have the sagas' clients cancel half of their calls.
+    #[arg(long, requires = "sagas")]
+    cancels: bool,
     /// Stop after so many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
@@ -93,6 +98,9 @@ impl Arguments {
         let few = self.seed.is_some() || self.seeds < 1_000;
         let optimize = if few { Optimize::None } else { Optimize::Speed };
         let mut simulator = match self.sagas {
+            true if self.cancels => {
+                Simulator::new(sagas::app(optimize), sagas::cancelled_workloads)
+            }
             true => Simulator::new(sagas::app(optimize), sagas::workloads),
             false => Simulator::new(tidewater::app(optimize), tidewater::workloads),
         };
@@ -124,7 +132,7 @@ impl Arguments {
         if let Some(failure) = failure {
             let mut again = format!("cargo xtask sim --seed {seed} --trace");
             if self.sagas {
-                again += " --sagas";
+                again += if self.cancels { " --sagas --cancels" } else { " --sagas" };
             }
             if let Some(only) = &self.only {
                 again += &format!(" --only {}", list(only));

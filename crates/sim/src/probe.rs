@@ -14,6 +14,9 @@ pub(crate) const OUT_OF_REACH: [&str; 3] = ["pruned", "history_lost", "set_aside
 /// No fault lasts long enough for a leader to step down as stuck. The node's own tests bring that about.
 const TOO_SLOW_TO_REACH: &str = "stuck";
 
+/// Only the workloads that cancel reach these.
+const OF_CANCELS: [&str; 2] = ["simulator.request_cancelled", "simulator.cancel_too_late"];
+
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
 #[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
@@ -76,6 +79,8 @@ pub(crate) enum Probe {
     HoldEndedAtHome,
     ChangeReachedClosedBranch,
     ReadCombined,
+    RequestCancelled,
+    CancelTooLate,
 }
 
 /// Where a probe is.
@@ -111,7 +116,8 @@ impl Probes {
 
     /// The probes that were never reached.
     pub fn unreached(&self) -> Vec<String> {
-        self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name).collect()
+        let unreached = self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name);
+        unreached.filter(|name| !OF_CANCELS.contains(&&**name)).collect()
     }
 
     /// Counts one more for each probe that a seed reached, however often it did.

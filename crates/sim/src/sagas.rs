@@ -23,6 +23,21 @@ pub fn workloads(_: &mut Chance) -> Vec<Box<dyn Workload>> {
     vec![Box::new(Sagas::default()), Box::new(Spending)]
 }
 
+/// The same with handlers that wait for each other, and with clients that cancel half of all calls.
+pub fn cancelled_workloads(chance: &mut Chance) -> Vec<Box<dyn Workload>> {
+    let all = workloads(chance).into_iter().chain([Box::new(Meetings::default()) as _]);
+    all.map(|workload| Box::new(Cancelled(workload)) as _).collect()
+}
+
+/// A workload whose checks must hold though its calls are cancelled.
+struct Cancelled(Box<dyn Workload>);
+
+/// One call waits for another's change, with no timeout. So a request whose wake-up is lost never ends.
+#[derive(Default)]
+struct Meetings {
+    drawn: u64,
+}
+
 /// Runs scripts of entries and undos. One that returns has made each entry once, and one that fails has left none.
 #[derive(Default)]
 struct Sagas {
@@ -31,6 +46,46 @@ struct Sagas {
 
 /// Spends from a split actor, mostly to fail afterwards. That must never stall, nor leave anything spent.
 struct Spending;
+
+impl Workload for Cancelled {
+    fn set_up(&mut self, chance: &mut Chance) -> Vec<Call> {
+        self.0.set_up(chance)
+    }
+
+    fn next(&mut self, chance: &mut Chance) -> Action {
+        self.0.next(chance)
+    }
+
+    fn is_cancelled(&self) -> bool {
+        true
+    }
+
+    fn check(&self, aftermath: &Aftermath<'_>) {
+        self.0.check(aftermath);
+    }
+}
+
+impl Workload for Meetings {
+    fn set_up(&mut self, _: &mut Chance) -> Vec<Call> {
+        Vec::new()
+    }
+
+    fn next(&mut self, chance: &mut Chance) -> Action {
+        self.drawn += 1;
+        let meeting = json!([self.drawn, chance.scale(1..=2_000), chance.one_in(4)]);
+        Action::Call(Call::new("saga", &saga(chance), "meet", meeting))
+    }
+
+    fn check(&self, aftermath: &Aftermath<'_>) {
+        let mut guests = 0;
+        for Ended { call, result, .. } in aftermath.ended() {
+            assert!(!matches!(result, Err(Outcome::Stalled(_))), "{call:?} ended as {result:?}");
+            guests += u64::from(result.is_ok());
+        }
+        let counted = aftermath.read(&Call::new("hall", "hall", "count", Value::Null));
+        assert_eq!(counted, guests, "promise 1: the guests are not those who were answered");
+    }
+}
 
 impl Workload for Sagas {
     fn set_up(&mut self, _: &mut Chance) -> Vec<Call> {

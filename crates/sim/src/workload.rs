@@ -30,6 +30,11 @@ pub trait Workload {
         }
     }
 
+    /// Whether clients try to cancel some of its calls.
+    fn is_cancelled(&self) -> bool {
+        false
+    }
+
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);
 

@@ -33,6 +33,18 @@ fn sagas_leave_nothing_when_they_fail_whichever_version_runs() {
 }
 
 #[test]
+fn cancels_are_answered_truly_and_no_wake_up_is_lost() {
+    let simulator = Simulator::new(sagas::app(Optimize::None), sagas::cancelled_workloads);
+    let sweep = simulator.sweep(0..60, 2, 1, |_| {});
+    if let Some(report) = sweep.failed.first() {
+        let failure = report.failure.as_ref().expect("it failed");
+        panic!("{failure}\n    cargo xtask sim --sagas --cancels --seed {} --trace", report.seed);
+    }
+    let of_cancels = Vec::from_iter(sweep.probes.counts().filter(|it| it.0.contains("cancel")));
+    assert!(of_cancels.iter().filter(|(_, seeds)| *seeds > 10).count() == 2, "{of_cancels:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../failed-seeds.txt").lines();
     let seeds = lines.filter(|line| !line.starts_with('#')).filter_map(|line| line.split_once(' '));

@@ -31,6 +31,8 @@ pub enum Need {
     Read,
     /// Calling actors. The token's scopes say which.
     Call,
+    /// Cancelling requests: a client's own, or anybody's for whoever may also operate.
+    Cancel,
     /// Seeing how the cluster fares, failed messages included.
     Watch,
     /// Reading history, and so all that anyone ever sent.
@@ -49,6 +51,7 @@ impl Need {
             Self::Nothing | Self::Token => Role::VARIANTS,
             Self::Read => &[Client, Auditor, Admin],
             Self::Call => &[Client, Admin],
+            Self::Cancel => &[Client, Operator, Admin],
             Self::Watch => &[Auditor, Operator, Admin],
             Self::Audit => &[Auditor, Admin],
             Self::Operate => &[Operator, Admin],

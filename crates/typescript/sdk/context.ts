@@ -7,11 +7,11 @@ import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
 import { branchId, homeId } from "./runtime/branch.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
-import { noteRead } from "./runtime/isolation.ts";
+import { noteRead, peek } from "./runtime/isolation.ts";
 import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
-import { awaitSleep } from "./runtime/task.ts";
+import { awaitCondition, awaitSleep } from "./runtime/task.ts";
 import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeString, writeVarint } from "./runtime/wire.ts";
 import { keepOnFailure, undoBy } from "./undo.ts";
 
@@ -134,6 +134,26 @@ export const ctx = {
     return new Undone(typeof why === "string" ? why : why.message);
   },
 
+  /**
+   * Promises that this handler returns {@link undone} if the one call that it awaits next fails with `leftNoEffect`. A cancel
+   * may then fail that call, though the handler has made changes with no undo. In an `@isolated` method it does nothing.
+   */
+  undoByHand(): void {
+    tell(begin(Ask.UndoByHand));
+  },
+
+  /**
+   * Waits until a condition on this actor's fields and rows holds, and says whether it does:
+   * `await ctx.waitUntil(() => this.isAffirmed, due - Date.now())`. It is false only once the timeout has passed.
+   *
+   * The condition is looked at now, whenever what it has read is written, and at the timeout. It may only read, and must do so through
+   * `this`. The handler goes on in the crank of the last look, and in an `@isolated` method only that look counts as a read.
+   */
+  waitUntil(condition: () => boolean | undefined, timeoutMs: number): Promise<boolean> {
+    const deadlineMs = milliseconds(current().nowMs + milliseconds(timeoutMs));
+    return awaitCondition(() => look(condition, deadlineMs));
+  },
+
   /** Ends the crank, and goes on after this much batch time. With 0 or less, as soon as others have had a turn. */
   sleep(durationMs: number): Promise<void> {
     const start = begin(Ask.Sleep);
@@ -203,6 +223,25 @@ export const ctx = {
     tell(start);
   },
 };
+
+/** Says whether a condition holds, or gives the call that ends when it is to be looked at again. */
+function look(condition: () => unknown, deadlineMs: number): boolean | number {
+  let holds: unknown = true, call: number | undefined;
+  tell(begin(Ask.BeginCondition));
+  try {
+    holds = peek(condition);
+  } finally {
+    const start = begin(Ask.EndCondition);
+    writeVarint(holds ? 0 : deadlineMs);
+    ask(start);
+    call = readByte() === 1 ? readVarint() : undefined;
+    seek(start);
+  }
+  if (call !== undefined) return call;
+  noteRead();
+  if (holds instanceof Promise) throw new TypeError("a condition cannot be async");
+  return Boolean(holds);
+}
 
 function locate(type: Class, id: string): { location: Location; partId: string } {
   const name = checkName(type, id), start = begin(Ask.Locate);

@@ -16,6 +16,7 @@ export const FAILURE_KINDS = [
   "migration",
   "unsent",
   "conflict",
+  "cancelled",
 ] as const;
 
 /** What went wrong. `"error"` means that a handler said no, on purpose. */

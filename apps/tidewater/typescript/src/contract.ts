@@ -45,7 +45,7 @@ export class Contract {
     return new Contract(terms);
   }
 
-  /** Delivery versus payment: both legs move, or neither. */
+  /** Delivery versus payment: both legs move, or neither. It can be cancelled until the second firm has been asked. */
   @method @overlapping async settle({ qty, price }: Trade): Promise<Outcome | Undone> {
     const { buyer, seller, symbol } = this.terms;
     requireFirm(buyer, seller);
@@ -53,6 +53,7 @@ export class Contract {
     if (qty * price > AMOUNT_MAX) return rejected("qty x price would overflow");
     if (this.qty + this.pending + qty > AMOUNT_MAX) return rejected("the contract's settled_qty would overflow");
     this.pending += qty;
+    ctx.undoByHand();
     let objection: Objection;
     try {
       objection = await exchange(buyer, seller, { symbol, cash: -qty * price, shares: qty });

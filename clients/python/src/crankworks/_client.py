@@ -90,6 +90,20 @@ class Client:
         message = Message("GET", path("requests", name))
         return self._poll(message, self._timeout_s if timeout_s is None else timeout_s)
 
+    def cancel(self, request: Receipt | str, *, note: str = "") -> None:
+        """Cancels a saved call, and returns once that has been undone.
+
+        It is refused with `too_late` if the call goes on, and with `already_ended` if that has
+        ended otherwise. The note is for the call's trace.
+        """
+        name, key = request if isinstance(request, str) else request.request, new_key()
+        if name is None:
+            raise ValueError("only a call can be cancelled")
+        headers = {b"idempotency-key": key.encode(), b"content-type": b"application/json"}
+        body = json.dumps({"note": note}).encode()
+        message = Message("POST", path("requests", name, "cancel"), headers, body)
+        self._retry(message, Effort(self._timeout_s, is_command=True), dict)
+
     def look_up(
         self, type: str, id: str, key: str, *, principal: str | None = None
     ) -> Answer | None:

@@ -24,6 +24,7 @@ class Task:
     began_ms: int
     waiting_since_ms: int
     failing: bool
+    cancelling: bool
     waits: list[dict[str, Any]]
     wait_count: int
 

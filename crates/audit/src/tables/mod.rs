@@ -146,6 +146,7 @@ impl Files {
             MessageView::Start(_) => ("start", None),
             MessageView::Reply(outcome) => ("reply", Some(Json::plain(outcome))),
             MessageView::Wake => ("wake", None),
+            MessageView::Cancel { .. } => ("cancel", None),
             MessageView::Fetch(_) => unreachable!("an answer is delivered as a reply"),
         };
         let (status, result, failure) = match &it.outcome {

@@ -2,8 +2,8 @@
 
 use crank_abi::VatId;
 use crank_kernel::{
-    Alarm, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Fetch, FetchKey, Input,
-    Kernel, KernelId, Repeated, Sent, Source, StreamPosition, Time,
+    Alarm, Attempt, Batch, BatchIndex, Content, Delivery, DeliveryId, Fetch, FetchKey, Input,
+    Kernel, KernelId, Repeated, RequestId, Sent, Source, StreamPosition, Time,
 };
 
 use crate::MessageView;
@@ -15,7 +15,7 @@ pub(super) struct Lead {
     pub awaited: Awaited,
     pub vat: VatId,
     pub way: Way,
-    /// If `cause` was lost: the delivery that repeats this message, and stands for it in the tree.
+    /// The delivery that stands for its source in the tree: the one that repeats a message whose `cause` was lost, or a cancelled request's first.
     pub repeat: Option<DeliveryId>,
     /// The kernel that has lost the cause of this, or of what led to it.
     pub loser: Option<KernelId>,
@@ -27,6 +27,10 @@ pub(super) enum Awaited {
     Answer(Fetch),
     /// Whatever operators send to mend the incident with this number.
     Remedies(u64),
+    /// The commands to cancel this request.
+    Cancels(RequestId),
+    /// One of those.
+    Cancel(Attempt),
 }
 
 pub(super) enum Way {
@@ -69,7 +73,7 @@ impl Lead {
             _ if self.repeat.is_some() => None,
             Awaited::Message(content) => Some(content.into()),
             Awaited::Answer(fetch) => Some(MessageView::Fetch(fetch.into())),
-            Awaited::Remedies(_) => None,
+            Awaited::Remedies(_) | Awaited::Cancels(_) | Awaited::Cancel(_) => None,
         }
     }
 
@@ -82,6 +86,12 @@ impl Lead {
         };
         let awaited = Awaited::Message(sent.content);
         Self::new(cause, sent.kernel, sent.vat, awaited, way)
+    }
+
+    /// The cancels of the request that a delivery has admitted.
+    pub fn cancels_of(first: &Delivery) -> Option<Self> {
+        let (awaited, way) = (Awaited::Cancels(first.admitted?), Way::Local(first.id.batch));
+        Some(Self::new(first.id, first.id.kernel, first.vat, awaited, way))
     }
 
     pub fn all_of(delivery: &Delivery, before: &Place) -> Vec<Self> {
@@ -163,17 +173,6 @@ pub(super) fn answer_in(batch: &Batch, key: FetchKey) -> Option<&bytes::Bytes> {
     batch.inputs.iter().find_map(|input| match input {
         Input::Fetched(fetched) if fetched.key == key => Some(&fetched.answer),
         _ => None,
-    })
-}
-
-/// Whether a batch has a command to do something about an incident.
-pub(super) fn resolves(batch: &Batch, number: u64) -> bool {
-    let is_it =
-        |it: &Command| matches!(it, Command::Resolve { incident, .. } if *incident == number);
-    batch.inputs.iter().any(|input| match input {
-        Input::Command(command) => is_it(command),
-        Input::Directive(directive) => is_it(&directive.command),
-        _ => false,
     })
 }
 

@@ -156,8 +156,11 @@ impl Auditor<'_> {
             found: vec![first.delivery],
             pending: Vec::new(),
         };
-        while !search.leads.is_empty() && search.found.len() < limit {
-            search.round(limit - search.found.len())?;
+        search.follow_all(limit)?;
+        // No delivery leads to a cancel, and to look for one reads the rest of the kernel's history.
+        if search.found.iter().all(|delivery| delivery.finished.is_none()) {
+            search.leads.extend(Lead::cancels_of(&search.found[0]));
+            search.follow_all(limit)?;
         }
         // A large kernel takes a while to free.
         let (scouts, mut legend) = (std::mem::take(&mut search.scouts), Legend::default());
@@ -169,6 +172,13 @@ impl Auditor<'_> {
 }
 
 impl Search<'_> {
+    fn follow_all(&mut self, limit: usize) -> Result<(), AuditError> {
+        while !self.leads.is_empty() && self.found.len() < limit {
+            self.round(limit - self.found.len())?;
+        }
+        Ok(())
+    }
+
     /// Follows up to so many leads, the kernels side by side.
     fn round(&mut self, most: usize) -> Result<(), AuditError> {
         // Alarms come last. By then most timeouts have been cancelled, and nobody runs on to them.

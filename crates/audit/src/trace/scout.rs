@@ -8,11 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{
-    Batch, BatchIndex, Content, Delivery, DeliveryId, Fetch, Glimpse, KernelId, Observer, Outcome,
-    Sent, Source, Time,
+    Alarm, Attempt, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Fetch, Glimpse,
+    KernelId, Observer, Outcome, RequestId, Sent, Source, Time,
 };
 
-use super::lead::{Awaited, Lead, Place, Way, answer_in, resolves};
+use super::lead::{Awaited, Lead, Place, Way, answer_in};
 use crate::cursor::Cursor;
 use crate::legend::Legend;
 use crate::{Auditor, Finding, Outline};
@@ -104,20 +104,30 @@ impl<'a> Scout<'a> {
     }
 
     pub fn follow(&mut self, lead: &Lead) -> Result<Wait, Finding> {
-        let source = Source::Delivery(lead.cause);
-        let content = match &lead.awaited {
-            Awaited::Message(content) => content,
+        let (source, content) = match &lead.awaited {
+            Awaited::Message(content) => (Source::Delivery(lead.cause), Some(content)),
+            Awaited::Cancel(attempt) => (Source::Request(*attempt), None),
+            Awaited::Cancels(request) => return self.follow_cancels(lead, *request),
             Awaited::Answer(fetch) => return self.follow_answer(lead, fetch),
             Awaited::Remedies(incident) => return self.follow_remedies(lead.cause, *incident),
         };
-        let is_it = |it: &Delivery| it.vat == lead.vat && it.content == *content;
+        let is_it = |it: &Delivery| {
+            content.is_none_or(|content| it.vat == lead.vat && it.content == *content)
+        };
         // One crank's wakes all look alike, so an alarm is first seen to be still set when it is due.
-        if lead.due().is_none()
-            && let Some(found) = self.claim(source, is_it)
-        {
+        let is_on_time = matches!(&lead.way, Way::Alarm(_, alarm) if !alarm.may_ring_early);
+        if !is_on_time && let Some(found) = self.claim(source, is_it) {
             return Ok(Wait::Delivered(found.into()));
         }
-        if !self.approach(&lead.way)? {
+        let is_awaited = match &lead.way {
+            Way::Alarm(set, alarm) if alarm.may_ring_early => {
+                let from = self.last_awaiting(*set, alarm)?.next();
+                self.drop_kernel();
+                self.approach(&Way::Local(from))?
+            }
+            way => self.approach(way)?,
+        };
+        if !is_awaited {
             return Ok(Wait::Cancelled);
         }
         let mut end = Wait::Pending;
@@ -138,29 +148,76 @@ impl<'a> Scout<'a> {
         Ok(end)
     }
 
-    /// Reads the rest of the history for commands about an incident, and runs only their batches.
-    fn follow_remedies(&mut self, cause: DeliveryId, incident: u64) -> Result<Wait, Finding> {
-        let (outline, mut leads) = (self.auditor.history.outline(self.kernel)?, Vec::new());
-        for &span in outline.spans.iter().filter(|span| span.last > cause.batch) {
+    /// Reads the history after a batch for some commands. Gives the place of each, and its batch's time.
+    fn find_commands(
+        &self,
+        after: BatchIndex,
+        is_wanted: impl Fn(&Command) -> bool,
+    ) -> Result<Vec<(Attempt, Time)>, Finding> {
+        let (outline, mut found) = (self.auditor.history.outline(self.kernel)?, Vec::new());
+        for &span in outline.spans.iter().filter(|span| span.last > after) {
             let kernel = self.kernel;
             let damaged = |it: String| Finding::in_file(kernel, span.first, &span.name(), it);
             let segment = self.auditor.history.segment(self.kernel, span)?;
             for recorded in segment.batches().map_err(|it| damaged(it.to_string()))? {
                 let batch = Batch::decode(&recorded.batch).map_err(|it| damaged(it.to_string()))?;
-                if recorded.index <= cause.batch || !resolves(&batch, incident) {
-                    continue;
+                for (position, input) in (0..).zip(&batch.inputs) {
+                    if recorded.index > after && input.command().is_some_and(&is_wanted) {
+                        found.push((Attempt { batch: recorded.index, position }, batch.time));
+                    }
                 }
-                self.drop_kernel();
-                let before = BatchIndex(recorded.index.0 - 1);
-                let mut cursor = self.auditor.cursor_after(self.kernel, before)?;
-                let before = Place::of(&cursor.kernel);
-                let mut remedies = Remedies { incident, sent: Vec::new() };
-                cursor.step(Some(&mut remedies))?;
-                let lead = |sent| Lead::sent(cause, sent, &before, batch.time);
-                leads.extend(remedies.sent.into_iter().map(lead));
             }
         }
+        Ok(found)
+    }
+
+    /// Runs only the batches that have commands about an incident.
+    fn follow_remedies(&mut self, cause: DeliveryId, incident: u64) -> Result<Wait, Finding> {
+        let resolves =
+            |it: &Command| matches!(it, Command::Resolve { incident: its, .. } if *its == incident);
+        let (mut commands, mut leads) = (self.find_commands(cause.batch, resolves)?, Vec::new());
+        commands.dedup_by_key(|(attempt, _)| attempt.batch);
+        for (attempt, time) in commands {
+            self.drop_kernel();
+            let mut cursor =
+                self.auditor.cursor_after(self.kernel, BatchIndex(attempt.batch.0 - 1))?;
+            let before = Place::of(&cursor.kernel);
+            let mut remedies = Remedies { incident, sent: Vec::new() };
+            cursor.step(Some(&mut remedies))?;
+            leads.extend(
+                remedies.sent.into_iter().map(|sent| Lead::sent(cause, sent, &before, time)),
+            );
+        }
         Ok(Wait::Led(leads))
+    }
+
+    fn follow_cancels(&self, lead: &Lead, request: RequestId) -> Result<Wait, Finding> {
+        let cancels =
+            |it: &Command| matches!(it, Command::Cancel { request: its, .. } if *its == request);
+        let leads =
+            self.find_commands(lead.cause.batch, cancels)?.into_iter().map(|(attempt, _)| {
+                let (awaited, way) = (Awaited::Cancel(attempt), Way::Local(attempt.batch));
+                Lead { awaited, way, repeat: Some(lead.cause), ..*lead }
+            });
+        Ok(Wait::Led(leads.collect()))
+    }
+
+    /// The last checkpoint at which an alarm was still set, or else the batch before the one that set it.
+    fn last_awaiting(&mut self, set: BatchIndex, alarm: &Alarm) -> Result<BatchIndex, Finding> {
+        let outline = self.auditor.history.outline(self.kernel)?;
+        let mut left = &outline.checkpoints[outline.checkpoints.partition_point(|it| *it < set)..];
+        let mut last = BatchIndex(set.0 - 1);
+        // Most waits are short, so the search begins with the first checkpoint.
+        let mut place = 0;
+        while let Some((earlier, [middle, later @ ..])) = left.split_at_checked(place) {
+            self.drop_kernel();
+            match self.auditor.cursor(self.kernel, *middle)?.kernel.awaits(alarm) {
+                true => (last, left) = (*middle, later),
+                false => left = earlier,
+            }
+            place = left.len() / 2;
+        }
+        Ok(last)
     }
 
     /// Runs up to the input that answers a call, and follows the reply that the kernel makes of it.

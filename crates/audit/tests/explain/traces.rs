@@ -267,3 +267,22 @@ fn the_repair_of_what_lost_batches_sent_is_in_its_own_trace() {
         assert!(trace.deliveries.iter().any(|it| it.delivery.id == delivery.id), "{trace:#?}");
     }
 }
+
+#[test]
+fn a_trace_has_each_look_at_a_condition_and_the_cancel_that_ends_the_wait() {
+    let mut cluster = Cluster::new(1, &["bank"], Weather::Calm, 0);
+    let ticket = cluster.start("gate/g", "pass", &("level", 9, 1_000_000));
+    for pause in [1, 10 * SEGMENT] {
+        (0..pause).for_each(|_| cluster.step());
+        cluster.call("gate/g", "raise", &()).bytes();
+    }
+    let waiting = trace_first(&cluster);
+    assert_eq!((waiting.deliveries.len(), waiting.pending.len()), (3, 1));
+
+    let Fate::Saved(request) = *cluster.fate(ticket) else { panic!("it does not run") };
+    let cancel = cluster.submit_to(0, Input::Command(Command::Cancel { request, owner: None }));
+    assert_eq!(cluster.wait(cancel), Fate::Done);
+    let trace = trace_first(&cluster);
+    assert_eq!((trace.deliveries.len() as u64, trace.pending.len()), (cluster.deliveries() - 2, 0));
+    assert!(matches!(trace.outcome, Some(OutcomeView::Failed { .. })));
+}

@@ -60,7 +60,8 @@ pub fn message(message: &MessageView) -> String {
             format!("the failure {:?}", failure.message)
         }
         MessageView::Fetch(fetch) => format!("the answer to {}", fetch.request),
-        MessageView::Wake => "the end of a sleep or timeout".into(),
+        MessageView::Wake => "the end of a sleep or wait".into(),
+        MessageView::Cancel { step } => format!("a cancel: {}", crate::report::printable(step)),
     }
 }
 

@@ -13,7 +13,7 @@ use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
     ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy,
-    Revision, Time, Vat,
+    RequestId, Revision, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -154,6 +154,13 @@ pub enum Command {
     },
     /// Do nothing. The batch that carries it shows the readers of feeds that the kernel's time has moved on.
     Tick,
+    /// End a running request as failed, unless it is too late. The notice comes once it has ended or has objected.
+    Cancel {
+        /// One of this kernel's.
+        request: RequestId,
+        /// The principal that must have made it. An operator names none.
+        owner: Option<String>,
+    },
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.

@@ -59,6 +59,14 @@ pub enum Code {
     Overtaken,
     /// A repair may do again what lost batches have done, and the operator has not accepted that.
     MayRepeat,
+    /// There is no such request to cancel.
+    UnknownRequest,
+    /// The request is past its point of no return, and goes on.
+    TooLate,
+    /// The request has ended, and not by a cancel.
+    AlreadyEnded,
+    /// The request was cancelled, and has stalled since one of its undos failed.
+    UndoFailed,
 }
 
 impl Problem {

@@ -81,6 +81,8 @@ pub(crate) const ASK_FUEL: u64 = 500;
 pub(crate) const EFFECT_FUEL: u64 = 2_000;
 /// What each byte of an ask or answer costs. This bounds a crank's effects to about 60 MB.
 pub(crate) const BYTE_FUEL: u64 = 8;
+/// For each call, undo or queued message that a cancel looks at.
+pub(crate) const GLANCE_FUEL: u64 = 200;
 
 /// The largest argument, result, event or stored value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
@@ -144,6 +146,18 @@ pub(crate) const FAVOUR_MS: u64 = 3_600_000;
 /// For how long a crank is put off. Within that range, vain tries get this much fuel a millisecond: about a tenth of a kernel.
 pub(crate) const PUT_OFF_MS: RangeInclusive<u64> = 1000..=600_000;
 pub(crate) const PUT_OFF_FUEL_PER_MS: u64 = 500_000;
+
+/// How many conditions may be awaited on one actor. A write to its fields wakes them all, which takes that crank about 10 ms.
+pub(crate) const ACTOR_CONDITIONS_MAX: usize = 10_000;
+/// A condition that reads more rows is woken by a write to any.
+pub(crate) const CONDITION_ROWS_MAX: usize = 16;
+
+/// How many commands wait for the cancel of one request. They are mostly repeats of one that has timed out.
+pub(crate) const CANCEL_ASKERS_MAX: usize = 256;
+/// How far into a lane a cancel looks for a call.
+pub(crate) const CANCEL_LANE_MAX: usize = 10_000;
+/// How often a cancel looks for a call that it has not found.
+pub(crate) const CANCEL_SEARCH_MS: u64 = 1_000;
 /// A request that holds no more than this is small, and small ones together have so much more room.
 pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
 pub(crate) const KEPT_FOR_SMALL_BYTES: u64 = 192 << 20;

@@ -29,6 +29,14 @@ impl State {
         given: Option<&Directive>,
         work: &mut Work,
     ) -> Result<(), Fault> {
+        if let Command::Cancel { request, owner } = command {
+            let queued = given.map_or(Ok(()), |it| check_author(&it.principal, &it.note));
+            let queued = queued.and_then(|()| {
+                self.queue_cancel((*request, owner.as_deref()), (attempt, given), work)
+            });
+            work.notices.extend(queued.err().map(|problem| Notice::Refused(attempt, problem)));
+            return Ok(());
+        }
         let obeyed = match given {
             Some(directive) => self.carry_out_once(attempt, directive, work),
             None => self.carry_out(attempt, command, ("", ""), work),
@@ -98,11 +106,10 @@ impl State {
         (principal, note): (&str, &str),
         work: &mut Work,
     ) -> Result<(), Objection> {
-        require(principal.len() <= NAME_BYTES_MAX, Code::TooLarge, "the principal is too long")?;
-        let too_long = format!("a note may have at most {NOTE_BYTES_MAX} bytes");
-        require(note.len() <= NOTE_BYTES_MAX, Code::TooLarge, too_long)?;
+        check_author(principal, note)?;
         let (time, mut decided) = (self.head.time, None);
         match command {
+            Command::Cancel { .. } => unreachable!("a cancel is queued, and has its notice later"),
             // These are the cluster's own business, or too large for the logbook.
             Command::Tick => return Ok(()),
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
@@ -171,6 +178,12 @@ impl State {
         let elsewhere = format!("{} lives on kernel {owner}", vat.name);
         require(owner == self.id, Code::WrongKernel, elsewhere).map(|()| vat)
     }
+}
+
+fn check_author(principal: &str, note: &str) -> Result<(), Problem> {
+    require(principal.len() <= NAME_BYTES_MAX, Code::TooLarge, "the principal is too long")?;
+    let too_long = format!("a note may have at most {NOTE_BYTES_MAX} bytes");
+    require(note.len() <= NOTE_BYTES_MAX, Code::TooLarge, too_long)
 }
 
 /// A command as the logbook keeps it. Of a revision, that is only which values it wrote.

@@ -3,7 +3,7 @@
 use std::hint::cold_path;
 use std::mem;
 
-use crank_abi::{Address, Ask, Caller, Cause, Failure, FailureKind};
+use crank_abi::{Address, Ask, Caller, Cause, Envelope, Failure, FailureKind};
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
@@ -22,8 +22,8 @@ use crate::guest::wire::read_result;
 use crate::guest::{Halt, run_guest};
 use crate::messages::message::{Handle, Handover, Manner, Start, Verdict, Waiter};
 use crate::tasks::effects::Effects;
-use crate::tasks::task::{Phase, Task, Wait};
-use crate::{Alarm, Code, Fault, Problem, Write};
+use crate::tasks::task::{Phase, Task, Wait, open_start};
+use crate::{ActorId, Alarm, Code, Fault, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.
 pub(crate) struct Run<'a> {
@@ -169,11 +169,15 @@ impl Crank<'_> {
         if run.program.is_old {
             task.undos.list_only();
         }
+        let written = self.written_topics(run.name);
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
         if !self.work.effects.alarms.is_empty() {
             self.set_alarms()?;
+        }
+        if let Some(written) = written {
+            self.wake_readers((run.name, task.id), written);
         }
         if !self.work.effects.events.is_empty() {
             let events = &mut self.work.effects.events;
@@ -287,6 +291,7 @@ impl Crank<'_> {
         if let Some(due) = alarm {
             self.note_cancelled(due);
             self.state.alarms.remove(InVat(due, self.vat));
+            self.state.conditions.end(InVat(due, self.vat));
         }
     }
 
@@ -338,14 +343,25 @@ impl Crank<'_> {
             Ask::Undone(message) => {
                 task.answered = true;
                 task.undos.forget();
-                let failure =
-                    Halt::Failure(Failure::new(FailureKind::Error, message)).into_failure()?;
+                let is_cancelled =
+                    self.state.cancels.of_task(task.name()).is_some_and(|it| it.poll.is_decided());
+                let kind = if is_cancelled { FailureKind::Cancelled } else { FailureKind::Error };
+                let failure = Halt::Failure(Failure::new(kind, message)).into_failure()?;
                 self.work.chain.add(Link::Failure, &failure);
                 self.report(task, failure)?;
                 task.handle = None;
                 Ok(())
             }
             Ask::Forward(envelope) => {
+                if let Start {
+                    manner: Manner::Request(_, claim, _),
+                    envelope: Envelope { to, method, .. },
+                    ..
+                } = open_start(&task.start)?
+                {
+                    let handler = (ActorId::new(to.actor_type, to.id), method.into());
+                    self.state.cancels.note_forwarded(claim.digest, handler);
+                }
                 let mut buffer = Vec::new();
                 let (handle, handover) = self.hand_over(task, (runs_on, true), &mut buffer)?;
                 let message = self.address(Start {

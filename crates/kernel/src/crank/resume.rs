@@ -7,7 +7,7 @@ use crank_abi::{CallId, Cause, Failure, FailureKind};
 use crate::Fault;
 use crate::admission::favour::Waker;
 use crate::api::fault::decode_own;
-use crate::api::id::TaskId;
+use crate::api::id::{InVat, TaskId};
 use crate::crank::Crank;
 use crate::crank::upgrade::unconverted;
 use crate::messages::message::{Body, CallName};
@@ -17,6 +17,9 @@ use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait};
 impl Crank<'_> {
     /// Ends a sleep, or times a call out.
     pub fn wake(&mut self, id: TaskId, call: CallId) -> Result<(), Fault> {
+        if self.state.cancels.keep_back(InVat(id, self.vat), call) {
+            return Ok(());
+        }
         let step = |crank: &mut Self, task: &mut Task, place: usize| {
             // If it is put off or held back, it must again be in as much doubt as it was.
             let woken = task.calls[place];
@@ -28,6 +31,10 @@ impl Crank<'_> {
             }
             if woken.wait == Wait::Sleep {
                 task.calls.remove(place);
+                woken
+                    .alarm
+                    .into_iter()
+                    .for_each(|due| crank.state.conditions.end(InVat(due, crank.vat)));
                 return crank.resume(task, (woken.name(), Some(woken)), Ok(&[]));
             }
             (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);

@@ -26,8 +26,10 @@ pub enum Content {
     Start(Invocation),
     /// A call has ended.
     Reply(Outcome),
-    /// A sleep is over, or a call has timed out.
+    /// A sleep is over, a call has timed out, or what a condition read has been written.
     Wake,
+    /// One step in cancelling a request, in words.
+    Cancel(String),
 }
 
 /// A message that a crank sent.
@@ -52,6 +54,8 @@ pub struct Alarm {
     pub number: u64,
     /// What is delivered then, unless it is cancelled.
     pub content: Content,
+    /// Whether it is the timeout of a condition, which a write may ring before it is due.
+    pub may_ring_early: bool,
 }
 
 /// An alarm that a crank cancelled.
@@ -196,7 +200,13 @@ impl Sent {
 
 impl Alarm {
     pub(crate) fn of((due, number): Due, message: &Message) -> Result<Self, Fault> {
-        Ok(Self { due, vat: message.lane.to, number, content: Content::of(message)? })
+        Ok(Self {
+            due,
+            vat: message.lane.to,
+            number,
+            content: Content::of(message)?,
+            may_ring_early: false,
+        })
     }
 }
 
@@ -241,6 +251,7 @@ impl Content {
             Body::Start(start) => Self::Start(start.envelope.into()),
             Body::Reply(_, verdict) => Self::Reply(verdict.into()),
             Body::Wake(..) => Self::Wake,
+            Body::Cancel(cancel) => Self::Cancel(cancel.to_string()),
         })
     }
 }

@@ -18,12 +18,13 @@ use crate::crank::lens::Lens;
 use crate::crank::old_writes::{check_new_map, check_old_writes, has_newer_root};
 use crate::crank::parts::branches::refuse_branch;
 use crate::crank::reader::{Reader, check_row};
-use crate::crank::{Crank, conflicts};
+use crate::crank::{Crank, conditions, conflicts};
 use crate::guest::wire::{read_ask, read_usual_ask};
 use crate::guest::{Answers, Halt, answered_twice, check_size, malformed_question};
 use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Waiter};
 use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
+use crate::tasks::effects::Effects;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
 use crate::{Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
@@ -41,7 +42,7 @@ pub(crate) struct Writer<'a, 'k> {
 }
 
 impl Answers for Writer<'_, '_> {
-    /// A task that can meet no conflict needs no check before each of the usual asks.
+    /// A task that can meet no conflict, and has no condition, needs no check before each of the usual asks.
     #[inline(always)]
     fn answer_encoded(
         &mut self,
@@ -49,7 +50,7 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        if !conflicts::may_matter(self) {
+        if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
             // None of these owns anything.
             match *ManuallyDrop::new(read_usual_ask(question)) {
                 Some(Ask::Get { map, key }) => {
@@ -64,6 +65,7 @@ impl Answers for Writer<'_, '_> {
                 Some(Ask::Return(result)) => return self.give_result(result, question),
                 Some(Ask::Locate(actor)) => return self.locate(actor, answer),
                 Some(Ask::Escrow(ask)) => return self.ask_escrow(ask, answer),
+                Some(Ask::UndoByHand) => return Ok(self.promise_undo()),
                 _ => {}
             }
         }
@@ -78,6 +80,7 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
+        conditions::check(self, &ask)?;
         conflicts::check(self, &ask)?;
         match ask {
             Ask::Get { .. }
@@ -173,6 +176,9 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::Locate(actor) => return self.locate(actor, answer),
             Ask::Watch | Ask::CheckConflict => return Ok(0),
+            Ask::BeginCondition => return self.begin_condition().map(|()| 0),
+            Ask::EndCondition { until_ms } => append(answer, &self.end_condition(until_ms)?),
+            Ask::UndoByHand => return Ok(self.promise_undo()),
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
                 self.spend_handle(question)?;
@@ -231,6 +237,11 @@ impl<'a> Writer<'a, '_> {
         check_envelope(*message)?;
         append(answer, &self.call(*message, Purpose::Plain, timeout_ms)?);
         Ok(EFFECT_FUEL)
+    }
+
+    fn promise_undo(&mut self) -> u64 {
+        self.crank.work.effects.undos.promise_undo_by_hand();
+        0
     }
 
     fn give_result(&mut self, result: &[u8], question: &[u8]) -> Result<u64, Halt> {
@@ -358,6 +369,8 @@ impl<'a> Writer<'a, '_> {
         let call = self.open_call((Wait::Reply, purpose), stamp, timeout_ms)?;
         let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
         self.send(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
+        let Effects { calls, messages, .. } = &mut self.crank.work.effects;
+        calls.last_mut().expect("just opened").callee = messages.last().map(|it| it.lane.to);
         Ok(call)
     }
 

@@ -12,6 +12,7 @@ const DELIVER: u8 = 1;
 const START: u8 = 0;
 const RESUME: u8 = 1;
 
+const UNDO_BY_HAND: u8 = 32;
 const SET_ROOT: u8 = 0;
 const GET: u8 = 1;
 const PUT: u8 = 2;
@@ -95,6 +96,7 @@ pub(crate) fn read_usual_ask(question: &[u8]) -> Option<Ask<'_>> {
     }
     Some(match tag {
         SET_ROOT => whole!(Ask::SetRoot(rest.bytes().ok()?)),
+        UNDO_BY_HAND => whole!(Ask::UndoByHand),
         GET => whole!(Ask::Get { map: rest.text().ok()?, key: rest.bytes().ok()? }),
         PUT => {
             let (map, key) = (rest.text().ok()?, rest.bytes().ok()?);

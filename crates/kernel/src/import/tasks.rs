@@ -96,7 +96,9 @@ fn open_call(old: old::OpenCall) -> Result<Option<OpenCall>, Fault> {
     let name = CallName { id: old.id, stamp: unchanged(&old.stamp)? };
     let alarm = old.alarm.map(|(time, number)| (Time(time), number));
     let (party, past) = (old.party, unchanged(&old.past)?);
-    Ok(Some(OpenCall { alarm, party, past, ..OpenCall::plain(name, wait) }))
+    // Format 5 did not record it. A cancel looks on every kernel for a call that is not where it is said to be.
+    let callee = (name.stamp != Default::default()).then_some(crank_abi::VatId(0));
+    Ok(Some(OpenCall { alarm, party, past, callee, ..OpenCall::plain(name, wait) }))
 }
 
 fn undo(old: &old::Undo<'_>, messages: &MessageConverter) -> Result<Undo, Fault> {

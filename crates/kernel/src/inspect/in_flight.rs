@@ -104,7 +104,7 @@ impl State {
     ) -> Result<Option<InFlight>, Fault> {
         let letter = message.open()?;
         let (kind, envelope, is_open_trade) = match letter.body {
-            Body::Wake(..) => return Ok(None),
+            Body::Wake(..) | Body::Cancel(_) => return Ok(None),
             Body::Start(start) if start.is_between_parts() && abandoned_task(start).is_none() => {
                 return Ok(None);
             }

@@ -114,6 +114,8 @@ pub enum Query {
     Callees(BTreeSet<(TaskName, CallId)>),
     /// What have actors logged lately?
     Logs(LogFilter),
+    /// Which method does this principal's request call? The answer is [`Answer::Request`] unless it runs.
+    Handler(RequestId, String),
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -178,6 +180,8 @@ pub enum Answer {
     Callees(Vec<Callee>),
     /// The lines.
     Logs(LogPage),
+    /// The request's actor and method.
+    Handler(ActorId, String),
 }
 
 /// What has become of a request.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::messages::message::{Body, Handle, Manner, Start, Waiter};
 use crate::state::State;
-use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::{ActorId, Fault, RequestId, Time};
+use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
+use crate::{ActorId, Answer, Fault, RequestId, RequestState, Time};
 
 /// Which tasks to list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub struct ListedTask {
     pub last_ran: Time,
     /// Whether it has failed, and is being undone.
     pub is_failing: bool,
+    /// Whether a cancel of its request has reached it, and has not been refused.
+    pub is_cancelling: bool,
     /// The first of its open calls and sleeps, each with the time at which it will end or time out.
     pub waits: Vec<(Awaited, Option<Time>)>,
     /// How many it has in all.
@@ -56,6 +58,8 @@ pub enum Awaited {
     Escrow,
     /// The reply to a call.
     Reply(CallId),
+    /// A change to its actor that makes a condition hold.
+    Condition,
 }
 
 /// Who owes a task the reply to one call.
@@ -106,6 +110,7 @@ impl State {
     fn list_task(&self, task: &Task) -> Result<ListedTask, Fault> {
         let awaited = |call: &OpenCall| match call.wait {
             _ if call.purpose.is_escrows() || call.is_ended_by_escrow() => Awaited::Escrow,
+            Wait::Sleep if call.purpose == Purpose::Condition => Awaited::Condition,
             Wait::Sleep => Awaited::Sleep,
             Wait::Reply | Wait::LateReply => Awaited::Reply(call.id),
         };
@@ -117,8 +122,25 @@ impl State {
             began: task.began,
             last_ran: task.last_ran,
             is_failing: matches!(task.phase, Phase::Draining(_) | Phase::Undoing(..)),
+            is_cancelling: self.cancels.of_task(task.name()).is_some(),
             waits: waits.take(WAITS_MAX).collect(),
             wait_count: task.calls.len() as u64,
+        })
+    }
+
+    /// The actor and method of a principal's request if that runs, and otherwise its state.
+    pub fn find_handler(&self, request: RequestId, principal: &str) -> Result<Answer, Fault> {
+        let state = self.request_state(request, principal)?;
+        let mut found = self.cancels.forwarded(request.key).cloned();
+        if state == RequestState::Running && found.is_none() {
+            let call = Handle { vat: VatId(0), waiter: Waiter::Client(request.key) };
+            let task = self.tasks.holder_of(call).and_then(|name| self.tasks.get(&name));
+            found =
+                task.map(|it| open_start(&it.start)).transpose()?.map(|it| handler(it.envelope));
+        }
+        Ok(match (state, found) {
+            (RequestState::Running, Some((actor, method))) => Answer::Handler(actor, method),
+            (state, _) => Answer::Request(state),
         })
     }
 

@@ -109,7 +109,7 @@ impl State {
                 let start = task.map(|task| open_start(&task.start)).transpose()?;
                 (None, start.map(|start| start.envelope.to))
             }
-            Body::Reply(..) => (None, None),
+            Body::Reply(..) | Body::Cancel(_) => (None, None),
         };
         let name = |vat: VatId, actor: Option<Address<'_>>| self.apps.name_vat(vat, actor);
         let from = match (first.lane.from, caller) {

@@ -11,6 +11,7 @@ use crate::api::id::{ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
+use crate::messages::cancel::Cancel;
 use crate::messages::lineage::Lineage;
 use crate::parts::{ESCROW, wire};
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
@@ -94,6 +95,8 @@ pub(crate) enum Body<'a> {
     Reply(Waiter, #[serde(borrow)] Verdict<'a>),
     /// A task's sleep is over, or its call has timed out.
     Wake(TaskId, CallId),
+    /// A request is to be cancelled.
+    Cancel(#[serde(borrow)] Cancel<'a>),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -147,7 +150,7 @@ impl Manner {
 }
 
 /// The right to answer once. Guests never see one, so they can neither forge nor copy it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Handle {
     pub vat: VatId,
     pub waiter: Waiter,

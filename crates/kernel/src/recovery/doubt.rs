@@ -21,7 +21,7 @@ use crate::crank::work::Work;
 use crate::messages::message::{Body, Handle, Manner, Message, Verdict, Waiter};
 use crate::state::State;
 use crate::streams::evidence::Evidence;
-use crate::tasks::task::{OpenCall, Past, Phase, Task, Wait};
+use crate::tasks::task::{OpenCall, Past, Phase, Purpose, Task, Wait};
 use crate::{Fault, Incident, KernelId, Time};
 
 /// How often the requests that have no more work here are forgotten.
@@ -131,7 +131,11 @@ impl State {
                 Body::Reply(waiter, _) => events.push(ended(Handle { vat, waiter })),
                 Body::Wake(task, call) => events
                     .push((Handle { vat, waiter: Waiter::Task(task, call.into()) }, timed_out)),
+                Body::Cancel(_) => {}
             }
+        }
+        for (InVat(task, vat), call) in self.cancels.kept_back() {
+            events.push((Handle { vat, waiter: Waiter::Task(task, call.into()) }, timed_out));
         }
         for handle in self.fetches.handles()? {
             events.extend([ended(handle), (handle, timed_out)]);
@@ -139,8 +143,12 @@ impl State {
         for (_, task) in self.tasks.sorted() {
             let handles = task.waiters().map(|waiter| Handle { vat: task.start.lane.to, waiter });
             events.extend(handles.filter(|it| evidence.may_have_answered(*it)).map(ended));
-            // Almost anything may have ended a wait for the escrow.
-            for call in task.calls.iter().filter(|it| it.is_ended_by_escrow()) {
+            // Almost anything may have ended a wait for the escrow or for a condition.
+            for call in task
+                .calls
+                .iter()
+                .filter(|it| it.is_ended_by_escrow() || it.purpose == Purpose::Condition)
+            {
                 let waiter = Waiter::Task(task.id, call.name());
                 events.push((Handle { vat: task.start.lane.to, waiter }, timed_out));
             }

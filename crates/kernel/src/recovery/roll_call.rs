@@ -68,6 +68,7 @@ impl State {
             if let Roll::Begun { loser, .. } = roll
                 && number > self.eras.roll_number
             {
+                self.call_cancels_off(at, work);
                 self.begin_roll_call(number, loser)?;
             }
             let is_current = number == self.eras.roll_number;
@@ -136,6 +137,6 @@ pub(crate) fn handle_in(message: &Message) -> Result<Option<Handle>, Fault> {
     Ok(match message.open()?.body {
         Body::Start(Start { manner: Manner::Call(handle), .. }) => Some(handle),
         Body::Reply(waiter, _) => Some(Handle { vat: message.lane.to, waiter }),
-        Body::Start(_) | Body::Wake(..) => None,
+        Body::Start(_) | Body::Wake(..) | Body::Cancel(_) => None,
     })
 }

@@ -95,7 +95,7 @@ impl State {
             let is_orphan = match message.open()?.body {
                 Body::Start(start) => matches!(start.manner, Manner::Call(_)),
                 Body::Reply(_, verdict) => verdict.tells_of_effects(),
-                Body::Wake(..) => false,
+                Body::Wake(..) | Body::Cancel(_) => false,
             };
             if is_orphan {
                 *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
@@ -154,7 +154,7 @@ impl State {
                     .filter(|it| it.may_have_had_the_end_of(call.id));
                 task.map(|task| task.origin.account)
             }
-            Body::Reply(..) | Body::Wake(..) => None,
+            Body::Reply(..) | Body::Wake(..) | Body::Cancel(_) => None,
         };
         Ok((is_old || eras.peers.contains_key(&peer))
             && account.is_some_and(|it| eras.spent_requests.contains(&Sign::of_request(it))))
@@ -266,6 +266,7 @@ impl Crank<'_> {
                 self.work.notices.push(Notice::Refused(attempt, problem));
                 return Ok(true);
             }
+            Manner::Call(call) if self.state.cancels.take_dropped(Some(call)) => return Ok(false),
             Manner::Call(handle) => Some(handle),
             Manner::OneWay | Manner::BranchTimer(_) => None,
             Manner::Timer(timer, _) if self.spend_timer(start.envelope.to, timer) => None,

@@ -83,7 +83,7 @@ impl Sign {
         Ok(match message.open()?.body {
             Body::Start(start) => Some(Self::of_request(start.origin.account)),
             Body::Reply(waiter, _) => Some(Self::of_call(&Handle { vat: message.lane.to, waiter })),
-            Body::Wake(..) => None,
+            Body::Wake(..) | Body::Cancel(_) => None,
         })
     }
 

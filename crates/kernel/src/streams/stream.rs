@@ -23,6 +23,7 @@ use crate::checkpoint::stored::Stored;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::{encode, take};
 use crate::collections::prefetch::prefetch;
+use crate::messages::cancel::Cancel;
 use crate::messages::message::{Body, Letter, Manner, Message, Start, Waiter};
 use crate::messages::needs::Needs;
 use crate::streams::parcel::{Frame, Parcel};
@@ -375,11 +376,12 @@ impl Streams {
                     Manner::Call(_) | Manner::OneWay | Manner::BranchTimer(_)
                 );
         }
-        let Some(Letter { body: Body::Reply(waiter, _), .. }) = &Letter::read(letter) else {
-            return false;
-        };
-        if let Waiter::Task(task, _) = waiter {
-            needs.note_task(InVat(*task, vat));
+        match &Letter::read(letter) {
+            Some(Letter { body: Body::Reply(Waiter::Task(task, _), _), .. }) => {
+                needs.note_task(InVat(*task, vat))
+            }
+            Some(Letter { body: Body::Reply(..) | Body::Cancel(Cancel::Step(..)), .. }) => {}
+            _ => return false,
         }
         true
     }

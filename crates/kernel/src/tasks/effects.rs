@@ -8,6 +8,7 @@ use crate::api::id::Due;
 use crate::messages::lineage::Offspring;
 use crate::messages::message::{Message, Waiter};
 use crate::parts::claims::CrankClaims;
+use crate::tasks::conditions::CrankConditions;
 use crate::tasks::isolation::Access;
 use crate::tasks::task::OpenCall;
 use crate::tasks::undo::CrankUndos;
@@ -45,6 +46,8 @@ pub(crate) struct Effects {
     /// How many random numbers were drawn.
     pub draws: u64,
     pub access: Access,
+    /// Nothing unless it has looked at a condition.
+    pub conditions: Option<Box<CrankConditions>>,
 }
 
 impl Effects {
@@ -73,6 +76,7 @@ impl Effects {
             self.fetches.clear();
         }
         self.access = Access::default();
+        self.conditions = None;
         self.offspring = Offspring::default();
         self.calls.clear();
         self.undos = CrankUndos::default();

@@ -1,6 +1,6 @@
 //! A handler between its cranks, and what must be known should it fail.
 
-use crank_abi::{CallId, Failure};
+use crank_abi::{CallId, Failure, VatId};
 use crank_sandbox::Image;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -80,6 +80,8 @@ pub(crate) struct OpenCall {
     /// The first of the calls that are awaited together with it, or itself.
     pub party: CallId,
     pub past: Past,
+    /// The vat that it was sent to, if it is a call to an actor.
+    pub callee: Option<VatId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,8 @@ pub(crate) enum Purpose {
     EscrowHold,
     /// Its reply was held back and will be delivered again. The task has already taken that reply's undos.
     HeldBack,
+    /// A sleep that a write may end early: see [`crate::tasks::conditions`].
+    Condition,
 }
 
 impl Purpose {
@@ -127,7 +131,7 @@ impl OpenCall {
     /// A call that is awaited alone, and has no timeout.
     pub fn plain(CallName { id, stamp }: CallName, wait: Wait) -> Self {
         let (purpose, past) = Default::default();
-        Self { id, stamp, wait, alarm: None, purpose, party: id, past }
+        Self { id, stamp, wait, alarm: None, purpose, party: id, past, callee: None }
     }
 
     /// Whether it is a sleep with no alarm, which the actor's home ends.
@@ -251,6 +255,15 @@ impl Task {
         calls.map(|call| Waiter::Task(self.id, call.name()))
     }
 
+    /// The handles that its callees have.
+    pub fn handles(&self) -> impl Iterator<Item = Handle> {
+        self.waiters().map(|waiter| Handle { vat: self.start.lane.to, waiter })
+    }
+
+    pub fn handle_for(&self, call: &OpenCall) -> Handle {
+        Handle { vat: self.start.lane.to, waiter: Waiter::Task(self.id, call.name()) }
+    }
+
     /// The place of an open call in `calls`.
     pub fn find_call(&self, id: CallId) -> Option<usize> {
         self.calls.binary_search_by_key(&id, |call| call.id).ok()
@@ -311,7 +324,7 @@ fn read_image<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Image
 pub(crate) fn open_start(message: &Message) -> Result<Start<'_>, Fault> {
     match message.open()?.body {
         Body::Start(start) => Ok(start),
-        Body::Reply(..) | Body::Wake(..) => Err(Fault::Damaged("a task has no start".into())),
+        _ => Err(Fault::Damaged("a task has no start".into())),
     }
 }
 

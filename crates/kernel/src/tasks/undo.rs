@@ -22,8 +22,9 @@ use crate::collections::encoding::append;
 use crate::collections::prefetch::prefetch;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Verdict};
+use crate::parts::{ESCROW, wire};
 use crate::tasks::task::{OpenCall, Purpose};
-use crate::{Fault, VALUE_BYTES_MAX};
+use crate::{Fault, VALUE_BYTES_MAX, escrow};
 
 /// A call that an actor has written to itself, to take one of its changes back.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -75,6 +76,7 @@ pub(crate) struct CrankUndos {
     has_changed_escrow: bool,
     is_marked: bool,
     is_final: bool,
+    is_undone_by_hand: bool,
     step_has_writes: bool,
     step_has_undo: bool,
     is_bookkeeping: bool,
@@ -131,6 +133,14 @@ impl CrankUndos {
         self.note_effect();
     }
 
+    pub fn has_effects(&self) -> bool {
+        self.has_effects
+    }
+
+    pub fn promise_undo_by_hand(&mut self) {
+        self.is_undone_by_hand = true;
+    }
+
     pub fn has_changed_escrow(&self) -> bool {
         self.has_changed_escrow
     }
@@ -172,6 +182,8 @@ pub(crate) struct Undos {
     /// Whether the task has passed the point of no return. It then keeps only the undos of unheard changes.
     is_final: bool,
     is_list_only: bool,
+    /// Whether its last crank has [promised](crank_abi::Ask::UndoByHand) that.
+    is_undone_by_hand: bool,
 }
 
 impl Undos {
@@ -218,6 +230,29 @@ impl Undos {
         (self.has_effects, self.is_marked) = (true, true);
     }
 
+    pub fn is_undone_by_hand(&self) -> bool {
+        self.is_undone_by_hand && !self.is_final
+    }
+
+    /// Whether an undo would take an amount out of an escrow, and so could find too little there.
+    pub fn would_take_amounts(&self) -> Result<bool, Fault> {
+        for undo in self.list.iter().filter(|_| self.has_changed_escrow) {
+            let Envelope { method, argument, .. } = undo.envelope()?;
+            if method == ESCROW
+                && let Some(escrow::Message::Revert { changes, .. }) = wire::read(argument)
+                && changes.iter().any(|(_, change)| *change < 0)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Adds an undo that the kernel has written for a task that is about to fail.
+    pub fn add(&mut self, undo: Undo) {
+        self.list.push(undo);
+    }
+
     pub fn has_unheard_hold(&self) -> bool {
         self.list.iter().any(Undo::is_for_unheard_hold)
     }
@@ -253,6 +288,7 @@ impl Undos {
         self.has_changed_escrow |= crank.has_changed_escrow;
         self.is_marked |= crank.is_marked() || crank.is_final;
         self.is_final |= crank.is_final;
+        self.is_undone_by_hand = crank.is_undone_by_hand;
         if self.is_final {
             self.list.retain(Undo::is_unheard);
         }
@@ -277,7 +313,7 @@ impl Undos {
         };
         self.has_changed_escrow |= call.purpose.is_escrows() && handover.has_effects;
         match call.purpose {
-            Purpose::HeldBack => {}
+            Purpose::HeldBack | Purpose::Condition => {}
             Purpose::Plain => self.receive(handover, Status::Received),
             Purpose::EscrowChange => self.receive(handover, Status::UnheardChange(call.id)),
             Purpose::EscrowHold => self.receive(handover, Status::UnheardHold(call.id)),

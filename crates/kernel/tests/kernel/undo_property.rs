@@ -1,14 +1,15 @@
-//! Generated handlers, each run with a failure at each of its points.
+//! Generated handlers, each run with a failure at each of its points, and with a cancel at each.
 //!
 //! Every change of a handler adds a power of four that no other adds. So the sum of all balances says how often each
 //! change stands, and an undo that is sent twice, or for a change that was never made, cannot be hidden by another.
 
 use bank_actors::{End, Op, Target};
-use crank_kernel::{Finished, Outcome, Remedy};
+use crank_abi::FailureKind;
+use crank_kernel::{Code, Finished, Outcome, Remedy};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
 use crate::network::Weather::{Calm, Stormy};
 
@@ -22,6 +23,7 @@ const FUNDS: i64 = 4000 * UNIT;
 /// A branch has the right to the first three, must ask its home for the next two, and is refused the last.
 const UNITS: [i64; 6] = [1, 0, -1, -700, -700, -5000];
 const NEVER_MS: u64 = 1_000_000;
+const PAUSE_MS: u64 = 300;
 
 /// Draws one handler. The same seed draws the same statements, wherever the failure is put.
 struct Generator<'a> {
@@ -36,6 +38,8 @@ struct Generator<'a> {
     changes: i64,
     points: usize,
     fails_at: usize,
+    /// Whether it waits there for a while instead.
+    pauses: bool,
 }
 
 impl Generator<'_> {
@@ -56,7 +60,12 @@ impl Generator<'_> {
             }
             self.statements_left -= 1;
             ops.push(self.statement(depth, may_be_branch));
-            let failure = if self.random.random() { Op::Refuse } else { Op::Panic };
+            let failure = match (self.pauses, self.random.random()) {
+                (false, true) => Op::Refuse,
+                (false, false) => Op::Panic,
+                (true, true) if !may_be_branch => Op::Until(-1, PAUSE_MS),
+                (true, _) => Op::Sleep(PAUSE_MS),
+            };
             ops.extend((self.points == self.fails_at).then_some(failure));
             self.points += 1;
         }
@@ -139,7 +148,12 @@ impl Generator<'_> {
 type Books = [([i64; 3], u64); LEDGERS];
 
 /// Runs a handler on new ledgers, checks what it leaves, and returns how it has ended.
-fn check(cluster: &mut Cluster, generator: &Generator<'_>, ops: &[Op]) -> Outcome {
+fn check(
+    cluster: &mut Cluster,
+    generator: &Generator<'_>,
+    ops: &[Op],
+    meanwhile: impl FnOnce(&mut Cluster, Ticket),
+) -> Outcome {
     let names = generator.ledgers.each_ref().map(|id| format!("ledger/{id}"));
     for name in &names {
         cluster.call(name, "fund", &FUNDS).bytes();
@@ -155,6 +169,7 @@ fn check(cluster: &mut Cluster, generator: &Generator<'_>, ops: &[Op]) -> Outcom
     if cluster.random.random_bool(0.2) {
         cluster.start(&names[1], "merge", &());
     }
+    meanwhile(cluster, request);
     let Fate::Finished(Finished { outcome, .. }) = cluster.wait(request) else { panic!("refused") };
     // One-way messages, and calls that nobody awaits, may still sleep.
     (0..20).for_each(|_| cluster.pass_time(50));
@@ -173,9 +188,8 @@ fn check(cluster: &mut Cluster, generator: &Generator<'_>, ops: &[Op]) -> Outcom
     outcome
 }
 
-#[test]
-fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
-    let (mut failed, mut stalled) = (0, 0);
+/// Draws each seed's handler once for each of its points.
+fn at_each_point(pauses: bool, mut run: impl FnMut(&mut Cluster, &Generator<'_>, &[Op])) {
     let mut clusters = [Calm, Stormy].map(|it| Cluster::new(LEDGERS as u32, &["bank"], it, 0));
     for seed in 0..SEEDS {
         let cluster = &mut clusters[usize::from(seed % 4 == 3)];
@@ -191,17 +205,53 @@ fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
                 changes: 0,
                 points: 0,
                 fails_at,
+                pauses,
             };
             let ops = generator.handler();
-            match check(cluster, &generator, &ops) {
-                Outcome::Failed(_) => failed += 1,
-                Outcome::Stalled(_) => stalled += 1,
-                Outcome::Returned(_) => {}
-            }
+            run(cluster, &generator, &ops);
             if fails_at == generator.points {
                 break;
             }
         }
     }
+}
+
+#[test]
+fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
+    let (mut failed, mut stalled) = (0, 0);
+    at_each_point(false, |cluster, generator, ops| {
+        match check(cluster, generator, ops, |_, _| {}) {
+            Outcome::Failed(_) => failed += 1,
+            Outcome::Stalled(_) => stalled += 1,
+            Outcome::Returned(_) => {}
+        }
+    });
     assert!(failed > 4 * SEEDS && stalled > SEEDS, "{failed} failed, and {stalled} stalled");
+}
+
+#[test]
+fn a_cancel_leaves_every_balance_as_it_was_or_is_refused_and_never_stalls() {
+    let (mut cancelled, mut too_late) = (0, 0);
+    at_each_point(true, |cluster, generator, ops| {
+        let mut answer = Fate::Unheard;
+        let outcome = check(cluster, generator, ops, |cluster, request| {
+            // It comes while the handler is on its way to the pause, is in it, or is leaving it.
+            let most = [30, PAUSE_MS, PAUSE_MS + 100][cluster.random.random_range(0..3)];
+            (0..cluster.random.random_range(0..most)).for_each(|_| cluster.step());
+            let cancel = cluster.begin_cancel(request);
+            answer = cluster.wait(cancel);
+        });
+        let is_true = match (&answer, &outcome) {
+            (Fate::Done, Outcome::Failed(why)) => why.kind == FailureKind::Cancelled,
+            (Fate::Refused(problem), _) => {
+                too_late += u64::from(problem.code == Code::TooLate);
+                // No handler has heard of it either.
+                !format!("{outcome:?}").contains("cancelled")
+            }
+            _ => false,
+        };
+        assert!(is_true, "{ops:?} came to {outcome:?}, and its cancel to {answer:?}");
+        cancelled += u64::from(answer == Fate::Done);
+    });
+    assert!(cancelled > SEEDS && too_late > SEEDS, "{cancelled} cancelled, {too_late} too late");
 }

@@ -151,7 +151,8 @@ impl IntoResponse for ApiError {
 impl From<Problem> for ApiError {
     fn from(problem: Problem) -> Self {
         let (status, code) = describe(problem.code);
-        Self::refused(status, code, problem.detail)
+        let outcome = if problem.code == Code::UndoFailed { "stalled" } else { "refused" };
+        Self::new(status, code, outcome, problem.detail)
     }
 }
 
@@ -190,6 +191,10 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
         Code::Conflict => (StatusCode::CONFLICT, "conflict"),
         Code::Overtaken => (StatusCode::CONFLICT, "overtaken"),
         Code::MayRepeat => (StatusCode::CONFLICT, "may_repeat"),
+        Code::UnknownRequest => (StatusCode::NOT_FOUND, "unknown_request"),
+        Code::TooLate => (StatusCode::CONFLICT, "too_late"),
+        Code::AlreadyEnded => (StatusCode::CONFLICT, "already_ended"),
+        Code::UndoFailed => (StatusCode::INTERNAL_SERVER_ERROR, "undo_failed"),
         Code::Timeout => (StatusCode::SERVICE_UNAVAILABLE, "timeout"),
     }
 }
@@ -210,6 +215,7 @@ pub fn failure_code(kind: FailureKind) -> &'static str {
         FailureKind::Stalled => "callee_stalled",
         FailureKind::Unsent => "call_unsent",
         FailureKind::Conflict => "write_conflict",
+        FailureKind::Cancelled => "cancelled",
         FailureKind::Migration => "migration_failed",
     }
 }

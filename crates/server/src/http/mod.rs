@@ -5,6 +5,7 @@ mod answer;
 mod apps;
 mod author;
 mod body;
+mod cancel;
 mod cluster;
 mod connections;
 mod console;
@@ -119,6 +120,7 @@ fn routes() -> impl Iterator<Item = Route> {
     let parts = [
         actors::routes,
         apps::routes,
+        cancel::routes,
         cluster::routes,
         console::routes,
         events::routes,

@@ -28,6 +28,8 @@ pub(super) struct Job {
 pub(super) enum Purpose {
     Work,
     Rollout,
+    /// It is a call that its client cancels once it is saved.
+    Regretted,
     /// It is the [`Operator`]'s, who gives up on any other refusal than that of a full node.
     Operator,
     /// It must be refused.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Code, Finished, Key, Outcome, Problem, Query, Request,
+    ActorId, Answer, BatchIndex, Code, Command, Finished, Key, Outcome, Problem, Query, Request,
     RequestState,
 };
 use crank_node::{Combined, Freshness, Operation, Reply, Ticket, Until};
@@ -261,9 +261,21 @@ impl Clients {
                 }
                 Code::Overtaken if job.purpose == Purpose::Rollout => self.retry(world, job),
                 Code::KeyConflict | Code::KeyExpired => {}
+                Code::TooLate | Code::AlreadyEnded => {}
+                Code::UnknownRequest if world.shape.forgets_keys() || world.has_lost_batches() => {}
+                Code::UndoFailed if world.has_lost_batches() => {}
                 _ => panic!("#{} is refused without cause: {problem:?}", ticket.0),
             },
             Some(Reply::Saved(request, ..)) => {
+                if job.purpose == Purpose::Regretted {
+                    let command = Command::Cancel { request, owner: Some(String::new()) };
+                    let cancel = Job::new(job.kernel, directive(&mut self.chance, command));
+                    for _ in 0..self.chance.between(1..=2) {
+                        let at =
+                            world.now() + self.chance.time(Duration::from_micros(10), ms(2_000));
+                        self.agenda.add(at, Errand::Send(cancel.clone()));
+                    }
+                }
                 let operation = Operation::Read(
                     Query::Request(request, String::new()),
                     Freshness::Linearizable,
@@ -341,6 +353,12 @@ impl Clients {
                 self.call(world, workload, call, key, until)
             }
         };
+        if let Operation::Call(_, until) = &mut job.operation
+            && self.workloads[workload].workload.is_cancelled()
+            && self.chance.one_in(2)
+        {
+            (*until, job.purpose) = (Until::Saved, Purpose::Regretted);
+        }
         job.persistent = !self.chance.one_in(3);
         if self.chance.one_in(8) {
             let twin_at = world.now() + self.chance.time(Duration::from_micros(10), ms(2_000));

@@ -37,11 +37,11 @@ pub(crate) struct Attempt {
     pub given_up_at: Duration,
     /// The latest batch of each kernel that any client had been shown when it was sent.
     shown: BTreeMap<KernelId, BatchIndex>,
-    fate: Fate,
+    pub fate: Fate,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Fate {
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Fate {
     Unknown,
     Refused(Code),
     Answered,
@@ -86,6 +86,10 @@ impl Attempts {
     /// When a call was first answered from a later batch than this.
     pub fn first_confirmed_after(&self, kernel: KernelId, batch: BatchIndex) -> Option<Duration> {
         self.confirmed.get(&kernel)?.range(batch.next()..).next().map(|(_, at)| *at)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter()
     }
 
     /// The attempts that may have taken effect.

@@ -13,6 +13,7 @@
 mod absentee;
 mod archives;
 mod attempts;
+mod cancels;
 mod combined;
 mod commands;
 mod contact;
@@ -393,6 +394,7 @@ impl Judge {
         });
         let replays: Vec<Replay> = replays.collect();
         self.clients.audit(&replays, self.key_window_ms, probes);
+        self.audit_cancels(&replays, probes);
         self.audit_combined_reads(app, shape);
         replays
     }

@@ -212,6 +212,6 @@ impl Survivors {
 fn call_of(crank: &Delivery) -> Option<&Invocation> {
     match &crank.content {
         Content::Start(call) => Some(call),
-        Content::Reply(_) | Content::Wake => crank.handler.as_ref(),
+        Content::Reply(_) | Content::Wake | Content::Cancel(_) => crank.handler.as_ref(),
     }
 }

@@ -31,6 +31,13 @@ export function noteRead(): void {
   if (stage === Stage.Unread) stage = Stage.Read;
 }
 
+/** Reads the actor, in a way that does not count unless it throws or `noteRead` follows. */
+export function peek<T>(look: () => T): T {
+  const before = stage, seen = look();
+  stage = before;
+  return seen;
+}
+
 /** Has the kernel watch the actor, as a wait begins. */
 export function watch(): void {
   if (stage === Stage.Read) tell(begin(Ask.Watch));

@@ -36,9 +36,29 @@ export function awaitCall(call: number): Promise<void> {
 /** Puts the ask that began there, for a sleep. */
 export function awaitSleep(start: number): Promise<void> {
   const call = put(start);
-  const sleep = new Sleep((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: false }));
+  const sleep = new Sleep<void>((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: false }));
   sleep.waiter = waiters.get(call)!;
   return sleep;
+}
+
+/**
+ * Awaits a condition. `look` gives the answer, or the call after which to look again. Like a sleep, one that has lost a
+ * race does not hold back the handler's answer.
+ */
+export function awaitCondition(look: () => boolean | number): Promise<boolean> {
+  let waiter!: Waiter;
+  const wait = new Sleep<boolean>((resolve, reject) => {
+    const check = () => {
+      const seen = look();
+      if (typeof seen === "boolean") resolve(seen);
+      else waiters.set(seen, waiter);
+    };
+    // The fields are filled again only after the delivery has been read.
+    waiter = { resolve: () => void Promise.resolve().then(check).catch(reject), reject, result: undefined, isNeeded: false };
+    check();
+  });
+  wait.waiter = waiter;
+  return wait;
 }
 
 function put(start: number): number {
@@ -49,14 +69,14 @@ function put(start: number): number {
 }
 
 /** Notes whether anything listens to it. As it is no plain promise, even `await` goes through its `then`. */
-class Sleep extends Promise<void> {
+class Sleep<T> extends Promise<T> {
   declare waiter: Waiter;
 
   static get [Symbol.species]() {
     return Promise;
   }
 
-  then<A = void, B = never>(woken?: ((value: void) => A | PromiseLike<A>) | null, failed?: ((reason: any) => B | PromiseLike<B>) | null) {
+  then<A = T, B = never>(woken?: ((value: T) => A | PromiseLike<A>) | null, failed?: ((reason: any) => B | PromiseLike<B>) | null) {
     this.waiter.isNeeded = true;
     return super.then(woken, failed);
   }

@@ -39,6 +39,9 @@ export const enum Ask {
   Step,
   Waive,
   EmitTo,
+  BeginCondition,
+  EndCondition,
+  UndoByHand,
 }
 
 /** The glue sets this byte when the engine reads the time. */

@@ -3,6 +3,7 @@
 mod branches;
 mod break_in;
 mod browsers;
+mod cancels;
 mod clocks;
 mod events;
 mod feeds;

@@ -10,7 +10,7 @@ use crate::stage::crank;
 const PUBLIC: [&str; 6] =
     ["/", "/console.css", "/console.js", "/healthz", "/readyz", "/readyz/traffic"];
 /// All that a client may use, besides actors.
-const FOR_CLIENTS: [&str; 12] = [
+const FOR_CLIENTS: [&str; 13] = [
     "/openapi.json",
     "/v1/apps",
     "/v1/batch",
@@ -19,6 +19,7 @@ const FOR_CLIENTS: [&str; 12] = [
     "/v1/feeds/{type}/{id}",
     "/v1/keys/{type}/{id}/{key}",
     "/v1/requests/{request}",
+    "/v1/requests/{request}/cancel",
     "/v1/route/{type}/{id}",
     "/v1/snapshots",
     "/v1/tasks",
@@ -32,8 +33,9 @@ fn check_policy(method: &Method, path: &str, operation: &Value) {
     let is_public = operation["security"] == json!([]);
     assert_eq!(is_public, PUBLIC.contains(&path), "{method} {path}");
     let is_deploy = !is_read && path == "/v1/apps";
+    let is_clients_post = ["/v1/batch", "/v1/requests/{request}/cancel"].contains(&path);
     let for_clients =
-        is_public || is_actor || (FOR_CLIENTS.contains(&path) && (is_read || path == "/v1/batch"));
+        is_public || is_actor || (FOR_CLIENTS.contains(&path) && (is_read || is_clients_post));
     assert_eq!(has("client"), for_clients, "{method} {path}");
     assert!(!has("auditor") || is_read || path == "/v1/batch", "an auditor may {method} {path}");
     let is_business = is_actor || is_deploy || path.contains("/history") || path == "/v1/tokens";

@@ -7,19 +7,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::HoldId;
+use crank_abi::{Envelope, HoldId};
 
 use crate::actors::ActorName;
 use crate::admin::incident::OpenHold;
 use crate::api::id::{InVat, TaskId};
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::encode;
 use crate::crank::work::Work;
 use crate::escrow::{Held, Message};
 use crate::messages::message::Start;
 use crate::parts::claims::Claims;
 use crate::parts::rows::{LEFT_HOLDS, Rows, key_of, read_value, text_of};
-use crate::parts::{to_cbor, wire};
+use crate::parts::{ESCROW, to_cbor, wire};
 use crate::state::State;
 use crate::tasks::task::{Phase, Task, open_start};
+use crate::tasks::undo::{Status, Undo};
 use crate::{Attempt, Fault, Incident};
 
 /// The hex digits of a task's number, in a name.
@@ -36,6 +39,23 @@ impl State {
         }
         self.actors.commit();
         task.claims = Claims::left_behind();
+        Ok(())
+    }
+
+    /// Makes rows of the holds of a task that is being cancelled, and gives it an undo that releases each.
+    pub fn release_holds_by_undos(&mut self, task: &mut Task) -> Result<(), Fault> {
+        if !task.claims.has_holds() {
+            return Ok(());
+        }
+        self.leave_holds(task)?;
+        for OpenHold { name, .. } in self.holds_left_by(task)? {
+            let Start { envelope: Envelope { to, .. }, written_for, .. } = open_start(&task.start)?;
+            let argument = &wire::write(&Message::Abandon { name, commits: false });
+            let message =
+                Stored::new(encode(&mut Vec::new(), &Envelope { to, method: ESCROW, argument }));
+            let lineage = task.lineage.next_undo(ESCROW, Default::default(), &mut task.offspring);
+            task.undos.add(Undo { message, written_for, lineage, status: Status::Due });
+        }
         Ok(())
     }
 

@@ -97,6 +97,6 @@ fn account_of(message: &Message) -> Option<Account> {
     match message.open().ok()?.body {
         Body::Start(start) => Some(start.origin.account),
         Body::Reply(_, Verdict::Returned { account, .. }) => Some(account),
-        Body::Reply(..) | Body::Wake(..) => None,
+        Body::Reply(..) | Body::Wake(..) | Body::Cancel(_) => None,
     }
 }

@@ -85,7 +85,7 @@ impl Mail {
 
     /// Queues what the turn has not delivered, and all that it sends from now on.
     #[inline]
-    pub(super) fn end_direct(&mut self) {
+    pub fn end_direct(&mut self) {
         self.direct.is_open = false;
         if !self.direct.messages.is_empty() {
             for message in std::mem::take(&mut self.direct.messages) {

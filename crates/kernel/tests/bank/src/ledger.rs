@@ -64,6 +64,8 @@ pub enum Op {
     Decline(i64),
     /// Sleep for so many milliseconds.
     Sleep(u64),
+    /// Wait until the field is this, for so many milliseconds.
+    Until(i64, u64),
     /// Emit an event that may stay after a failure.
     Note,
     /// Return an error.
@@ -179,6 +181,9 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
             ctx.with(|_| ctx.undo_by(ctx.me().add_to_field((-amount, false))))?
         }
         Op::Sleep(duration_ms) => ctx.sleep(ms(duration_ms)).await,
+        Op::Until(field, timeout_ms) => {
+            _ = ctx.wait_until(ms(timeout_ms), |it| it.field == field).await?
+        }
         Op::Note => ctx.keep_on_failure(|| ctx.emit("note", &())),
         Op::Refuse => bail!("refused"),
         Op::Panic => panic!("panicked"),

@@ -1,11 +1,13 @@
 //! Actors that move money and then fail, for the kernel's tests of undo.
 
+mod gate;
 mod ledger;
 mod shop;
 mod wallet;
 
+use gate::Gate;
 pub use ledger::{End, Ledger, Op, Target};
 use shop::Shop;
 use wallet::Wallet;
 
-crankworks::app!("bank": Ledger, Shop, Wallet);
+crankworks::app!("bank": Ledger, Shop, Wallet, Gate);

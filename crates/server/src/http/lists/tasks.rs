@@ -28,13 +28,13 @@ struct Parameters {
 pub fn route() -> Route {
     let any = json!({});
     let wait = object(json!({
-        "for": {"enum": ["sleep", "escrow", "reply"]}, "until_ms": any, "actor": any, "method": any,
+        "for": {"enum": ["sleep", "condition", "escrow", "reply"]}, "until_ms": any, "actor": any, "method": any,
         "stage": {"enum": ["in_transit", "queued", "paused", "running", "outside", null]},
     }));
     let task = object(json!({
         "kernel": number(), "actor": text(), "method": text(), "request": any, "began_ms": number(),
         "waiting_since_ms": number(), "failing": {"type": "boolean"}, "waits": list_of(wait),
-        "wait_count": number(),
+        "wait_count": number(), "cancelling": {"type": "boolean"},
     }));
     let page = json!({"tasks": list_of(task), "next": any, "silent_kernels": list_of(number())});
     Route::get("/v1/tasks", Need::Token, list)
@@ -104,6 +104,7 @@ fn describe(pass: &Pass, kernel: u64, task: &ListedTask, callees: &Callees) -> V
     let wait = |(awaited, until): &(Awaited, Option<Time>)| {
         let (what, callee) = match awaited {
             Awaited::Sleep => ("sleep", None),
+            Awaited::Condition => ("condition", None),
             Awaited::Escrow => ("escrow", None),
             Awaited::Reply(call) => ("reply", callees.get(&(task.name, *call))),
         };
@@ -122,5 +123,6 @@ fn describe(pass: &Pass, kernel: u64, task: &ListedTask, callees: &Callees) -> V
         "request": task.request.map(|request| request.to_string()),
         "began_ms": task.began, "waiting_since_ms": task.last_ran, "failing": task.is_failing,
         "waits": task.waits.iter().map(wait).collect::<Value>(), "wait_count": task.wait_count,
+        "cancelling": task.is_cancelling,
     })
 }

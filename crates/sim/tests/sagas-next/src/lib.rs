@@ -5,7 +5,7 @@
 #[path = "../../sagas/src/actors.rs"]
 mod actors;
 
-use actors::{Account, Pool, Saga};
+use actors::{Account, Hall, Pool, Saga};
 
 /// A change to an account, under the name of the saga that makes it.
 #[crankworks::data]
@@ -27,4 +27,4 @@ impl Entry {
     }
 }
 
-crankworks::app!("sagas": Saga, Account, Pool);
+crankworks::app!("sagas": Saga, Account, Pool, Hall);

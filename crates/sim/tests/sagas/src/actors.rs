@@ -90,6 +90,15 @@ impl Saga {
         ctx.actor::<Account>(&id).enter(order).forward()
     }
 
+    /// Has the hall wait for a guest, who comes after so many milliseconds, and perhaps cannot be sent away.
+    #[public]
+    #[overlapping]
+    async fn meet(ctx: Context<Self>, visit: (u64, u64, bool)) -> Result<()> {
+        let hall = ctx.actor::<Hall>("hall");
+        let (waited, came) = join(hall.expect(visit.0), hall.come(visit)).await;
+        came.and(waited).map(drop)
+    }
+
     /// Spends at the nearest part of the pool.
     #[public]
     #[overlapping]
@@ -136,6 +145,47 @@ impl Account {
     #[view]
     fn sum(&self, saga: String) -> u64 {
         self.entered.get(&saga).unwrap_or(0)
+    }
+}
+
+#[crankworks::state]
+#[derive(Default)]
+pub struct Hall {
+    guests: Map<u64, u64>,
+}
+
+#[crankworks::actor]
+impl Hall {
+    #[internal(Saga)]
+    #[isolated]
+    async fn expect(ctx: Context<Self>, guest: u64) -> Result<bool> {
+        ctx.wait_until(Duration::MAX, |hall| hall.visits(guest) > 0).await
+    }
+
+    #[internal(Saga)]
+    #[overlapping]
+    async fn come(ctx: Context<Self>, (guest, delay_ms, stays): (u64, u64, bool)) -> Result<()> {
+        ctx.sleep(Duration::from_millis(delay_ms)).await;
+        ctx.with(|hall| {
+            hall.guests.insert(&guest, &(hall.visits(guest) + 1));
+            if !stays {
+                ctx.undo_by(ctx.me().leave(guest));
+            }
+        })
+    }
+
+    #[internal(Hall)]
+    fn leave(&mut self, guest: u64) {
+        self.guests.insert(&guest, &(self.visits(guest) - 1));
+    }
+
+    #[view]
+    fn count(&self) -> u64 {
+        self.guests.iter().map(|(_, visits)| visits).sum()
+    }
+
+    fn visits(&self, guest: u64) -> u64 {
+        self.guests.get(&guest).unwrap_or(0)
     }
 }
 

@@ -4,7 +4,7 @@
 
 mod actors;
 
-use actors::{Account, Pool, Saga};
+use actors::{Account, Hall, Pool, Saga};
 
 /// A change to an account, under the name of the saga that makes it.
 #[crankworks::data]
@@ -24,4 +24,4 @@ impl Entry {
     }
 }
 
-crankworks::app!("sagas": Saga, Account, Pool);
+crankworks::app!("sagas": Saga, Account, Pool, Hall);

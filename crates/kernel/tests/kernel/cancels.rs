@@ -1,0 +1,263 @@
+//! Cancelling a request. `undo_property` cancels generated handlers at each of their points.
+
+use bank_actors::Op::{self, *};
+use bank_actors::{End, Target};
+use crank_abi::FailureKind;
+use crank_kernel::{Answer, Code, Command, Directive, Input, KernelId, Key, Query, RequestId};
+use rand::RngExt;
+use serde_json::json;
+
+use crate::cluster::{Cluster, Ticket, actor};
+use crate::exchange::verdict;
+use crate::fate::Fate;
+use crate::network::Weather::{Calm, Stormy};
+use crate::typescript::build_project;
+
+const LONG_MS: u64 = 1_000_000;
+
+impl Cluster {
+    /// Runs until a request is admitted.
+    pub fn id_of(&mut self, ticket: Ticket) -> RequestId {
+        self.run_until(|it| *it.fate(ticket) != Fate::Unheard);
+        match self.fate(ticket) {
+            Fate::Saved(request) => *request,
+            Fate::Finished(finished) => finished.request,
+            other => panic!("it was not admitted: {other:?}"),
+        }
+    }
+
+    pub fn begin_cancel(&mut self, ticket: Ticket) -> Ticket {
+        let request = self.id_of(ticket);
+        self.begin_directive(request.kernel.0 as usize, Command::Cancel { request, owner: None })
+    }
+
+    fn cancel(&mut self, ticket: Ticket) -> Fate {
+        let cancel = self.begin_cancel(ticket);
+        self.wait(cancel)
+    }
+
+    #[track_caller]
+    fn assert_cancels(&mut self, ticket: Ticket) {
+        assert_eq!(self.cancel(ticket), Fate::Done);
+        assert_eq!(self.fate(ticket).failure().kind, FailureKind::Cancelled);
+    }
+}
+
+/// A funded ledger on each of three kernels.
+struct Bank {
+    cluster: Cluster,
+    ids: [String; 3],
+}
+
+impl Bank {
+    fn new() -> Self {
+        let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+        let ids = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
+        ids.iter().for_each(|id| _ = cluster.call(&format!("ledger/{id}"), "fund", &100).bytes());
+        Self { cluster, ids }
+    }
+
+    fn to(&self, kernel: usize) -> Target {
+        Target { id: self.ids[kernel].clone(), is_nearest: false }
+    }
+
+    fn call(&self, kernel: usize, ops: Vec<Op>) -> Op {
+        Call(self.to(kernel), 9 * LONG_MS, ops)
+    }
+
+    fn begin(&mut self, ops: &[Op]) -> Ticket {
+        let ticket = self.cluster.start(&format!("ledger/{}", self.ids[0]), "run", &ops);
+        self.cluster.drain();
+        ticket
+    }
+
+    fn books(&self) -> [([i64; 3], u64); 3] {
+        self.ids.each_ref().map(|id| self.cluster.combined(&format!("ledger/{id}"), "books"))
+    }
+}
+
+#[test]
+fn a_cancel_reaches_every_task_of_its_request_and_leaves_nothing() {
+    let mut bank = Bank::new();
+    let before = bank.books();
+    let holds = vec![Apply(-1, true), Hold(-5, vec![Until(9, LONG_MS)], End::Commit)];
+    let forwarded = Forward(bank.to(1), 3, bank.to(2), vec![Field(4, true), Sleep(LONG_MS)]);
+    let nested = bank.call(2, vec![Row(2, true), bank.call(1, holds)]);
+    let request = bank.begin(&[Field(1, true), Join(vec![vec![nested], vec![forwarded]])]);
+    assert_eq!(bank.books(), [([1, 0, 100], 0), ([0, 3, 99], 1), ([4, 2, 100], 0)]);
+
+    bank.cluster.assert_cancels(request);
+    assert_eq!(bank.books(), before);
+    assert_eq!(bank.cluster.cancel(request), Fate::Done, "a repeat is told the same");
+    bank.cluster.pass_time(10 * LONG_MS);
+    assert_eq!(bank.books(), before);
+    bank.cluster.assert_no_incidents();
+    bank.cluster.assert_replays(1);
+}
+
+#[test]
+fn if_any_task_is_past_its_point_of_no_return_all_go_on() {
+    let mut bank = Bank::new();
+    let nap = || Sleep(LONG_MS);
+    let cases = [
+        (vec![Field(1, false), nap()], "has no undo"),
+        (vec![NoReturn, nap()], "point of no return"),
+        (vec![Hold(-1, vec![bank.call(0, vec![nap()])], End::Commit)], "holds amounts"),
+        (vec![Apply(1, true), nap()], "may have been spent"),
+    ];
+    for (done, (ops, why)) in (1..).zip(cases) {
+        let willing = bank.call(1, vec![nap(), Row(1, true)]);
+        let request = bank.begin(&[Join(vec![vec![willing], vec![bank.call(2, ops)]])]);
+        let refusal = bank.cluster.cancel(request).refusal().clone();
+        assert!(refusal.code == Code::TooLate && refusal.detail.contains(why), "{refusal:?}");
+        bank.cluster.pass_time(LONG_MS);
+        bank.cluster.fate(request).bytes();
+        assert_eq!(bank.books()[1].0[1], done);
+        assert_eq!(bank.cluster.cancel(request).refusal().code, Code::AlreadyEnded);
+    }
+    bank.cluster.assert_no_incidents();
+}
+
+#[test]
+fn a_task_that_has_agreed_stands_still_until_a_kernel_that_is_away_has_voted() {
+    for (has_undo, left) in [(true, 0), (false, 7)] {
+        let mut bank = Bank::new();
+        let soon_final = bank.call(1, vec![Sleep(LONG_MS), Field(7, false)]);
+        let away = bank.call(2, vec![Field(1, has_undo), Sleep(2 * LONG_MS)]);
+        let request = bank.begin(&[Join(vec![vec![soon_final], vec![away]])]);
+        bank.cluster.network.cut_off = Some(KernelId(2));
+        let cancel = bank.cluster.begin_cancel(request);
+        for _ in 0..3 {
+            (0..30).for_each(|_| bank.cluster.step());
+            bank.cluster.time.0 += LONG_MS / 2;
+        }
+        assert!(bank.cluster.fate(cancel).is_open() && bank.books()[1].0[0] == 0);
+
+        bank.cluster.network.cut_off = None;
+        assert_eq!(bank.cluster.wait(cancel) == Fate::Done, has_undo);
+        bank.cluster.pass_time(LONG_MS);
+        assert_eq!(bank.books()[1].0[0], left);
+        assert!(!bank.cluster.fate(request).is_open());
+        bank.cluster.assert_no_incidents();
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_cancel_that_was_refused_cancels_nothing() {
+    let mut bank = Bank::new();
+    let asks = Hold(-1, vec![bank.call(1, vec![Sleep(LONG_MS)])], End::Release);
+    let ticket = bank.begin(&[asks, Sleep(LONG_MS)]);
+    let command = Command::Cancel { request: bank.cluster.id_of(ticket), owner: None };
+    let input = Input::Directive(Box::new(Directive::new(Key::Text("k".into()), command)));
+    for pause_ms in [LONG_MS, 0] {
+        let copy = bank.cluster.submit_to(0, input.clone());
+        assert_eq!(bank.cluster.wait(copy).refusal().code, Code::TooLate);
+        bank.cluster.pass_time(pause_ms);
+    }
+    bank.cluster.assert_cancels(ticket);
+}
+
+#[test]
+fn a_client_cancels_only_its_own_request_also_one_that_has_forwarded() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let [first, far] = [0, 2].map(|kernel| cluster.id_on(kernel, "drill", "d"));
+    let drill = format!("drill/{first}");
+    let nap = cluster.start(&drill, "nap", &json!({"ms": 60_000}));
+    let request = cluster.id_of(nap);
+    let other = RequestId { batch: request.batch.next(), ..request };
+    for (request, owner) in [(request, "eve"), (other, "exchange"), (request, "exchange")] {
+        assert!(cluster.fate(nap).is_open());
+        let fate = cluster.direct(0, Command::Cancel { request, owner: Some(owner.into()) });
+        assert!(!cluster.fate(nap).is_open() || fate.refusal().code == Code::UnknownRequest);
+    }
+    assert_eq!(cluster.fate(nap).failure().kind, FailureKind::Cancelled);
+
+    let relay = cluster.start(&drill, "relay", &json!({"path": [far], "forward": true}));
+    let handler = Query::Handler(cluster.id_of(relay), "exchange".into());
+    assert_eq!(cluster.query(0, &handler), Answer::Handler(actor(&drill), "relay".into()));
+}
+
+#[test]
+fn a_request_that_never_sleeps_is_cancelled_between_two_calls() {
+    for partner in 0..2 {
+        let mut cluster = Cluster::new(2, &["tidewater"], Calm, 0);
+        let [first, partner] =
+            [(0, "a"), (partner, "b")].map(|(at, stem)| cluster.id_on(at, "drill", stem));
+        let endless = json!({"partner": partner, "calls": 1_u64 << 60});
+        let rally = cluster.start(&format!("drill/{first}"), "rally", &endless);
+        cluster.assert_cancels(rally);
+    }
+}
+
+#[test]
+fn a_trade_can_be_cancelled_until_its_second_firm_has_been_asked() {
+    let typescript = build_project("../../../apps/tidewater/typescript");
+    for wasm in [crank_forge::app("tidewater").to_vec(), typescript] {
+        let mut cluster = Cluster::new(3, &[], Calm, 0);
+        cluster.deploy(&wasm).unwrap();
+        let buyer = cluster.open_firm(1, (100, 0), false);
+        let seller = cluster.open_firm(2, (0, i64::MAX), false);
+        let contract = cluster.open_contract(0, &buyer, &seller);
+
+        cluster.pull(&format!("firm/{buyer}"), Command::Pause);
+        let trade = cluster.offer(&contract, i64::MAX, 0);
+        cluster.assert_cancels(trade);
+        cluster.resume_all();
+        cluster.drain();
+        assert_eq!(cluster.books(&buyer), (100, 0, 0));
+
+        // It fits only if the contract has given up the room that it had reserved for the first.
+        cluster.pull(&format!("firm/{seller}"), Command::Pause);
+        let trade = cluster.offer(&contract, i64::MAX, 0);
+        cluster.drain();
+        assert_eq!(cluster.cancel(trade).refusal().code, Code::TooLate);
+        cluster.resume_all();
+        assert_eq!(verdict(&cluster.wait(trade)), "settled");
+        assert_eq!(cluster.books(&buyer), (100, i64::MAX, 0));
+        cluster.assert_no_incidents();
+    }
+}
+
+#[test]
+fn cancels_that_race_with_trades_of_split_firms_are_answered_truly() {
+    let (mut cancelled, mut too_late) = (0, 0);
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
+        let firms = [1, 2].map(|kernel| cluster.open_firm(kernel, (1000, 1000), seed > 0));
+        let contracts = [0, 1].map(|it| cluster.open_contract(0, &firms[it], &firms[1 - it]));
+        let mut races = Vec::new();
+        for turn in 0..60 {
+            let qty = cluster.random.random_range(1..600);
+            let trade = cluster.offer(&contracts[turn % 2], qty, 1);
+            (0..cluster.random.random_range(0..20)).for_each(|_| cluster.step());
+            races.push((trade, cluster.begin_cancel(trade), [qty, -qty][turn % 2]));
+        }
+        let mut bought = 0;
+        for (trade, cancel, qty) in races {
+            let (trade, cancel) = (cluster.wait(trade), cluster.wait(cancel));
+            if cancel == Fate::Done {
+                assert_eq!(trade.failure().kind, FailureKind::Cancelled);
+                cancelled += 1;
+            } else {
+                too_late += u32::from(cancel.refusal().code == Code::TooLate);
+                bought += if verdict(&trade) == "settled" { qty } else { 0 };
+            }
+        }
+        cluster.drain();
+        assert_eq!(cluster.books(&firms[0]), (1000 - bought, 1000 + bought, 0));
+        assert_eq!(cluster.books(&firms[1]), (1000 + bought, 1000 - bought, 0));
+        cluster.assert_no_incidents();
+    }
+    assert!(cancelled > 20 && too_late > 20, "{cancelled} cancelled, and {too_late} too late");
+}
+
+#[test]
+fn a_cancel_whose_undo_fails_says_so() {
+    let mut bank = Bank::new();
+    let request =
+        bank.begin(&[bank.call(1, vec![Field(-1, true), Sleep(LONG_MS)]), Field(1, false)]);
+    // The undo will overflow.
+    bank.begin(&[bank.call(1, vec![Field(1, true), Field(i64::MAX, true)])]);
+    assert_eq!(bank.cluster.cancel(request).refusal().code, Code::UndoFailed);
+    assert_eq!(bank.cluster.fate(request).stall().kind, FailureKind::Cancelled);
+}
