@@ -3,7 +3,7 @@
 //! Each patch in `crates/sim/planted` puts one bug into a scratch copy of the repository. The simulator
 //! is built there, and must find it. A bug that needs a rare coincidence names the faults that bring it about,
 //! in a line such as `Faults: majority-wipe,rollback` above the diff. Every seed then has those and no others.
-//! One that only the sagas can show has the line `App: sagas`.
+//! One that only the sagas can show has the line `App: sagas`, or `App: sagas, cancels`.
 
 use std::fs;
 use std::path::Path;
@@ -77,7 +77,8 @@ fn simulate(scratch: &Path, seeds: u64, patch: &str) -> Result<bool> {
     let simulator = scratch.join("target/release/simulate");
     let arguments = ["--from", "0", "--seeds", &seeds.to_string(), "--failures", FAILURES];
     let faults = patch.lines().find_map(|line| line.strip_prefix("Faults: "));
-    let app = patch.lines().any(|line| line == "App: sagas").then_some("--sagas");
+    let app = patch.lines().filter_map(|line| line.strip_prefix("App: "));
+    let app = app.flat_map(|flags| flags.split(", ")).map(|flag| format!("--{flag}"));
     let only = faults.into_iter().flat_map(|faults| ["--only", faults]);
     let output = command(simulator, &arguments).args(only).args(app).output()?;
     let printed = String::from_utf8(output.stdout)?;
