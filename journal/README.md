@@ -128,6 +128,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Segments that were given up](given-up-segments.md): history is what joins the checkpoint.
 - [Fuzzing](fuzzing.md): reaching what is behind a checksum.
 - [Breaking in](break-in.md): an independent attempt, what held and what did not.
+- [Did the fixed bugs stay fixed?](rerunning-reproductions.md): every reproduction run again, and those that passed for the wrong reason.
 - [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes. [The early ones](replaced-tests-early.md) and [those of the first fixes](replaced-tests-first-fixes.md) have pages of their own.
 - [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
 - [Small machines on one large one](rig.md): a share of a core and a delay for each node, and what that shows.
