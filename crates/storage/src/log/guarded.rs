@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
 
+use super::zeroing::Zeroing;
+
 /// The engine of an open log.
 pub(super) type Engine = raft_engine::Engine<Guarded>;
 
@@ -26,7 +28,7 @@ pub(super) struct GuardedFile {
 impl FileSystem for Guarded {
     type Handle = GuardedFile;
     type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+    type Writer = Zeroing<<DefaultFileSystem as FileSystem>::Writer>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<GuardedFile> {
         Ok(GuardedFile { file: Arc::new(DefaultFileSystem.create(path)?), torn_at: None })
@@ -50,7 +52,7 @@ impl FileSystem for Guarded {
     }
 
     fn new_writer(&self, handle: Arc<GuardedFile>) -> Result<Self::Writer> {
-        DefaultFileSystem.new_writer(Arc::clone(&handle.file))
+        DefaultFileSystem.new_writer(Arc::clone(&handle.file)).map(Zeroing::new)
     }
 }
 

@@ -12,6 +12,7 @@ mod ledger;
 mod purger;
 mod recovery;
 mod stamp;
+mod zeroing;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
