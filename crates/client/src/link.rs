@@ -45,6 +45,9 @@ const TICK: Duration = Duration::from_millis(50);
 const QUIET_AFTER: Duration = Duration::from_millis(100);
 /// After so long it takes the other nodes' word that the node is gone. It also asks no more often than this.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
+/// A node that has been sent so many requests since its last answer, which is overdue, gets no more until it answers one.
+/// It may be cut off from its peers, which `/healthz` does not show.
+const UNHEARD_ATTEMPTS_MAX: u64 = 16;
 /// A node answers every line within ten seconds by default, so a stream that owes one for this long is dead.
 const DEAD_AFTER: Duration = Duration::from_secs(12);
 /// A node whose `/healthz` takes this much longer than it first did is gone. A wrong verdict costs only retries.
@@ -84,6 +87,8 @@ struct Line {
     shut_out: Mutex<Option<Problem>>,
     /// Whether anything has arrived since the last tick.
     heard: AtomicBool,
+    /// The attempts since anything has arrived.
+    unheard_attempts: AtomicU64,
     /// Whether answers are overdue.
     silent: AtomicBool,
     /// Whether they are, and so is the answer to a probe.
@@ -112,6 +117,7 @@ impl Link {
             has_requests_out,
             shut_out,
             heard,
+            unheard_attempts: AtomicU64::new(0),
             silent,
             suspect,
             stranded,
@@ -147,7 +153,9 @@ impl Link {
 
     /// Whether it is up, and there is no reason to doubt that.
     pub fn is_responsive(&self) -> bool {
-        self.is_up() && !self.line.suspect.load(Relaxed)
+        let is_stuck =
+            self.is_silent() && self.line.unheard_attempts.load(Relaxed) >= UNHEARD_ATTEMPTS_MAX;
+        self.is_up() && !is_stuck && !self.line.suspect.load(Relaxed)
     }
 
     pub fn is_silent(&self) -> bool {
@@ -166,6 +174,7 @@ impl Link {
     /// Sends a request once.
     pub async fn attempt(&self, request: &Request, deadline: Instant) -> Told {
         self.attempts.fetch_add(1, Relaxed);
+        self.line.unheard_attempts.fetch_add(1, Relaxed);
         let told = match &mut *self.line.pipeline.lock() {
             Some(pipeline) if pipeline.unsent_bytes() >= self.line.unsent_bytes_max() => {
                 return Err(Problem::held_back(
@@ -279,6 +288,7 @@ impl Line {
         while let Some(frame) = body.frame().await {
             let Ok(data) = frame.map_err(|error| self.lost(error))?.into_data() else { continue };
             self.heard.store(true, Relaxed);
+            self.unheard_attempts.store(0, Relaxed);
             let searched = unread.len();
             unread.extend_from_slice(&data);
             let mut start = 0;
