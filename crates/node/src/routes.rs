@@ -19,6 +19,10 @@ use crank_kernel::{BatchIndex, KernelId};
 use crate::way::Way;
 use crate::{Config, Instant, Members, NodeId, Timing};
 
+/// Further searches that fail share the questions of so many. Otherwise, once a large cluster had lost all its leaders, every
+/// node's questions for every kernel would keep the network too busy for any election.
+const SEARCHES_AT_FULL_PACE: usize = 2;
+
 /// A leader, and the term in which it leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Leader {
@@ -70,6 +74,8 @@ struct Route {
 
 pub struct Routes {
     timing: Timing,
+    /// About how many groups there are that share no node.
+    separate_groups: usize,
     routes: Vec<Route>,
     wanted: BTreeSet<KernelId>,
     /// Kernels whose leader or way has changed, or that can be reached again.
@@ -81,8 +87,11 @@ pub struct Routes {
 
 impl Routes {
     pub fn new(config: &Config) -> Self {
+        let groups = || config.placement.kernels().map(|kernel| config.placement.group(kernel));
+        let replicas = groups().map(<[_]>::len).fold(1, usize::max);
         Self {
             timing: config.timing,
+            separate_groups: BTreeSet::from_iter(groups().flatten()).len() / replicas,
             routes: vec![Route::default(); config.placement.kernels().len()],
             wanted: BTreeSet::new(),
             found: Vec::new(),
@@ -291,10 +300,15 @@ impl Routes {
         if self.next_ask.take_if(|due| *due <= now).is_none() {
             return asks;
         }
+        let failing = self.wanted.iter().filter(|&&it| self.is_failing(it, now)).count();
+        let crowding = failing.min(self.separate_groups).div_ceil(SEARCHES_AT_FULL_PACE) as u32;
         for kernel in std::mem::take(&mut self.wanted) {
             let live = self.live_leader(kernel, now);
             let is_failing = self.is_failing(kernel, now);
-            let pause = self.pause_between_asks(kernel, now);
+            let mut pause = self.pause_between_asks(kernel, now);
+            if is_failing {
+                pause = pause.max((pause * crowding).min(self.timing.election));
+            }
             let route = &mut self.routes[kernel.0 as usize];
             if now - route.wanted > self.timing.route_wanted_for() {
                 (route.unanswered_since, route.asked_since, route.open_question) =

@@ -145,6 +145,11 @@ impl Consensus {
         self.raw.raft.state == StateRole::Candidate
     }
 
+    /// Whether it has only asked whether it could win.
+    pub fn is_on_trial(&self) -> bool {
+        self.raw.raft.state == StateRole::PreCandidate
+    }
+
     pub fn base(&self) -> BatchIndex {
         self.raw.store().base().index
     }

@@ -11,6 +11,9 @@ use rand_core::Rng;
 use crate::context::Context;
 use crate::{Instant, Members, NodeId};
 
+/// An election is given at most so many times the usual time.
+const PATIENCE_FACTOR_MAX: u32 = 8;
+
 pub struct ElectionTimer {
     me: NodeId,
     /// The voters, in order of preference.
@@ -25,6 +28,8 @@ pub struct ElectionTimer {
     campaign_at: Instant,
     /// Campaigns since then.
     campaigns: u32,
+    /// The votes that it has cast since then, for itself or for others.
+    ballots: u32,
 }
 
 impl ElectionTimer {
@@ -39,6 +44,7 @@ impl ElectionTimer {
             alone_for: Duration::ZERO,
             campaign_at: now,
             campaigns: 0,
+            ballots: 0,
         };
         timer.seat(members);
         timer
@@ -69,7 +75,7 @@ impl ElectionTimer {
     pub fn heard(&mut self, cx: &mut Context, leader: NodeId) {
         self.turn.take_if(|_| self.last_leader != Some(leader));
         (self.last_leader, self.heard, self.campaigns) = (Some(leader), cx.now.steady, 0);
-        self.alone_for = Duration::ZERO;
+        (self.alone_for, self.ballots) = (Duration::ZERO, 0);
         self.wait(cx, cx.config.timing.election);
     }
 
@@ -96,6 +102,27 @@ impl ElectionTimer {
         let slot = cx.config.timing.campaign_turn();
         let jitter = slot / 4 * (cx.random.next_u32() % 256) / 256;
         self.campaign_at = cx.now.steady + pause + slot * turn + jitter;
+    }
+
+    /// This replica has voted, and gives that election time to end. If several in a row have not, disks or links may be too slow
+    /// for that time, and each would be cut short by the next for ever. So from the third on, each gets longer.
+    pub fn voted(&mut self, cx: &mut Context, is_candidate: bool) {
+        let timing = cx.config.timing;
+        let usual = if is_candidate { timing.candidacy() } else { timing.election };
+        self.wait(cx, usual * self.ballots.clamp(1, PATIENCE_FACTOR_MAX));
+        self.ballots = self.ballots.saturating_add(1);
+    }
+
+    /// A peer has asked whether it could win, and its log is good enough for this replica. It gets a turn before this one stands.
+    pub fn give_way(&mut self, cx: &Context) {
+        self.campaign_at = self.campaign_at.max(cx.now.steady + cx.config.timing.campaign_turn());
+    }
+
+    /// The same, but its log is too short. It has given up on the leader too, so it would now vote for this replica.
+    pub fn step_forward(&mut self, cx: &Context) {
+        if self.ballots == 0 {
+            self.campaign_at = cx.now.steady;
+        }
     }
 
     /// This replica has stood. Each failure buys the next campaign more time, for slow disks and

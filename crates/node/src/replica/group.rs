@@ -200,6 +200,11 @@ impl Replica {
             }
             _ => {}
         }
+        if let Verb::AskVote { ballot: Ballot::Trial, last, .. } = message.verb
+            && message.term > self.consensus.term()
+        {
+            self.meet_rival(cx, from, last);
+        }
 
         let (from_leader, before) = (message.is_from_leader(), self.consensus.memory());
         let leader = self.consensus.leader();
@@ -222,12 +227,24 @@ impl Replica {
                 self.role.following_mut().into_iter().for_each(|it| it.pace.set(false));
             }
         } else if after.vote.is_some() && (after.term, after.vote) != (before.term, before.vote) {
-            // A vote was cast, for a peer or for ourselves: give that election time to end.
-            let timing = cx.config.timing;
-            self.timer.wait(
-                cx,
-                if self.consensus.is_candidate() { timing.candidacy() } else { timing.election },
-            );
+            self.timer.voted(cx, self.consensus.is_candidate());
+        }
+    }
+
+    /// Of two replicas that have no leader, only the one with the longer log or else the lower id goes on. If both
+    /// did, they could split the votes, which takes far longer to mend than an election.
+    fn meet_rival(&mut self, cx: &Context, rival: NodeId, its_last: Position) {
+        if self.consensus.leader().is_some() {
+            return;
+        }
+        if its_last < self.consensus.last() {
+            return self.timer.step_forward(cx);
+        }
+        self.timer.give_way(cx);
+        if self.consensus.is_on_trial()
+            && (its_last > self.consensus.last() || rival < cx.config.me)
+        {
+            self.consensus.stand_down();
         }
     }
 
