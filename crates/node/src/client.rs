@@ -102,12 +102,16 @@ pub enum Freshness {
         /// How long the fence may hold anything back.
         lease: Duration,
     },
+    /// Between nodes: the leader runs the home's view next, and says at once on which batch.
+    Prompt,
+    /// Between nodes: linearizable, but refused by the leader of any other term.
+    InTerm(u64),
     /// Between nodes: lifts a fence. It is refused if the fence has fallen, and linearizable otherwise.
     Lift {
         /// The pass that raised the fence.
         pass: u64,
         /// The batch that the branch's answer named.
-        batch: BatchIndex,
+        at: crate::Position,
     },
 }
 

@@ -224,6 +224,10 @@ impl Door {
                 true
             }
             Response::Holds(_) => true,
+            Response::Unproven(word) => match pending.waiter {
+                Waiter::Step(id) => self.combined.hear_unproven(cx, id, word),
+                Waiter::Client(_) => true,
+            },
             Response::TooOld(time) if pending.date.is_none() => {
                 pending.date = Some(pending.arrival.date(time, cx.now));
                 pending.sent = None;

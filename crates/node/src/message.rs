@@ -13,8 +13,9 @@ use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
 use crate::replica::Carriage;
 use crate::speed::Speed;
+use crate::step::Unproven;
 use crate::way::Detour;
-use crate::{Build, Entry, Members, NodeId, Operation, Position, Reply, rejoin};
+use crate::{Build, Entry, Freshness, Members, NodeId, Operation, Position, Reply, rejoin};
 
 /// The version of everything that passes between nodes. Nodes of different versions refuse each other.
 ///
@@ -287,12 +288,21 @@ pub(crate) enum Response {
     TooOld(Time),
     /// The answer to an inquiry: the numbers of the door's earlier tries that will yet be answered, in order.
     Holds(Vec<u64>),
+    /// For a combined read, which shows it to nobody until it has proof.
+    Unproven(Unproven),
 }
 
 impl Message {
     /// Whether it is for a leader's next batch, so that nothing is lost if it is handled only at the next beat.
     pub fn is_input(&self) -> bool {
-        matches!(self.body, Body::Stream { .. } | Body::Forward(_)) && !self.is_in_transit()
+        use Freshness::{Fenced, Lift, Prompt};
+        match &self.body {
+            _ if self.is_in_transit() => false,
+            Body::Forward(Forward { operation, .. }) => {
+                !matches!(**operation, Operation::Read(_, Fenced { .. } | Prompt | Lift { .. }))
+            }
+            body => matches!(body, Body::Stream { .. }),
+        }
     }
 
     /// Whether it is a packet from one kernel to another.

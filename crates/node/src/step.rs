@@ -1,4 +1,8 @@
-//! The names of the steps of a combined read.
+//! The names of the steps of a combined read, and what leaders say to them ahead of their gates.
+
+use bytes::Bytes;
+
+use crate::Position;
 
 /// One read of one kernel, within a pass.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -7,7 +11,7 @@ pub enum Step {
     Check,
     Branch(u32),
     Combine,
-    /// Lifts a fence, and proves that it was still standing. Its answer waits for the fences of others. At the home it only waits.
+    /// Lifts a fence, and proves that it was still standing. At the home, it proves that the leader still led. Its answer waits for the fences of others.
     Lift,
     /// Lifts a fence that is not needed. Nothing waits for this.
     Tidy,
@@ -18,4 +22,13 @@ pub enum Step {
 pub struct StepId {
     pub pass: u64,
     pub step: Step,
+}
+
+/// A leader's word on a batch that may not have passed its gate. It counts once a [`Step::Lift`] has been answered in the same term.
+#[derive(Debug, Clone, PartialEq, serde::Serialize, serde::Deserialize)]
+pub enum Unproven {
+    /// A branch's result, as of the batch behind which its fence stands. That ends the step.
+    Branch(Position, Bytes),
+    /// The home's view runs on this batch. Its answer follows.
+    Home(Position),
 }

@@ -1,18 +1,19 @@
 //! Linearizable reads of split actors, which need an answer from every kernel.
 //!
-//! A view that answers [`Answer::NeedsBranches`](crank_kernel::Answer::NeedsBranches) is sent to the node that leads
+//! A view that answers [`Answer::NeedsBranches`] is sent to the node that leads
 //! the home's kernel, and finished by that node's door in a *pass*. Each step is a read that goes through the door:
 //!
-//! 1. The leader of each other kernel answers for its branch, and raises a fence behind the batch that it read. Until
-//!    that is lifted, nothing that follows from a later batch leaves the kernel: see `replica/fences.rs`.
-//! 2. When all have answered, the home's view runs with their results, as a linearizable read.
-//! 3. Each fence is lifted, by a linearizable read that says whether it was still standing. If one was not, the pass is
-//!    made again. These reads, and one more of the home's kernel, wait behind the fences of other actors. The first
-//!    two steps did not, so their results could give away what those hide.
+//! 1. The leader of each other kernel answers for its branch, as of the last batch that it has run, and raises a fence behind
+//!    that. Until it is lifted, nothing that follows from a later batch leaves the kernel: see `replica/fences.rs`.
+//! 2. When all have answered, the home's view runs with their results. Its leader says on which batch, as soon as that is settled.
+//! 3. Each fence is then lifted, by a linearizable read that says whether it was still standing. One more says whether the home's
+//!    leader still led. If any says no, the pass is made again. These reads wait at the gates, and behind the fences of other
+//!    actors. The first two steps did not, so their results are shown to nobody before.
 //!
-//! So at the moment at which the second step took effect, every branch was, to all the world, just as it was read. The
+//! So at the moment at which the home's batch was settled, every branch was, to all the world, just as it was read. The
 //! whole read takes effect at that moment. No two readers disagree on the order of changes either, since a leader shows
-//! no reader a later state of a branch than one that is fenced for another.
+//! no reader a later state of a branch than one that is fenced for another. And no fence waits for a commit, so as a rule
+//! it is lifted before the next batch could leave.
 //!
 //! That holds whichever doors make passes. But one door for each actor can have them [take turns](rounds), so that they
 //! do not spoil each other. Identical reads share a pass, though only one that begins after they have arrived.
@@ -30,16 +31,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{
-    ActorId, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem, Query,
-};
+use crank_kernel::{ActorId, Answer, BranchRead, BranchResults, Code, KernelId, Problem, Query};
 
-use self::pass::{Pass, Progress, fence_of};
+use self::pass::{Pass, Progress};
 use self::rounds::Rounds;
 use crate::context::Context;
 use crate::message::{Response, Slip};
-use crate::step::{Step, StepId};
-use crate::{Freshness, Instant, NodeId, Remark, Reply};
+use crate::step::{Step, StepId, Unproven};
+use crate::{Freshness, Instant, NodeId, Position, Remark, Reply};
 
 /// Results that all passes together may hold.
 const HELD_BYTES_MAX: usize = 128 << 20;
@@ -142,14 +141,38 @@ impl CombinedReads {
     /// A step has ended.
     pub fn hear(&mut self, cx: &mut Context, id: StepId, reply: Reply) {
         self.steps -= 1;
-        let Some(running) = self.running.get_mut(&id.pass) else {
-            return self.lift(cx, (id.pass, Step::Tidy), fence_of(id.step, &reply));
-        };
-        if id.step == Step::Tidy {
-            return;
+        if id.step != Step::Tidy {
+            self.advance(cx, id, |pass, spare| pass.hear(id.step, reply, spare));
         }
+    }
+
+    /// A leader has spoken ahead of its gate. Returns whether the step goes on.
+    pub fn hear_unproven(&mut self, cx: &mut Context, id: StepId, word: Unproven) -> bool {
+        match (id.step, word) {
+            (Step::Branch(number), Unproven::Branch(at, result)) => {
+                let fence = (KernelId(number), at);
+                if !self.running.get_mut(&id.pass).is_some_and(|it| it.pass.keep_fence(fence)) {
+                    self.lift(cx, (id.pass, Step::Tidy), [fence]);
+                }
+                self.hear(cx, id, Reply::Read(Answer::Branch(result), at.index));
+                return false;
+            }
+            (Step::Combine, Unproven::Home(at)) => self.advance(cx, id, |pass, _| pass.settle(at)),
+            _ => {}
+        }
+        true
+    }
+
+    /// Tells a pass something, if it is still running, and does what it then wants.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        id: StepId,
+        tell: impl FnOnce(&mut Pass, &mut Vec<(KernelId, Position)>) -> Progress,
+    ) {
+        let Some(running) = self.running.get_mut(&id.pass) else { return };
         let (before, mut spare) = (running.pass.bytes(), Vec::new());
-        let mut progress = running.pass.hear(id.step, reply, &mut spare);
+        let mut progress = tell(&mut running.pass, &mut spare);
         self.held_bytes += running.pass.bytes() - before;
         if self.held_bytes > HELD_BYTES_MAX && running.pass.bytes() > before {
             progress = Progress::End(overloaded());
@@ -160,12 +183,13 @@ impl CombinedReads {
             Progress::Wait => {}
             Progress::Combine(results) => {
                 let (id, query) = (StepId { step: Step::Combine, ..id }, read.with(results));
-                let freshness = Freshness::Linearizable;
+                let freshness = Freshness::Prompt;
                 self.send(StepRead { id, kernel: read.home, query, freshness, deadline });
             }
-            Progress::Lift => {
-                self.stop_fencing(cx, id.pass, Step::Lift);
-                let (id, freshness) = (StepId { step: Step::Lift, ..id }, Freshness::Linearizable);
+            Progress::Answered => self.leave_round(cx, id.pass),
+            Progress::Lift { fences, term } => {
+                self.lift(cx, (id.pass, Step::Lift), fences);
+                let (id, freshness) = (StepId { step: Step::Lift, ..id }, Freshness::InTerm(term));
                 let (kernel, query) = (read.home, Query::Ping);
                 self.send(StepRead { id, kernel, query, freshness, deadline });
             }
@@ -295,17 +319,17 @@ impl CombinedReads {
         self.running.insert(pass, running);
     }
 
-    /// Lifts a pass's fences, with steps of the given kind, and lets its round go on without it.
-    fn stop_fencing(&mut self, cx: &Context, pass: u64, step: Step) {
+    /// Lifts any fences that a pass still has, and lets its round go on without it.
+    fn leave_round(&mut self, cx: &Context, pass: u64) {
         let running = self.running.get_mut(&pass).expect("only a running pass has fences");
         if !std::mem::take(&mut running.is_fencing) {
             return;
         }
         let (actor, bytes) = (running.read.actor.clone(), running.pass.bytes());
-        let fences = running.pass.take_fences();
-        self.lift(cx, (pass, step), fences);
+        let (fences, has_got_through) = (running.pass.take_fences(), running.pass.is_settled());
+        self.lift(cx, (pass, Step::Tidy), fences);
         let rounds = &mut self.split(&actor).rounds;
-        rounds.end_pass(cx.now.steady, bytes, step == Step::Lift);
+        rounds.end_pass(cx.now.steady, bytes, has_got_through);
         let next_start = rounds.next_start();
         self.due.extend(next_start.map(|start| (start, actor)));
     }
@@ -314,12 +338,12 @@ impl CombinedReads {
         &mut self,
         cx: &Context,
         (pass, step): (u64, Step),
-        fences: impl IntoIterator<Item = (KernelId, BatchIndex)>,
+        fences: impl IntoIterator<Item = (KernelId, Position)>,
     ) {
         let soon = cx.now.steady + cx.config.timing.election;
         let deadline = self.running.get(&pass).map_or(soon, |running| running.deadline);
-        for (kernel, batch) in fences {
-            let (id, freshness) = (StepId { pass, step }, Freshness::Lift { pass, batch });
+        for (kernel, at) in fences {
+            let (id, freshness) = (StepId { pass, step }, Freshness::Lift { pass, at });
             self.send(StepRead { id, kernel, query: Query::Ping, freshness, deadline });
         }
     }
@@ -335,7 +359,7 @@ impl CombinedReads {
 
     /// Ends a pass, and gives its readers.
     fn end(&mut self, cx: &Context, pass: u64) -> Vec<Reader> {
-        self.stop_fencing(cx, pass, Step::Tidy);
+        self.leave_round(cx, pass);
         let running = self.running.remove(&pass).expect("only a running pass ends");
         self.held_bytes -= running.pass.bytes();
         running.readers

@@ -5,15 +5,20 @@ use crank_kernel::{Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId
 
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::step::Step;
-use crate::{Combined, Reply};
+use crate::{Combined, Position, Reply};
 
 /// What a pass wants after a step has ended.
 pub enum Progress {
     Wait,
     /// The home is to be read, with these.
     Combine(BranchResults),
-    /// The home has answered, so the fences are to be lifted, and the home asked once more.
-    Lift,
+    /// The home's batch is settled, so these fences are to be lifted, and its leader in this term asked once more.
+    Lift {
+        fences: Vec<(KernelId, Position)>,
+        term: u64,
+    },
+    /// The home has answered, and only proofs are missing.
+    Answered,
     /// The readers need another pass, which reads this.
     Again(BranchRead),
     /// The view has answered without branches.
@@ -28,9 +33,12 @@ pub struct Pass {
     checked: Option<BatchIndex>,
     /// By kernel. Empty once the home is being read.
     replies: Vec<Option<Reply>>,
-    batches: Vec<BatchIndex>,
+    /// By kernel, once the home is being read.
+    batches: Option<Vec<BatchIndex>>,
+    /// The batch on which the home's view runs.
+    settled: Option<BatchIndex>,
     /// The fences that it has raised and has yet to lift.
-    fences: Vec<(KernelId, BatchIndex)>,
+    fences: Vec<(KernelId, Position)>,
     /// The home's answer, which counts only if every fence was still standing after it.
     unproven: Option<Combined>,
     /// The branches, and later the lifts, that have yet to answer.
@@ -50,7 +58,8 @@ impl Pass {
             checked: None,
             missing: replies.iter().filter(|reply| reply.is_none()).count(),
             replies,
-            batches: Vec::new(),
+            batches: None,
+            settled: None,
             fences: Vec::new(),
             unproven: None,
             has_failed: false,
@@ -63,14 +72,37 @@ impl Pass {
         self.bytes
     }
 
-    /// Takes a reply. Any fence that it raised and that this pass does not need is added to `spare`.
+    /// Takes a fence that was raised for it, unless it no longer needs that branch.
+    pub fn keep_fence(&mut self, fence: (KernelId, Position)) -> bool {
+        let is_needed = (fence.0.0 as usize) < self.replies.len();
+        self.fences.extend(is_needed.then_some(fence));
+        is_needed
+    }
+
+    /// The home's leader says on which batch the view runs. Only the first such word counts.
+    pub fn settle(&mut self, Position { term, index }: Position) -> Progress {
+        if self.is_settled() {
+            return Progress::Wait;
+        }
+        (self.settled, self.missing) = (Some(index), self.fences.len() + 1);
+        Progress::Lift { fences: self.take_fences(), term }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.settled.is_some()
+    }
+
+    /// Takes a reply. Any fence that this pass no longer needs is added to `spare`.
     pub fn hear(
         &mut self,
         step: Step,
         reply: Reply,
-        spare: &mut Vec<(KernelId, BatchIndex)>,
+        spare: &mut Vec<(KernelId, Position)>,
     ) -> Progress {
         match (step, reply) {
+            (Step::Check, Reply::Read(Answer::NeedsBranches(_), _)) if self.batches.is_some() => {
+                Progress::Wait
+            }
             (Step::Check, Reply::Read(Answer::NeedsBranches(read), batch)) => {
                 if !self.read.covers(&read) {
                     return Progress::Again(read);
@@ -86,10 +118,8 @@ impl Pass {
             (Step::Check, reply @ Reply::Read(..)) => Progress::Plain(reply),
             (Step::Branch(number), reply) => {
                 let Some(place) = self.replies.get_mut(number as usize) else {
-                    spare.extend(fence_of(step, &reply));
                     return Progress::Wait;
                 };
-                self.fences.extend(fence_of(step, &reply));
                 self.has_failed |= size_of(&reply).is_none();
                 self.bytes += size_of(&reply).unwrap_or(0);
                 self.missing -= 1;
@@ -97,23 +127,21 @@ impl Pass {
                 self.advance()
             }
             (Step::Combine, Reply::Read(Answer::NeedsBranches(read), _)) => Progress::Again(read),
+            // Another try has answered, which may have seen what the fences have let go since.
+            (Step::Combine, Reply::Read(Answer::View(_), batch)) if self.settled != Some(batch) => {
+                Progress::Again(self.read.clone())
+            }
             (Step::Combine, Reply::Read(Answer::View(result), batch)) => {
-                if let Some(own) = self.batches.get_mut(self.home.0 as usize) {
+                let mut branches = self.batches.clone().unwrap_or_default();
+                if let Some(own) = branches.get_mut(self.home.0 as usize) {
                     *own = batch;
                 }
-                let combined = Combined { result, batch, branches: self.batches.as_slice().into() };
-                if self.fences.is_empty() {
-                    return Progress::End(Reply::Combined(combined));
-                }
-                (self.unproven, self.missing) = (Some(combined), self.fences.len() + 1);
-                Progress::Lift
+                self.unproven = Some(Combined { result, batch, branches: branches.into() });
+                self.end_if_proven().unwrap_or(Progress::Answered)
             }
             (Step::Lift, Reply::Read(Answer::Pong, _)) => {
                 self.missing -= 1;
-                match self.unproven.take_if(|_| self.missing == 0) {
-                    Some(combined) => Progress::End(Reply::Combined(combined)),
-                    None => Progress::Wait,
-                }
+                self.end_if_proven().unwrap_or(Progress::Wait)
             }
             (Step::Lift, _) => Progress::Again(self.read.clone()),
             (_, reply) => Progress::End(self.refusal(reply)),
@@ -121,8 +149,12 @@ impl Pass {
     }
 
     /// Gives up its fences, for them to be lifted.
-    pub fn take_fences(&mut self) -> Vec<(KernelId, BatchIndex)> {
+    pub fn take_fences(&mut self) -> Vec<(KernelId, Position)> {
         std::mem::take(&mut self.fences)
+    }
+
+    fn end_if_proven(&mut self) -> Option<Progress> {
+        self.unproven.take_if(|_| self.missing == 0).map(|it| Progress::End(Reply::Combined(it)))
     }
 
     fn advance(&mut self) -> Progress {
@@ -132,18 +164,20 @@ impl Pass {
             );
             return Progress::End(Reply::Refused(Problem::new(Code::TooLarge, detail)));
         }
-        // Even a failure waits for the check, which may find that the branch is not needed.
-        let Some(batch) = self.checked.filter(|_| self.missing == 0 || self.has_failed) else {
+        // A failure waits for the check, which may find that the branch is not needed.
+        let waits = if self.has_failed { self.checked.is_none() } else { self.missing > 0 };
+        if waits {
             return Progress::Wait;
-        };
-        let mut results = Vec::with_capacity(self.replies.len());
+        }
+        let (mut results, mut batches) = (Vec::new(), Vec::new());
         for reply in std::mem::take(&mut self.replies).into_iter().flatten() {
             match reply {
                 Reply::Read(Answer::Branch(result), batch) => {
                     results.push(result);
-                    self.batches.push(batch);
+                    batches.push(batch);
                 }
                 Reply::Read(Answer::View(result @ Err(_)), _) => {
+                    let batch = self.checked.expect("a failure waits for the check");
                     let failed = Combined { result, batch, branches: [].into() };
                     return Progress::End(Reply::Combined(failed));
                 }
@@ -154,6 +188,7 @@ impl Pass {
                 reply => return Progress::End(self.refusal(reply)),
             }
         }
+        self.batches = Some(batches);
         Progress::Combine(BranchResults { read: self.read.clone(), results })
     }
 
@@ -167,16 +202,6 @@ impl Pass {
                 Problem::new(Code::Unavailable, detail)
             }
         })
-    }
-}
-
-/// The fence that was raised for a step, if one was.
-pub fn fence_of(step: Step, reply: &Reply) -> Option<(KernelId, BatchIndex)> {
-    match (step, reply) {
-        (Step::Branch(number), Reply::Read(Answer::Branch(_), batch)) => {
-            Some((KernelId(number), *batch))
-        }
-        _ => None,
     }
 }
 

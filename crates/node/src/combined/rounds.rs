@@ -57,12 +57,12 @@ impl Rounds {
         self.next_start = self.next_start.max(self.began + SPACING_PER_BRANCH * branches);
     }
 
-    /// A pass lifts its fences, after results of this size, and either with the home's answer or without.
-    pub fn end_pass(&mut self, now: Instant, bytes: usize, has_answer: bool) {
+    /// A pass is done with its fences, after results of this size. It has either got as far as the home's view, or not.
+    pub fn end_pass(&mut self, now: Instant, bytes: usize, has_got_through: bool) {
         self.fencing -= 1;
         let lasted = now - self.began;
         // A kernel that is down must not lengthen the time for which the others are fenced.
-        self.needed = if has_answer { lasted } else { self.needed.min(lasted) };
+        self.needed = if has_got_through { lasted } else { self.needed.min(lasted) };
         let rested = now + lasted.min(self.lease) * REST_FACTOR;
         let spaced = self.began + SPACING_PER_BYTE * bytes.min(BRANCH_RESULTS_BYTES_MAX) as u32;
         self.next_start = self.next_start.max(rested).max(spaced);

@@ -1,5 +1,5 @@
 use crank_abi::{Failure, FailureKind};
-use crank_kernel::{Answer, Time};
+use crank_kernel::{BatchIndex, Time};
 
 use super::*;
 use crate::message::Body;
@@ -7,6 +7,7 @@ use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::{Combined, Config, Limits, Now, Placement, Shard, Timing};
 
 const HOME: KernelId = KernelId(1);
+const TERM: u64 = 4;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The reads of one door, with the test as the door and as every kernel.
@@ -63,8 +64,18 @@ impl Rig {
         self.reads.poll(&mut self.cx)
     }
 
+    /// Says what a leader would, if that is its answer.
     fn hear(&mut self, step: &StepRead, reply: Reply) {
-        self.reads.hear(&mut self.cx, step.id, reply);
+        let word = match (step.id.step, reply.clone()) {
+            (_, Reply::Read(Answer::Branch(part), batch)) => {
+                Some(Unproven::Branch(at(batch.0), part))
+            }
+            (Step::Combine, Reply::Read(_, batch)) => Some(Unproven::Home(at(batch.0))),
+            _ => None,
+        };
+        if word.is_none_or(|word| self.reads.hear_unproven(&mut self.cx, step.id, word)) {
+            self.reads.hear(&mut self.cx, step.id, reply);
+        }
     }
 
     /// Answers the check and every branch, and returns the read of the home.
@@ -110,6 +121,10 @@ fn read(principal: &str) -> ViewRead {
     ViewRead { home: HOME, actor, view, principal, argument: Bytes::new() }
 }
 
+fn at(batch: u64) -> Position {
+    Position { term: TERM, index: BatchIndex(batch) }
+}
+
 fn wanted(branches: u32) -> BranchRead {
     BranchRead { branches, view: "part".into(), argument: Bytes::new() }
 }
@@ -137,7 +152,7 @@ fn conflict() -> Reply {
 /// The kernel and batch of each fence that these steps lift.
 fn lifted(steps: &[StepRead]) -> Vec<(u32, u64)> {
     let fence = |step: &StepRead| match step.freshness {
-        Freshness::Lift { batch, .. } => Some((step.kernel.0, batch.0)),
+        Freshness::Lift { at, .. } => Some((step.kernel.0, at.index.0)),
         _ => None,
     };
     steps.iter().filter_map(fence).collect()
@@ -163,11 +178,14 @@ fn a_pass_answers_those_who_waited_when_it_began_once_every_fence_is_known_to_ha
     let home = rig.answer_branches(&steps);
     let Query::Combine { branches, .. } = &home.query else { panic!("{:?}", home.query) };
     assert_eq!((home.kernel, branches.results.concat()), (HOME, vec![0, 2]));
-    assert_eq!(home.freshness, Freshness::Linearizable);
+    assert_eq!(home.freshness, Freshness::Prompt);
     rig.hear(&home, result(b"sum", 20));
     let lifts = rig.poll_after(0);
     assert_eq!(lifted(&lifts), [(0, 10), (2, 12)]);
-    assert_eq!((lifts.len(), lifts[2].kernel), (3, HOME));
+    assert_eq!(
+        (lifts.len(), lifts[2].kernel, lifts[2].freshness),
+        (3, HOME, Freshness::InTerm(TERM))
+    );
     for lift in &lifts {
         assert_eq!(rig.replies(), []);
         rig.hear(lift, pong());
@@ -175,6 +193,27 @@ fn a_pass_answers_those_who_waited_when_it_began_once_every_fence_is_known_to_ha
     let branches = [10, 20, 12].map(BatchIndex).into();
     let combined = Combined { result: Ok("sum".into()), batch: BatchIndex(20), branches };
     assert_eq!(rig.replies(), [1, 2].map(|reader| (reader, Reply::Combined(combined.clone()))));
+}
+
+#[test]
+fn fences_wait_neither_for_the_check_nor_for_the_homes_answer_which_must_be_of_the_batch_named() {
+    for (batch, answers) in [(20, 1), (21, 0)] {
+        let mut rig = Rig::warm();
+        rig.join(1);
+        let steps = rig.poll_after(0);
+        steps[1..].iter().for_each(|step| rig.hear(step, part(b"0", 9)));
+        let home = rig.poll_after(0).pop().unwrap();
+        assert!(rig.reads.hear_unproven(&mut rig.cx, home.id, Unproven::Home(at(20))));
+        let lifts = rig.poll_after(0);
+        assert_eq!(lifted(&lifts), [(0, 9), (2, 9)]);
+
+        rig.hear(&steps[0], needs(3));
+        lifts.iter().for_each(|lift| rig.hear(lift, pong()));
+        assert_eq!(rig.replies(), []);
+        rig.hear(&home, result(b"sum", batch));
+        assert_eq!(rig.replies().len(), answers);
+        assert_eq!(rig.poll_after(10).is_empty(), answers == 1);
+    }
 }
 
 #[test]

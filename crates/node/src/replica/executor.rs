@@ -142,11 +142,14 @@ impl Executor {
         self.queries.push((at_least, query, asker));
     }
 
-    /// The same for a door's linearizable read.
-    pub fn ask_for(&mut self, at_least: BatchIndex, query: Query, origin: Origin) {
-        let is_step = matches!(query, Query::Combine { .. });
-        let asker = if is_step { Asker::Step(origin) } else { Asker::Client(origin) };
-        self.ask(at_least, query, asker);
+    /// The same, ahead of all others.
+    pub fn ask_first(&mut self, at_least: BatchIndex, query: Query, asker: Asker) {
+        self.queries.insert(0, (at_least, query, asker));
+    }
+
+    /// Who has asked the first query of the present run. That one is never put off.
+    pub fn first_asker(&self) -> Option<&Asker> {
+        if let Seat::Lent(askers) = &self.seat { askers.first() } else { None }
     }
 
     pub fn queries(&self) -> usize {

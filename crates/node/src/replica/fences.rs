@@ -58,7 +58,7 @@ impl<T> Fences<T> {
         Self { standing: VecDeque::new(), waiting: VecDeque::new() }
     }
 
-    /// Raises a fence behind the last batch that has passed the gate.
+    /// Raises a fence behind the last batch that has been run.
     ///
     /// It fails if an earlier batch is fenced for the same actor, since the new reader would see what that fence hides.
     pub fn raise(&mut self, wish: Wish, batch: BatchIndex, now: Instant) -> bool {

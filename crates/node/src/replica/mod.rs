@@ -55,7 +55,7 @@ pub use self::carriers::Carriage;
 use self::clock::Clock;
 use self::damage::Damage;
 use self::election_timer::ElectionTimer;
-use self::executor::Executor;
+use self::executor::{Asker, Executor};
 use self::gate::Gate;
 use self::group::Mark;
 use self::keeper::Keeper;
@@ -331,7 +331,7 @@ impl Replica {
                     self.gate.hold_batch(batch.outputs, batch.delta);
                 }
                 for (asker, answer) in results.answers {
-                    self.gate.hold_answer(asker, answer);
+                    self.take_answer(cx, asker, answer);
                 }
                 self.disappoint(cx, results.dropped);
                 if self.votes.is_repeating(&self.gate, &self.consensus) {
@@ -478,7 +478,7 @@ impl Replica {
             for (query, origin) in
                 self.role.lead_mut().into_iter().flat_map(|lead| lead.reads.confirm(round))
             {
-                self.executor.ask_for(batch, query, origin);
+                self.executor.ask(batch, query, Asker::Client(origin));
             }
         }
         self.executor.end_rests(cx.now.steady);
@@ -505,6 +505,12 @@ impl Replica {
             entries.inspect(|entry| self.started = entry.position).map(|entry| entry.batch.clone());
         let is_indexed = cx.config.placement.is_indexed_by(self.id, cx.config.me);
         let run = self.executor.lend(self.id, batches.collect(), self.role.is_leader(), is_indexed);
-        cx.effects.extend(run.map(Effect::Run));
+        if let Some(run) = run {
+            if let Some(&Asker::Step(origin)) = self.executor.first_asker() {
+                let batch = BatchIndex(self.gate.ran().0 + run.batches.len() as u64);
+                self.name_homes_batch(cx, origin, batch);
+            }
+            cx.effects.push(Effect::Run(run));
+        }
     }
 }

@@ -5,13 +5,56 @@ use crank_kernel::{Answer, BatchIndex, Code, Problem};
 use super::Replica;
 use super::executor::Asker;
 use super::gate::Held;
+use super::leader::intake::Origin;
 use crate::context::Context;
 use crate::message::Response;
-use crate::{Effect, Reply};
+use crate::step::Unproven;
+use crate::{Effect, Position, Reply};
 
 impl Replica {
-    /// Sends everything that the gate has released on its way. This is the only place where anything
-    /// that a kernel computed leaves the replica.
+    /// Holds an answer at the gate. Only a [combined read](crate::combined) hears of its batch sooner, since all kernels
+    /// wait for that. It shows nobody anything until a later answer has passed the gate.
+    pub(super) fn take_answer(&mut self, cx: &mut Context, asker: Asker, answer: Answer) {
+        let batch = self.gate.ran();
+        match (asker, answer) {
+            (Asker::Fence(origin, wish), Answer::Branch(result)) => {
+                let response = match self.own_entry(batch).zip(self.role.lead_mut()) {
+                    None => Response::LostTrack,
+                    Some((at, lead)) => match lead.fences.raise(*wish, batch, cx.now.steady) {
+                        true => Response::Unproven(Unproven::Branch(at, result)),
+                        false => {
+                            let problem = Problem::new(Code::Conflict, "the branch is being read");
+                            Response::Reply(Reply::Refused(problem))
+                        }
+                    },
+                };
+                self.respond(cx, origin, response);
+            }
+            (asker, answer) => {
+                if let Asker::Step(origin) = asker {
+                    self.name_homes_batch(cx, origin, batch);
+                }
+                self.gate.hold_answer(asker, answer);
+            }
+        }
+    }
+
+    /// Tells a combined read on which batch its home's view runs. No later one may have run yet.
+    pub(super) fn name_homes_batch(&self, cx: &mut Context, origin: Origin, batch: BatchIndex) {
+        if let Some(at) = self.own_entry(batch) {
+            self.respond(cx, origin, Response::Unproven(Unproven::Home(at)));
+        }
+    }
+
+    /// A batch's position, if this replica has cut it and still leads. After one of an earlier term, another leader
+    /// may have let later ones go.
+    fn own_entry(&self, index: BatchIndex) -> Option<Position> {
+        let lead = self.role.lead().filter(|lead| index >= lead.first)?;
+        Some(Position { term: lead.term, index })
+    }
+
+    /// Sends everything that the gate has released on its way. This is the only place from which anything
+    /// that a kernel computed reaches a client or a log.
     pub(super) fn pass_gate(&mut self, cx: &mut Context) {
         while let Some((batch, held)) = self.gate.pass() {
             let held = match self.role.lead_mut() {
@@ -38,18 +81,6 @@ impl Replica {
                 self.publish(cx, outputs);
             }
             Held::Checkpoint(delta) => self.seal(cx, delta),
-            Held::Answer(Asker::Fence(origin, wish), answer @ Answer::Branch(_)) => {
-                // After a batch of an earlier term, another leader may have let later ones go.
-                let lead = self.role.lead_mut().filter(|lead| batch >= lead.first);
-                match lead.map(|lead| lead.fences.raise(*wish, batch, cx.now.steady)) {
-                    Some(true) => self.send_answer(cx, origin, answer, batch),
-                    Some(false) => {
-                        let problem = Problem::new(Code::Conflict, "the branch is being read");
-                        self.respond(cx, origin, Response::Reply(Reply::Refused(problem)));
-                    }
-                    None => self.respond(cx, origin, Response::LostTrack),
-                }
-            }
             Held::Answer(
                 Asker::Client(origin) | Asker::Step(origin) | Asker::Fence(origin, _),
                 answer,
@@ -59,12 +90,9 @@ impl Replica {
                     return;
                 };
                 match answer {
+                    Answer::Cut(number, _) => lead.streams.hear_of_cut(number),
                     Answer::Streams(positions) => {
-                        for packet in lead.streams.take_over(
-                            cx,
-                            positions,
-                            (batch, self.executor.pressure().cut),
-                        ) {
+                        for packet in lead.streams.take_over(cx, positions, batch) {
                             self.take_packet(cx, packet);
                         }
                     }

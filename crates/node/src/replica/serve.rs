@@ -223,13 +223,25 @@ impl Replica {
                 // The lift will prove that it still leads.
                 self.executor.ask(lead.first, query.clone(), Asker::Fence(origin, Box::new(wish)));
             }
-            Operation::Read(query, Freshness::Lift { pass, batch }) => {
-                if !lead.fences.lift(Reader::new(origin, pass), batch) {
+            Operation::Read(query @ Query::Combine { .. }, Freshness::Prompt) => {
+                self.executor.ask_first(lead.first, query, Asker::Step(origin))
+            }
+            Operation::Read(query, Freshness::InTerm(term)) => {
+                if term != lead.term {
+                    return Err(Problem::new(Code::Conflict, "the leader has changed"));
+                }
+                lead.reads.push(query, origin);
+            }
+            Operation::Read(query, Freshness::Lift { pass, at }) => {
+                if at.term != lead.term || !lead.fences.lift(Reader::new(origin, pass), at.index) {
                     return Err(Problem::new(Code::Conflict, "the fence has fallen"));
                 }
                 lead.reads.push(query, origin);
             }
-            Operation::Read(_, Freshness::Fenced { .. } | Freshness::Combined(_)) => {
+            Operation::Read(
+                _,
+                Freshness::Fenced { .. } | Freshness::Prompt | Freshness::Combined(_),
+            ) => {
                 return Err(Problem::new(Code::BadArgument, "that query cannot be read so"));
             }
             Operation::Read(query, Freshness::AtLeast(batch)) if batch <= last => {

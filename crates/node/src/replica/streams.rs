@@ -41,7 +41,7 @@ pub struct Streams {
     term: u64,
     /// The last batch that anything here was learned from.
     batch: BatchIndex,
-    /// The number of the kernel's last cut, as of that batch or later.
+    /// The number of the kernel's last cut, as of that batch.
     cut: u64,
     streams: FxHashMap<KernelId, Stream>,
     carriers: Carriers,
@@ -90,6 +90,11 @@ impl Streams {
         Self { me, term, batch, cut, streams, carriers, acks_due, idle_acks, early }
     }
 
+    /// Learns the number of the last cut, which must come before [`take_over`](Self::take_over) and be of the same batch.
+    pub fn hear_of_cut(&mut self, number: u64) {
+        self.cut = self.cut.max(number);
+    }
+
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
     ///
     /// Returns the packets that have waited for this.
@@ -97,9 +102,9 @@ impl Streams {
         &mut self,
         cx: &mut Context,
         positions: Vec<StreamPosition>,
-        (batch, cut): (BatchIndex, u64),
+        batch: BatchIndex,
     ) -> Vec<Packet> {
-        (self.batch, self.cut) = (self.batch.max(batch), self.cut.max(cut));
+        self.batch = self.batch.max(batch);
         for StreamPosition { peer, sent, acked, received } in positions {
             let stream = self.streams.entry(peer).or_default();
             stream.sent = stream.sent.max(sent);
@@ -464,7 +469,7 @@ mod tests {
         }
 
         let at = |peer| StreamPosition { peer: KernelId(peer), sent: 5, acked: 0, received: 0 };
-        let kept = streams.take_over(cx, vec![at(1), at(2)], (BatchIndex(9), 0));
+        let kept = streams.take_over(cx, vec![at(1), at(2)], BatchIndex(9));
         assert_eq!(kept, [acking(1, 5), acking(2, 6)]);
         let admitted = Vec::from_iter(kept.into_iter().filter_map(|it| streams.admit(it)));
         assert_eq!(admitted, [acking(1, 5)]);

@@ -144,8 +144,9 @@ impl Replica {
         self.group_time(cx);
         if self.executor.has_kernel() {
             self.votes.hear_leader(term, first);
-            self.executor.ask(first, Query::Streams, Asker::Streams { term });
-            self.executor.ask(first, Query::Fetches, Asker::Streams { term });
+            for query in [Query::Cut, Query::Streams, Query::Fetches] {
+                self.executor.ask(first, query, Asker::Streams { term });
+            }
             cx.remark(self.id, Remark::Elected(term));
         } else {
             cx.remark(self.id, Remark::Caretaker(term));
@@ -358,7 +359,7 @@ impl Replica {
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
             (lead.last_cut, lead.stirred) = (now, now);
             for (query, origin) in lead.reads.ride() {
-                self.executor.ask_for(last.next(), query, origin);
+                self.executor.ask(last.next(), query, Asker::Client(origin));
             }
             // It may have to be the last.
             if is_owed {
