@@ -108,6 +108,11 @@ impl Placement {
         self.kernels().any(|it| self.group(it).first() == Some(&node) && !self.is_control(it))
     }
 
+    /// Whether a node is to hold no other kernel that runs actors.
+    pub(crate) fn is_only_for(&self, node: NodeId, kernel: KernelId) -> bool {
+        self.hosted_by(node).all(|it| it == kernel || self.is_control(it))
+    }
+
     /// The kernels of which a node is to hold a replica.
     pub fn hosted_by(&self, node: NodeId) -> impl Iterator<Item = KernelId> {
         self.kernels().filter(move |&kernel| self.group(kernel).contains(&node))

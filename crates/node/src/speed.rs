@@ -10,7 +10,9 @@
 //!   is. At other times there is at least as much as it has ever used since.
 //!
 //! The same windows tell whether threads *contend* for cores, which is when a node spends time to save packets.
-//! Time that a virtual machine's host takes counts only for that: it wanders from machine to machine faster than leads can follow.
+//!
+//! Time that a virtual machine's host takes delays every wake-up. It comes in bursts, which no lead should follow, but some hosts
+//! take much for minutes. So it is averaged over seconds, and moves a lead only between machines that have no other kernel.
 //!
 //! All are taken over several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
 
@@ -25,6 +27,10 @@ const WINDOWS: usize = 5;
 
 /// A smaller difference between two disks is noise, and not worth a change of leader.
 const SYNC_MARGIN_US: u64 = 3_000;
+/// The same for stolen time, in millionths.
+const STOLEN_MARGIN_PPM: u32 = 50_000;
+/// That is averaged over about so many windows.
+const STOLEN_WINDOWS: u32 = 20;
 /// Threads contend for cores once they wait for this part of the time, and until it is under half of that.
 const CONTENDED_PERMILLE: u32 = 100;
 
@@ -52,6 +58,7 @@ pub struct Speed {
     /// The most that the process has used since it was last short of CPU, or what it gets if it is now.
     millicores: u32,
     is_short_of_cpu: bool,
+    stolen_ppm: u32,
 }
 
 #[derive(Default)]
@@ -62,6 +69,9 @@ pub struct Speedometer {
     since: Instant,
     usage: Usage,
     millicores: u32,
+    /// The part of the time that the host takes, and over how many windows that is.
+    stolen_ppm: u32,
+    stolen_windows: u32,
     speed: Option<Speed>,
     is_contended: bool,
     last_sync: Instant,
@@ -108,6 +118,25 @@ impl AddAssign for Usage {
 impl Speed {
     pub fn is_short_of_cpu(self) -> bool {
         self.is_short_of_cpu
+    }
+
+    /// Orders machines by how soon they have saved a batch, quickest first. A busy host shows in that too.
+    pub fn rank(speed: Option<Self>) -> u32 {
+        speed.map_or(u32::MAX, |speed| speed.sync_us)
+    }
+
+    pub fn stolen_ppm(self) -> u32 {
+        self.stolen_ppm
+    }
+
+    /// Whether its host takes so much more time than the other's that a lead should move.
+    pub fn is_robbed_much_more_than(self, other: Self) -> bool {
+        self.stolen_ppm.saturating_sub(STOLEN_MARGIN_PPM) / 2 > other.stolen_ppm
+    }
+
+    /// Whether a lead should not move back.
+    pub fn is_robbed_more_than(self, other: Self) -> bool {
+        self.stolen_ppm.saturating_sub(STOLEN_MARGIN_PPM / 5) > other.stolen_ppm
     }
 
     /// This speed, if every sync took so much longer.
@@ -168,7 +197,12 @@ impl Speedometer {
             false => self.millicores.max(self.windows[0].millicores),
         };
         let (sync_us, millicores) = (self.median(|it| it.sync_us), self.millicores);
-        self.speed = sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu });
+        let windows = (self.stolen_windows + 1).min(STOLEN_WINDOWS);
+        let stolen_ppm =
+            (self.stolen_ppm * (windows - 1) + permille(stolen.min(span)) * 1000) / windows;
+        (self.stolen_ppm, self.stolen_windows) = (stolen_ppm, windows);
+        self.speed =
+            sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu, stolen_ppm });
     }
 
     /// Whether the node's thread waits for a core a tenth of the time.
@@ -234,11 +268,27 @@ mod tests {
     }
 
     #[test]
-    fn time_that_a_host_takes_is_contention_and_no_reason_to_give_up_a_lead() {
+    fn time_that_a_host_takes_is_contention_and_does_not_make_a_machine_slow() {
         let meters = [25, 1].map(with_stolen);
         assert_eq!(meters.each_ref().map(Speedometer::is_contended), [true, false]);
         let [robbed, spared] = meters.map(|it| it.read(Instant(Usage::WINDOW * 5)).unwrap());
         assert!(!robbed.is_much_slower_than(spared));
+    }
+
+    #[test]
+    fn a_host_that_takes_time_for_seconds_counts_and_one_burst_does_not() {
+        let robbed_for = |windows: u32| {
+            let mut meter = Speedometer::default();
+            for window in 1..=50 {
+                let stolen = Usage::WINDOW / 4 * u32::from(window > 50 - windows);
+                let usage = Usage { stolen, ..Usage::of_sync(Duration::from_millis(1)) };
+                meter.note(usage, Instant(Usage::WINDOW * window));
+            }
+            meter.read(Instant(Usage::WINDOW * 50)).unwrap()
+        };
+        let moves = |(ours, its)| robbed_for(ours).is_robbed_much_more_than(robbed_for(its));
+        assert_eq!([(10, 0), (3, 0), (50, 20)].map(moves), [true, false, false]);
+        assert!(robbed_for(3).is_robbed_more_than(robbed_for(0)));
     }
 
     /// After 2 s of syncs that take 1 ms, with a stall of 30 ms after every so many.

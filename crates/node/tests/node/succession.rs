@@ -1,9 +1,9 @@
-//! A leader that cannot hear one follower, and gets no hashes from two others.
+//! Who leads next, if a leader is hemmed in, disks are slow, or hosts take time.
 
 use std::time::Duration;
 
 use crank_kernel::Command;
-use crank_node::{Limits, NodeId, Operation, Remark, Reply};
+use crank_node::{Event, Limits, NodeId, Operation, Remark, Reply, Usage};
 
 use crate::group::Group;
 
@@ -45,4 +45,36 @@ fn a_leader_whose_followers_never_load_gives_way_and_is_not_given_the_lead_back_
     group.pass(Duration::from_secs(15));
     assert_eq!(handovers(&group), 1);
     assert!(matches!(group.perform(FIVE[2], command()), Reply::Done(_)));
+}
+
+#[test]
+fn a_leader_is_elected_although_a_vote_takes_longer_than_a_candidate_usually_waits() {
+    let mut group = Group::of(&FIVE, Limits::default());
+    group.write_times = FIVE.into_iter().map(|node| (node, Duration::from_millis(600))).collect();
+    group.kill(FIVE[0]);
+    group.wait_until("another node leads", |group| {
+        group.status(FIVE[2]).leader.is_some_and(|it| it != FIVE[0])
+    });
+}
+
+/// Lets so many seconds pass, in which each node's host takes so many percent of its time.
+fn rob(group: &mut Group, seconds: u32, percents: [u32; 5]) {
+    for _ in 0..seconds * 5 {
+        for (node, percent) in FIVE.into_iter().zip(percents) {
+            let sync = Usage::of_sync(Duration::from_millis(1));
+            group.post(node, Event::Usage(Usage { stolen: Usage::WINDOW * percent / 100, ..sync }));
+        }
+        group.pass(Usage::WINDOW);
+    }
+}
+
+#[test]
+fn a_lead_moves_once_to_the_machine_whose_host_takes_least_and_back_when_that_has_ended() {
+    let mut group = Group::of(&FIVE, Limits::default());
+    rob(&mut group, 5, [30, 9, 20, 2, 4]);
+    assert!(group.is_served_by(FIVE[3]));
+    rob(&mut group, 40, [5, 9, 20, 2, 0]);
+    assert_eq!(handovers(&group), 1);
+    rob(&mut group, 10, [0, 9, 20, 2, 0]);
+    assert!(group.is_served_by(FIVE[0]));
 }

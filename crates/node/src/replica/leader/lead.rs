@@ -1,5 +1,6 @@
 //! What a replica does while it leads: cuts batches, counts hashes, and lets outputs go.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use crank_kernel::{
@@ -27,6 +28,7 @@ use crate::replica::standby::{self, Patience, Release};
 use crate::replica::stopwatch::{Progress, Stopwatch};
 use crate::replica::streams::Streams;
 use crate::routes::Leader;
+use crate::speed::Speed;
 use crate::way::Way;
 use crate::{Effect, Instant, Members, NodeId, Remark, Reply};
 
@@ -432,7 +434,9 @@ impl Replica {
             follower.said.fit && !follower.is_stopping() && follower.heard.is_some_and(is_recent)
         };
         let me = cx.config.me;
-        let able = self.members.all().filter(|&node| node != me).filter(is_able);
+        let mut able = Vec::from_iter(self.members.all().filter(|&it| it != me).filter(is_able));
+        able.sort_by_key(|&node| Reverse(Speed::rank(lead.quorum.follower(node).said.speed)));
+        let able = able.into_iter();
         lead.streams.choose_carriers(cx, self.members.voters.len().saturating_sub(1) / 2, able);
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();

@@ -12,6 +12,7 @@ use crank_kernel::BatchIndex;
 use crate::archive::Checkpoint;
 use crate::message::{Hashes, StatusReport, Vote};
 use crate::replica::gate::Gate;
+use crate::speed::Speed;
 use crate::{Build, Instant, Members, NodeId};
 
 /// How many agreed checkpoints are remembered, for followers that are that many behind.
@@ -19,6 +20,9 @@ const CHECKPOINTS_REMEMBERED: usize = 16;
 
 /// The most hashes in one notice.
 const NOTICE_HASHES: usize = 1024;
+
+/// A follower keeps up if it is at most so many batches behind the furthest.
+const LEVEL_WITHIN: u64 = 2;
 
 pub struct HashQuorum {
     me: NodeId,
@@ -95,18 +99,27 @@ impl HashQuorum {
             .and_modify(|follower| follower.heard = follower.heard.and(Some(now)));
     }
 
-    /// Puts on standby those that a majority does not need, unless some are already. Those that are furthest stay.
+    /// Puts on standby those that a majority does not need, unless some are already. Of every two such voters one stays
+    /// as a spare, so that a batch does not wait for the slowest of a bare majority. Of those that keep up, the quickest stay.
     pub fn stand_by(&mut self) {
         if self.followers.values().any(|follower| follower.is_standby) {
             return;
         }
+        let spares = self.members.voters.len().saturating_sub(1) / 4;
+        let furthest = self.followers.values().map(|it| it.voted_through.0).max().unwrap_or(0);
         let mut ranked = Vec::from_iter(self.members.all().filter(|&node| node != self.me));
-        ranked.sort_by_key(|node| Reverse(self.followers[node].voted_through));
+        ranked.sort_by_key(|node| {
+            let Follower { voted_through, said, .. } = &self.followers[node];
+            match furthest - voted_through.0 {
+                lag if spares > 0 => (lag.saturating_sub(LEVEL_WITHIN), Speed::rank(said.speed)),
+                lag => (lag, 0),
+            }
+        });
         let suffice = |&count: &usize| {
             self.members.is_quorum(|node| node == self.me || ranked[..count].contains(&node))
         };
         let needed = (0..ranked.len()).find(suffice).unwrap_or(ranked.len());
-        for node in &ranked[needed..] {
+        for node in ranked.iter().skip(needed + spares) {
             self.followers
                 .entry(*node)
                 .and_modify(|follower| follower.is_standby = follower.said.fit);

@@ -6,6 +6,7 @@
 //! | is being removed | the first voter that stays |
 //! | was elected with many batches still to run | the first voter that has run them |
 //! | runs on a machine that is [much slower](crate::speed) than a follower's | that follower |
+//! | loses much more time to its host than a follower that has no other kernel | the one of those that loses least |
 //! | is not the group's preferred leader | that one, once it is ready and no slower |
 //!
 //! Load is no reason, since it would move with the lead.
@@ -195,10 +196,24 @@ impl Replica {
             return Some(successor);
         }
 
+        let is_free = |node| cx.config.placement.is_only_for(node, self.id);
+        let spared = ready.clone().filter_map(|(node, follower)| {
+            let (ours, its) = speeds(follower)?;
+            (ours.is_robbed_much_more_than(its) && !its.is_slower_than(ours) && is_free(node))
+                .then_some((its.stolen_ppm(), node))
+        });
+        if let Some((_, successor)) = spared.min() {
+            self.reluctance.begin(cx);
+            cx.remark(self.id, Remark::TooSlow);
+            return Some(successor);
+        }
+
         // A node that has only just come back may be about to go again.
         let preferred = members.wanted[0];
         let is_back = ready.any(|(node, follower)| {
-            let is_slower = speeds(follower).is_some_and(|(ours, its)| its.is_slower_than(ours));
+            let is_slower = speeds(follower).is_some_and(|(ours, its)| {
+                its.is_slower_than(ours) || (its.is_robbed_more_than(ours) && is_free(me))
+            });
             node == preferred && !follower.said.reluctant && !is_slower
         });
         has_lasted(&mut transfer.preferred_since, is_back, now, timing.preferred_back_for())
