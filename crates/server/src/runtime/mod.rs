@@ -9,4 +9,5 @@ pub mod pacer;
 pub mod packed;
 pub mod pool;
 pub mod runs;
+pub mod switches;
 mod usage;
