@@ -137,11 +137,6 @@ impl Beat {
         let at_once = (self.waited.as_micros() * 100 / elapsed.as_micros()) as u64;
         let least = if self.is_contended { limits.beat * 2 } else { limits.beat };
         let whole = (self.saving / 2).clamp(least, limits.beat * PERIOD_FACTOR_MAX);
-        let whole = if crate::trial::is_on(crate::trial::BEAT2) {
-            limits.beat
-        } else {
-            whole.max(limits.beat * if crate::trial::is_on(256) { 2 } else { 1 })
-        };
         let period_us =
             whole.as_micros() as u64 * (at_once.clamp(QUIET, BUSY) - QUIET) / (BUSY - QUIET);
         self.period = Duration::from_micros(period_us / STEP_US * STEP_US);

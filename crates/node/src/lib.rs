@@ -39,7 +39,6 @@ mod status;
 mod step;
 mod tally;
 mod timing;
-pub mod trial;
 mod views;
 mod way;
 

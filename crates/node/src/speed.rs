@@ -200,8 +200,6 @@ impl Speedometer {
         let windows = (self.stolen_windows + 1).min(STOLEN_WINDOWS);
         let stolen_ppm =
             (self.stolen_ppm * (windows - 1) + permille(stolen.min(span)) * 1000) / windows;
-        let stolen_ppm =
-            if crate::trial::is_on(crate::trial::AWAKE) { self.stolen_ppm } else { stolen_ppm };
         (self.stolen_ppm, self.stolen_windows) = (stolen_ppm, windows);
         self.speed =
             sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu, stolen_ppm });

@@ -63,8 +63,6 @@ pub struct Driver {
     next_ticket: u64,
     /// The runs that were handed out and have not come back.
     runs_out: usize,
-    wakes_at: Instant,
-    buffers: (VecDeque<Mail>, Vec<Effect>),
     /// Empty between rounds, and kept for their capacity.
     unflushed: Vec<(NodeId, Channel)>,
     replies: Vec<(Ticket, Reply)>,
@@ -97,8 +95,6 @@ impl Driver {
                 waiting_bytes: 0,
                 next_ticket: 0,
                 runs_out: 0,
-                wakes_at: Instant::default(),
-                buffers: Default::default(),
                 unflushed: Vec::new(),
                 replies: Vec::new(),
             };
@@ -107,54 +103,28 @@ impl Driver {
         std::thread::Builder::new().name("node".to_owned()).spawn(live).map(drop)
     }
 
-    fn run(self, mail: &Mailbox<Mail>) {
-        super::switches::start();
-        let shared = Arc::new(parking_lot::Mutex::new(self));
-        let lent = Arc::clone(&shared);
-        mail.set_stand_in(Box::new(move |mail| {
-            if !crank_node::trial::is_on(crank_node::trial::INLINE) {
-                return false;
-            }
-            let Some(mut driver) = lent.try_lock() else { return false };
-            let due = driver.round(mail, now());
-            let (awaits_beat, must_look) = (driver.node.awaits_beat(), due < driver.wakes_at);
-            mail.expect(awaits_beat, must_look);
-            true
-        }));
+    fn run(mut self, mail: &Mailbox<Mail>) {
+        let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
         let mut meter = UsageMeter::new();
         loop {
-            let mut driver = shared.lock();
+            let sleep = self.node.deadline() - Instant(STARTED.elapsed());
+            let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
+            let sleep = if self.errands.is_empty() { sleep } else { Duration::ZERO };
+            mail.take(sleep, self.node.awaits_beat(), &mut letters);
             let now = now();
             if let Some(usage) = meter.read(*STARTED + now.steady.0) {
-                driver.node.handle(now, Event::Usage(usage));
-                driver.metrics.is_contended.store(driver.node.is_contended(), Relaxed);
+                self.node.handle(now, Event::Usage(usage));
+                self.metrics.is_contended.store(self.node.is_contended(), Relaxed);
             }
-            let wakes_at = driver.round(mail, now);
-            driver.wakes_at = wakes_at;
-            mail.expect(driver.node.awaits_beat(), false);
-            let rests_until = driver.node.rests_until().min(wakes_at);
-            drop(driver);
-            // Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
-            std::thread::sleep(rests_until - Instant(STARTED.elapsed()));
-            mail.wait(wakes_at - Instant(STARTED.elapsed()));
-        }
-    }
-
-    /// Returns when the next is due.
-    fn round(&mut self, mail: &Mailbox<Mail>, now: Now) -> Instant {
-        let (mut letters, mut effects) = std::mem::take(&mut self.buffers);
-        mail.take(Duration::ZERO, self.node.awaits_beat(), &mut letters);
-        letters.drain(..).for_each(|letter| self.open(now, letter));
-        self.begin_errands(now, ERRANDS_PER_ROUND);
-        self.node.poll(now, &mut effects);
-        self.carry_out(&mut effects);
-        self.metrics.rounds.add(1);
-        super::switches::ROUNDS.fetch_add(1, Relaxed);
-        self.buffers = (letters, effects);
-        match self.node.deadline() {
-            _ if !self.errands.is_empty() => now.steady,
-            due if self.runs_out > 1 => due.min(now.steady + PATIENCE),
-            due => due,
+            letters.drain(..).for_each(|letter| self.open(now, letter));
+            self.begin_errands(now, ERRANDS_PER_ROUND);
+            self.node.poll(now, &mut effects);
+            self.carry_out(&mut effects);
+            self.metrics.rounds.add(1);
+            if self.errands.is_empty() {
+                // Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
+                std::thread::sleep(self.node.rests_until() - Instant(STARTED.elapsed()));
+            }
         }
     }
 

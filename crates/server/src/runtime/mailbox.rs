@@ -4,7 +4,6 @@
 //! is only left for it.
 
 use std::collections::VecDeque;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -13,10 +12,7 @@ use parking_lot::{Condvar, Mutex};
 pub struct Mailbox<T> {
     state: Mutex<State<T>>,
     woken: Condvar,
-    stand_in: OnceLock<StandIn<T>>,
 }
-
-type StandIn<T> = Box<dyn Fn(&Mailbox<T>) -> bool + Send + Sync>;
 
 struct State<T> {
     mail: VecDeque<T>,
@@ -29,7 +25,7 @@ struct State<T> {
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
         let state = State { mail: VecDeque::new(), is_urgent: false, awaits_beat: false };
-        Self { state: Mutex::new(state), woken: Condvar::new(), stand_in: OnceLock::new() }
+        Self { state: Mutex::new(state), woken: Condvar::new() }
     }
 }
 
@@ -72,33 +68,7 @@ impl<T> Mailbox<T> {
         state.mail.extend(mail);
         if wakes(&state) && !std::mem::replace(&mut state.is_urgent, true) {
             drop(state);
-            if !self.stand_in.get().is_some_and(|stand_in| stand_in(self)) {
-                self.woken.notify_one();
-            }
-        }
-    }
-
-    /// Senders call this in place of waking the receiver. It says whether it has taken the mail.
-    pub fn set_stand_in(&self, stand_in: StandIn<T>) {
-        let _ = self.stand_in.set(stand_in);
-    }
-
-    /// Says whether the receiver will wake within a beat, and wakes it if it `must_look` or mail cannot wait.
-    pub fn expect(&self, awaits_beat: bool, must_look: bool) {
-        let mut state = self.state.lock();
-        state.awaits_beat = awaits_beat;
-        if must_look || !(awaits_beat || state.mail.is_empty()) {
-            state.is_urgent = true;
-            drop(state);
             self.woken.notify_one();
-        }
-    }
-
-    /// Waits until it is woken or the time is up.
-    pub fn wait(&self, timeout: Duration) {
-        let mut state = self.state.lock();
-        if !state.is_urgent && !timeout.is_zero() {
-            self.woken.wait_for(&mut state, timeout);
         }
     }
 }

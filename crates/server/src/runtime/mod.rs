@@ -9,5 +9,4 @@ pub mod pacer;
 pub mod packed;
 pub mod pool;
 pub mod runs;
-pub mod switches;
 mod usage;

@@ -31,10 +31,7 @@ impl<W: Write + Seek> Write for Zeroing<W> {
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
         let written = self.file.write(bytes)?;
         let end = self.file.stream_position()? as usize;
-        if self.unwritten.contains(&end)
-            && written <= WRITE_BYTES_MAX
-            && !crank_node::trial::is_on(crank_node::trial::NO_ZEROS)
-        {
+        if self.unwritten.contains(&end) && written <= WRITE_BYTES_MAX {
             let length = ZEROS.len().min(self.unwritten.end - end);
             self.unwritten.start = end + length;
             // The file reads the same with or without these, so a failure loses nothing.

@@ -102,18 +102,10 @@ impl HashQuorum {
     /// Puts on standby those that a majority does not need, unless some are already. Of every two such voters one stays
     /// as a spare, so that a batch does not wait for the slowest of a bare majority. Of those that keep up, the quickest stay.
     pub fn stand_by(&mut self) {
-        let on_standby = self.followers.values().filter(|it| it.is_standby).count();
-        let wanted = 1 + usize::from(crate::trial::is_on(crate::trial::NO_SPARE));
-        if crate::trial::is_on(crate::trial::NO_STANDBY)
-            || (self.followers.len() == 4 && on_standby > 0 && on_standby != wanted)
-        {
-            return self.recall();
-        }
         if self.followers.values().any(|follower| follower.is_standby) {
             return;
         }
         let spares = self.members.voters.len().saturating_sub(1) / 4;
-        let spares = if crate::trial::is_on(crate::trial::NO_SPARE) { 0 } else { spares };
         let furthest = self.followers.values().map(|it| it.voted_through.0).max().unwrap_or(0);
         let mut ranked = Vec::from_iter(self.members.all().filter(|&node| node != self.me));
         ranked.sort_by_key(|node| {
