@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::CallId;
+use crate::{Address, CallId};
 
 /// What a type that has an escrow says of it in the manifest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,23 @@ pub enum EscrowAsk<'a> {
     Total(&'a str),
     /// The same for all assets that they own, from this place in the order of the names. Answer: [`Totals`].
     Totals(u32),
+    /// Like `Change`, but wait for funds until this batch time.
+    ChangeUntil(ChangeKind, u64, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Make all of these legs or none, perhaps waiting for funds until a batch time, and register the opposite as an undo. They are
+    /// a postcard list of [`Leg`]s. The asking actor needs no escrow.
+    Transfer(Option<u64>, #[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// An amount that goes from one actor's escrow to another's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the type's comment covers its fields")]
+pub struct Leg<'a> {
+    #[serde(borrow)]
+    pub from: Address<'a>,
+    #[serde(borrow)]
+    pub to: Address<'a>,
+    pub asset: &'a str,
+    pub amount: u64,
 }
 
 /// What is to be done with some changes.
@@ -79,6 +96,12 @@ pub enum Progress<'a> {
     Overflow(&'a str),
     /// It cannot be done here or now, for this reason.
     Objection(&'a str),
+    /// This party to a transfer has too little of this asset.
+    PartyShort(#[serde(borrow)] Address<'a>, &'a str),
+    /// This party's asset would pass 2^63 - 1.
+    PartyOverflow(#[serde(borrow)] Address<'a>, &'a str),
+    /// This party does not exist.
+    PartyAbsent(#[serde(borrow)] Address<'a>),
 }
 
 /// What the running part of an actor knows of the whole.

@@ -30,6 +30,9 @@ pub struct ActorType {
     /// Whether its actors have an escrow, and so may split.
     #[serde(default)]
     pub escrow: Option<Splitting>,
+    /// The types of this app whose actors may name that escrow in a transfer.
+    #[serde(default)]
+    pub moved_by: Vec<String>,
     /// The JSON Schema of the root value, as JSON text.
     pub state_schema: String,
     /// Its methods and views.

@@ -5,6 +5,8 @@
 //! home, which lends the branch more rights if the asset is plentiful. The home knows which branches have borrowed each
 //! asset. It recalls their rights if it must, and refuses only what the actor as a whole cannot afford.
 //!
+//! A [`Transfer`] changes several actors at once, at their homes, and may wait for funds.
+//!
 //! This folder imports nothing else of the kernel, and reaches the world only through a [`Store`]. So `model` can run the
 //! same code through every order of events. [`parts`](crate::parts) connects it to cranks, tasks and rows.
 
@@ -14,24 +16,32 @@ mod ending;
 mod format_5;
 mod home;
 mod lifecycle;
+mod line;
 mod message;
 mod recovery;
 mod shares;
+mod side;
 mod status;
 mod store;
 mod sums;
+mod transfer;
 
 pub(crate) use self::account::Account;
 pub(crate) use self::branch::{AskHome, Branch};
 pub(crate) use self::ending::{destroyed, is_predecessors, note_undo, objection_to_destroy};
 pub(crate) use self::home::{Decision, Home, Request};
 pub(crate) use self::lifecycle::extra_changes;
+pub(crate) use self::line::{Birth, Turn};
 pub(crate) use self::message::{Action, Change, Message, Refusal, Ruling, borrow_all, own_all};
 pub(crate) use self::recovery::in_range;
 pub(crate) use self::shares::{Share, Shares};
+pub(crate) use self::side::Side;
 pub(crate) use self::status::Status;
 pub(crate) use self::store::{Heard, Held, Store, Ticket};
 pub(crate) use self::sums::{Page, Part, Split, Sums};
+pub(crate) use self::transfer::{
+    Aim, Coordinator, Fate, Order, Orders, Party, Proposal, Transfer, Vote,
+};
 
 #[cfg(test)]
 mod model;

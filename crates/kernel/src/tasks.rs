@@ -4,6 +4,7 @@ pub mod alarms;
 pub mod calls;
 pub mod cancels;
 pub mod conditions;
+pub mod coordination;
 pub mod effects;
 mod holders;
 pub mod isolation;

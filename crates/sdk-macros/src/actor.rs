@@ -34,6 +34,7 @@ pub struct Options {
     // changes. See journal/handing-out-rights.md.
     /// The rate at which it splits, if it has an escrow.
     split_above: Option<u64>,
+    moved_by: Vec<Type>,
     migrations: Vec<Type>,
     retired: Vec<Ident>,
 }
@@ -50,6 +51,8 @@ impl Options {
             self.split_above.get_or_insert(SPLIT_ABOVE);
         } else if option.path.is_ident("split_above") {
             self.split_above = Some(option.value()?.parse::<LitInt>()?.base10_parse()?);
+        } else if option.path.is_ident("moved_by") {
+            self.moved_by.extend(listed::<Type>(option)?);
         } else if option.path.is_ident("migrations") {
             self.migrations.extend(listed::<Type>(option)?);
         } else if option.path.is_ident("retired") {
@@ -57,7 +60,7 @@ impl Options {
         } else {
             return Err(option.error(
                 "the options are `name = \"..\"`, `vats = N`, `beside = Type`, `split`, \
-                 `split_above = N`, `migrations(..)` and `retired(..)`",
+                 `split_above = N`, `moved_by(..)`, `migrations(..)` and `retired(..)`",
             ));
         }
         Ok(())
@@ -115,6 +118,10 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
         None => quote!(None),
     };
     let splits = options.split_above.is_some();
+    let movers = &options.moved_by;
+    if let (Some(mover), false) = (movers.first(), splits) {
+        return Err(Error::new_spanned(mover, "only an escrow can be moved: add `split`"));
+    }
     let (implement_splits, escrow) = match options.split_above {
         Some(rate) => (
             quote!(impl ::crankworks::Splits for #actor { const SPLIT_ABOVE: u64 = #rate; }),
@@ -168,6 +175,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
                         vats: __sdk::abi::Vats::#vats,
                         beside: #beside,
                         escrow: #escrow,
+                        moved_by: ::std::vec![#(<#movers as ::crankworks::Actor>::NAME.into()),*],
                         state_schema: __sdk::schema::<Self>(),
                         methods: ::std::vec![#(#descriptions),*],
                         maps: <Self as __sdk::State>::maps(),

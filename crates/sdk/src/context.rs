@@ -16,7 +16,8 @@ use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::undo::{self, RemovedUndo};
 use crate::{
-    Actor, Call, Data, Escrow, Fetch, Result, Splits, crank, escrow, host, isolation, root,
+    Actor, Call, Data, Escrow, Fetch, Leg, Result, Splits, Transfer, crank, escrow, host,
+    isolation, root,
 };
 
 /// Everything that a handler of an actor of type `A` can reach. It is free to copy.
@@ -105,6 +106,12 @@ impl<A: Actor> Context<A> {
         A: Splits,
     {
         Escrow::new()
+    }
+
+    /// Moves amounts among any escrows whose types are marked `moved_by` this one, all or nothing:
+    /// `ctx.transfer([Leg::new::<Firm>("ada", "bob", "cash", 100)]).await?`.
+    pub fn transfer(self, legs: impl IntoIterator<Item = Leg>) -> Transfer {
+        Transfer::new(legs)
     }
 }
 

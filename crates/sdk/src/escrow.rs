@@ -42,6 +42,13 @@ pub trait Splits: Actor {
 /// The assets of the running actor, wherever they are kept. [`Context::escrow`](crate::Context::escrow) gives it.
 pub struct Escrow<A>(PhantomData<fn() -> A>);
 
+/// An escrow whose changes wait for funds. [`Escrow::until`] gives it.
+#[must_use = "it does nothing until it is given changes"]
+pub struct Until<A> {
+    deadline_ms: u64,
+    actor: PhantomData<fn() -> A>,
+}
+
 /// What some changes need, set aside so that they cannot fail.
 ///
 /// End it in the same handler. If the handler ends or fails first, the hold stays and the task is listed as stalled.
@@ -111,6 +118,12 @@ impl<A: Splits> Escrow<A> {
         Ok(Hold { id, actor: PhantomData })
     }
 
+    /// Has a change wait for what it lacks, behind older ones that do, until the batch time reaches the deadline:
+    /// `ctx.escrow().until(ctx.now_ms() + 5000).apply([("cash", -100)]).await?`. It is then refused as usual.
+    pub fn until(self, deadline_ms: u64) -> Until<A> {
+        Until { deadline_ms, actor: PhantomData }
+    }
+
     /// Adds to assets without ever waiting, which is how a constructor gives an actor its first.
     ///
     /// It adds all of them or none, and works only at the home. While the actor is split, it may fail above 3 x 2^61.
@@ -120,6 +133,44 @@ impl<A: Splits> Escrow<A> {
             write_amount(&mut list, asset.as_ref(), amount.cast_signed());
         }
         ask_home(EscrowAsk::Deposit(&list)).map(drop)
+    }
+}
+
+impl<A: Splits> Until<A> {
+    /// Like [`Escrow::apply`].
+    pub async fn apply<N: Into<String>>(
+        self,
+        changes: impl IntoIterator<Item = (N, i64)>,
+    ) -> Result<(), Refusal> {
+        self.change(ChangeKind::Apply, changes).finish().await.map(drop)
+    }
+
+    /// Like [`Escrow::apply_undoable`].
+    pub async fn apply_undoable<N: Into<String>>(
+        self,
+        changes: impl IntoIterator<Item = (N, i64)>,
+    ) -> Result<(), Refusal> {
+        self.change(ChangeKind::ApplyUndoable, changes).finish().await.map(drop)
+    }
+
+    /// Like [`Escrow::hold`].
+    pub async fn hold<N: Into<String>>(
+        self,
+        changes: impl IntoIterator<Item = (N, i64)>,
+    ) -> Result<Hold<A>, Refusal> {
+        let id = self.change(ChangeKind::Hold, changes).finish().await?;
+        Ok(Hold { id, actor: PhantomData })
+    }
+
+    fn change<N: Into<String>>(
+        self,
+        kind: ChangeKind,
+        changes: impl IntoIterator<Item = (N, i64)>,
+    ) -> Stage {
+        let mut list = Vec::new();
+        changes.into_iter().for_each(|(asset, it)| write_amount(&mut list, &asset.into(), it));
+        let ask = EscrowAsk::ChangeUntil(kind, self.deadline_ms, &list);
+        Stage::read_rare(&host::ask(&Ask::Escrow(ask)))
     }
 }
 
@@ -234,6 +285,9 @@ impl Stage {
             Progress::Short(asset) => Self::Refused(Refusal::Short(asset.into())),
             Progress::Overflow(asset) => Self::Refused(Refusal::Overflow(asset.into())),
             Progress::Objection(why) => host::fail(FailureKind::Error, why),
+            Progress::PartyShort(..) | Progress::PartyOverflow(..) | Progress::PartyAbsent(_) => {
+                unreachable!("only a transfer has parties")
+            }
         }
     }
 

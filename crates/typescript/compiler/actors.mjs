@@ -31,6 +31,7 @@ export function describeActors(checker, files, complaints) {
     const own = actors.filter((actor) => actor && !actor.description.isForeign);
     checkCallers(own, complaints);
     placeBeside(own, complaints);
+    nameMovers(own, complaints);
   }
   return actors.filter(Boolean);
 }
@@ -51,6 +52,16 @@ function placeBeside(actors, complaints) {
     const other = actors.find((other) => other.node === beside || other.description.name === beside);
     if (other !== undefined && other.beside === undefined) manifest.beside = other.description.name;
     else complaints.add(node, "`beside` must be a type of this app that is not itself placed beside another");
+  }
+}
+
+/** The same for the types that may move its amounts. */
+function nameMovers(actors, complaints) {
+  for (const { node, movedBy, manifest } of actors) {
+    const movers = movedBy.map((mover) => actors.find((other) => other.node === mover || other.description.name === mover));
+    if (movers.includes(undefined)) complaints.add(node, "`movedBy` must list types of this app");
+    else if (movers.length > 0 && manifest.escrow === null) complaints.add(node, "only an escrow can be moved: add `split: true`");
+    else manifest.moved_by = movers.map((mover) => mover.description.name);
   }
 }
 
@@ -147,6 +158,7 @@ function describeClass(checker, node, complaints) {
     // that nearly always work together. See journal/settlement.md and
     // journal/handing-out-rights.md.
     beside: options.beside,
+    movedBy: options.movedBy ?? [],
     description: {
       name,
       isForeign,

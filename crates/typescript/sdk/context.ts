@@ -13,6 +13,7 @@ import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitCondition, awaitSleep } from "./runtime/task.ts";
 import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeString, writeVarint } from "./runtime/wire.ts";
+import { transfer } from "./transfer.ts";
 import { keepOnFailure, undoBy } from "./undo.ts";
 
 /** Who sent a message. The kernel stamps it, so it cannot be forged. */
@@ -81,6 +82,13 @@ export const ctx = {
     if (escrow === undefined) throw new TypeError(`a ${name} has no escrow: mark its class \`@actor({ split: true })\``);
     return escrow;
   },
+
+  /**
+   * Moves amounts among any escrows whose types are `movedBy` this one, or moves none and throws a `TransferRefusal`:
+   * `await ctx.transfer([{ type: Firm, from: "ada", to: "bob", asset: "cash", amount: 100 }])`. Each escrow needs only the sum
+   * of its legs. Should this handler or a caller fail, the opposite transfer is made, or the request stalls if that is refused.
+   */
+  transfer,
 
   /** The actor of that type with this id, to be called. */
   actor<C extends Class>(type: C, id: string): Ref<C> {

@@ -6,6 +6,12 @@ import type { u64 } from "./integers.ts";
 /** By asset, how much to add to it or, if negative, to take. A `number` must be a whole one. */
 export type Amounts = Readonly<Record<string, bigint | number>>;
 
+/** How long a change or a transfer waits for funds. */
+export interface Waiting {
+  /** It waits for what it lacks, behind older ones that do, until `Date.now()` reaches this. It is then refused as usual. */
+  until?: number;
+}
+
 /**
  * Amounts that an actor owns, kept so that it can split into branches when it is hot. Each asset is a whole number
  * from 0 to 2^63 - 1. `ctx.escrow` gives it, in a type that is marked `@actor({ split: true })`.
@@ -15,16 +21,16 @@ export interface Escrow {
    * Makes all of the changes, or makes none and throws a {@link Refusal}: `await ctx.escrow.apply({ stock: -1, sold: 1 })`.
    * It ends the crank only if this part of the actor lacks the rights. Should the request fail after this crank, it stalls.
    */
-  apply(changes: Amounts): Promise<void>;
+  apply(changes: Amounts, waiting?: Waiting): Promise<void>;
 
   /**
    * The same, but has the changes taken back should this handler or one of its callers fail. Others can spend what this
    * adds. If the actor can then no longer afford the undo, the request stalls.
    */
-  applyUndoable(changes: Amounts): Promise<void>;
+  applyUndoable(changes: Amounts, waiting?: Waiting): Promise<void>;
 
   /** Sets aside all that the changes need, so that they can be made later whatever happens meanwhile. It refuses as `apply` does. */
-  hold(changes: Amounts): Promise<Hold>;
+  hold(changes: Amounts, waiting?: Waiting): Promise<Hold>;
 
   /**
    * Adds to assets without ever waiting, which is how a constructor gives an actor its first. It works only at the

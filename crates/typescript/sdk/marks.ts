@@ -18,6 +18,8 @@ export interface ActorOptions {
   split?: boolean;
   /** The same, with another rate. */
   splitAbove?: number;
+  /** The types of this app, as classes or names, whose actors may name this escrow in `ctx.transfer`. */
+  movedBy?: (Class | string)[];
   /** Methods and tables that earlier versions had. An upgrade may drop no others. */
   retired?: string[];
 }

@@ -202,6 +202,7 @@ fn types_with_many_maps_and_migrations_are_compared_in_one_pass() {
         vats: Vats::OneEach,
         beside: None,
         escrow: None,
+        moved_by: Vec::new(),
         state_schema: schema(),
         methods: Vec::new(),
         maps: (0..50_000).map(map).collect(),

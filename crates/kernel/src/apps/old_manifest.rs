@@ -34,6 +34,7 @@ pub(crate) fn read_manifest(bytes: &[u8]) -> Option<Manifest> {
             vats,
             beside,
             escrow,
+            moved_by: Vec::new(),
             state_schema,
             methods,
             maps,

@@ -159,6 +159,13 @@ fn check_names(manifest: Manifest) -> Result<Manifest, String> {
         check_distinct("method", actor_type.methods.iter().map(|method| &method.name))?;
         check_distinct("map", actor_type.maps.iter().map(|map| &map.name))?;
         check_migrations(actor_type)?;
+        if let Some(other) = actor_type.moved_by.iter().find(|it| manifest.actor_type(it).is_none())
+        {
+            let name = &actor_type.name;
+            return Err(format!(
+                "`{name}` is moved by `{other}`, which must be a type of this app"
+            ));
+        }
         let is_plain = |other| manifest.actor_type(other).is_some_and(|it| it.beside.is_none());
         if let Some(other) = actor_type.beside.as_deref().filter(|other| !is_plain(other)) {
             return Err(format!(
@@ -178,10 +185,11 @@ fn check_lengths(manifest: &Manifest) -> Result<(), String> {
         false => Ok(()),
     };
     check("types in an app", manifest.types.len())?;
-    for ActorType { methods, maps, retired, .. } in &manifest.types {
+    for ActorType { methods, maps, retired, moved_by, .. } in &manifest.types {
         check("methods and views in a type", methods.len())?;
         check("maps in a type", maps.len())?;
         check("retired names in a type", retired.len())?;
+        check("types that may move a type's amounts", moved_by.len())?;
         for Method { access, grants, .. } in methods {
             let callers = if let Access::Only(types) = access { types.len() } else { 0 };
             check("callers and grants of a method", callers + grants.len())?;

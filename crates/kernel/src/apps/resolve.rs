@@ -117,6 +117,12 @@ impl Apps {
         self.kept.iter().map(|kept| &kept.program).find(|program| program.has_escrow(actor_type))
     }
 
+    /// A module of today's format that has a type. The kernel's own work for one of its actors goes in that module's name.
+    pub fn any_with(&self, actor_type: &str) -> Option<&Arc<Program>> {
+        let entry = self.types.get(actor_type)?;
+        entry.active.iter().chain(&entry.others).find(|program| !program.is_old)
+    }
+
     /// The module that new deliveries to a type start on.
     pub fn active_for(&self, actor_type: &str) -> Option<&Program> {
         self.types.get(actor_type)?.active.as_deref()

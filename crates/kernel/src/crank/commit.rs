@@ -195,6 +195,8 @@ impl Crank<'_> {
                 task.phase =
                     Phase::Waiting { module: run.program.hash, image, actor: run.name.clone() };
             }
+        } else if !task.answered {
+            // It has no guest, and waits.
         } else if task.has_unheard_hold() {
             cold_path();
             // It has answered, and stays only to see that hold released.

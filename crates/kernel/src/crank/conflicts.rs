@@ -53,6 +53,7 @@ fn is_other_effect(ask: &Ask<'_>) -> bool {
             | Ask::Emit { .. }
             | Ask::EmitTo { .. }
             | Ask::Escrow(EscrowAsk::Change(..) | EscrowAsk::Deposit(_))
+            | Ask::Escrow(EscrowAsk::ChangeUntil(..) | EscrowAsk::Transfer(..))
             | Ask::CheckConflict
     )
 }

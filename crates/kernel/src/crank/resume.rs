@@ -57,7 +57,10 @@ impl Crank<'_> {
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
         if let Phase::Deciding { .. } = task.phase {
-            return self.resume_part(task, reply.map(drop));
+            return self.resume_part(task, reply);
+        }
+        if let Phase::Coordinating(_) = task.phase {
+            return self.resume_coordinator(task, woken.is_none().then_some((call, reply)));
         }
         // A run that may be taken back and tried again needs an image to begin from.
         if (woken.is_some() || self.state.apps.may_hold_back())

@@ -34,6 +34,7 @@ impl Crank<'_> {
             }
         }
         task.early.clear();
+        self.leave_transfers(task)?;
         task.phase = Phase::Draining(failure);
         self.unwind(task)
     }

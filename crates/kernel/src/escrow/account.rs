@@ -40,6 +40,9 @@ pub(crate) struct Account {
     last_heard: Word,
     #[serde(skip_serializing_if = "is_default")]
     loans: Loans,
+    /// At the home: whether changes have a place in its [line](super::line).
+    #[serde(skip_serializing_if = "is_default")]
+    has_line: bool,
 }
 
 /// What a closing branch hands over of an [`Account`].
@@ -74,6 +77,9 @@ struct Loans {
     large_change: i64,
     /// Whether changes may be waiting for it.
     has_waiters: bool,
+    /// While the actor has so many branches, the closing one has handed over this account, and its first rights with it.
+    #[serde(skip_serializing_if = "is_default")]
+    absorbed_at: u32,
 }
 
 /// The rights to one asset.
@@ -91,9 +97,9 @@ impl Account {
         self.owned
     }
 
-    /// An account that has lent, borrowed and set aside nothing.
-    pub(super) fn owning(owned: i64) -> Self {
-        Self { owned, ..Self::default() }
+    /// The same account, had it lent, borrowed and set aside nothing.
+    pub(super) fn only_owning(self) -> Self {
+        Self { owned: self.owned, has_line: self.has_line, ..Self::default() }
     }
 
     /// The rights that are free here, at a part that began with these.
@@ -181,7 +187,7 @@ impl Account {
     #[inline]
     pub(super) fn to_store(self, status: &Status) -> Self {
         let is_new = self.balance() == Balance::default() && self.loans == self.first_loans(status);
-        if is_new { Self::default() } else { self }
+        if is_new && !self.has_line { Self::default() } else { self }
     }
 
     /// Branches that have begun with room for the asset may have been given some, and so have rights to spend it.
@@ -197,10 +203,23 @@ impl Account {
     /// The rights that are free at the home. It has all that its branches did not begin with.
     #[inline]
     pub(super) fn home_rights(&self, status: &Status) -> Rights {
-        let (Rights { spend, room }, branches) =
-            (self.first_rights(status), i64::from(status.branches));
+        let Rights { spend, room } = self.first_rights(status);
+        let branches = i64::from(status.branches) - i64::from(self.is_absorbed(status));
         let room = i64::MAX.wrapping_sub(room.wrapping_mul(branches));
         self.rights(Rights { spend: spend.wrapping_mul(-branches), room })
+    }
+
+    /// Whether the first rights of the branch that is closing have come back already.
+    #[inline]
+    pub(super) fn is_absorbed(&self, status: &Status) -> bool {
+        self.loans.absorbed_at == status.branches
+    }
+
+    /// They come with that branch's account, which may have used them. All others come with its last page.
+    pub(super) fn note_absorbed(&mut self, status: &Status) {
+        if self.first_rights(status) != Rights::default() {
+            self.loans.absorbed_at = status.branches;
+        }
     }
 
     /// Whether what the home lacks the actor lacks. This waits for no hold to end, since two actors could otherwise wait
@@ -212,7 +231,8 @@ impl Account {
     /// Whether a branch may have this share.
     pub(super) fn may_lend(&self, share: Rights, now_ms: u64) -> bool {
         let Loans { awaited, until_ms, large_change, .. } = self.loans;
-        awaited == 0 && now_ms >= until_ms && share.spend.min(share.room) >= large_change
+        let is_plentiful = !self.has_line && share.spend.min(share.room) >= large_change;
+        awaited == 0 && now_ms >= until_ms && is_plentiful
     }
 
     pub(super) fn has_lent_to(&self, branch: u32) -> bool {
@@ -272,6 +292,14 @@ impl Account {
     pub(super) fn set_has_waiters(&mut self, has_waiters: bool) {
         self.loans.has_waiters = has_waiters;
     }
+
+    pub(super) fn has_line(&self) -> bool {
+        self.has_line
+    }
+
+    pub(super) fn set_has_line(&mut self, has_line: bool) {
+        self.has_line = has_line;
+    }
 }
 
 /// # At a branch
@@ -329,14 +357,15 @@ impl Account {
 ///
 /// A byte of flags and the three amounts, and then the share and the loans if there are any. A change leaves the length as it is.
 impl Account {
-    /// It fits one cache line.
-    pub const BYTES_MAX: usize = 63;
+    /// It fits one cache line, unless a merge of several pages has passed over it.
+    pub const BYTES_USUAL: usize = 63;
+    const BYTES_MAX: usize = 67;
     const BYTES_MIN: usize = 25;
 
     #[inline]
     pub fn write<'r>(&self, row: &'r mut [u8; Self::BYTES_MAX]) -> &'r [u8] {
-        let Self { owned, outgoing, incoming, share, last_heard, loans } = self;
-        row[0] = (*last_heard as u8) << 1 | u8::from(loans.has_waiters);
+        let Self { owned, outgoing, incoming, share, last_heard, loans, has_line } = self;
+        row[0] = u8::from(*has_line) << 3 | (*last_heard as u8) << 1 | u8::from(loans.has_waiters);
         row[1..9].copy_from_slice(&owned.to_le_bytes());
         row[9..17].copy_from_slice(&outgoing.to_le_bytes());
         row[17..25].copy_from_slice(&incoming.to_le_bytes());
@@ -351,8 +380,9 @@ impl Account {
         row[35..43].copy_from_slice(&loans.borrowers.to_le_bytes());
         row[43..47].copy_from_slice(&loans.awaited.to_le_bytes());
         row[47..55].copy_from_slice(&loans.until_ms.to_le_bytes());
-        row[55..].copy_from_slice(&loans.large_change.to_le_bytes());
-        row
+        row[55..63].copy_from_slice(&loans.large_change.to_le_bytes());
+        row[63..].copy_from_slice(&loans.absorbed_at.to_le_bytes());
+        if loans.absorbed_at == 0 { &row[..Self::BYTES_USUAL] } else { row }
     }
 
     #[inline]
@@ -371,11 +401,12 @@ impl Account {
                 until_ms: u64::from_le_bytes(take(&mut row)?),
                 large_change: i64::from_le_bytes(take(&mut row)?),
                 has_waiters: flags & 1 != 0,
+                absorbed_at: u32::from_le_bytes(take(&mut row).unwrap_or_default()),
             },
         };
         let last_heard =
-            *[Word::Nothing, Word::Grant, Word::Recall].get(usize::from(flags >> 1))?;
-        Some(Self { owned, outgoing, incoming, share, last_heard, loans })
+            *[Word::Nothing, Word::Grant, Word::Recall].get(usize::from(flags >> 1 & 3))?;
+        Some(Self { owned, outgoing, incoming, share, last_heard, loans, has_line: flags & 8 != 0 })
     }
 }
 
@@ -445,10 +476,18 @@ pub(super) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 fn an_account_is_read_as_it_was_written() {
     let plain = Account { owned: -1, outgoing: i64::MAX, incoming: 3, ..Account::default() };
     let (generation, borrowers, awaited, until_ms) = (4, 5 << 60, 6, 7);
-    let loans =
-        Loans { generation, borrowers, awaited, until_ms, large_change: 8, has_waiters: true };
+    let loans = Loans {
+        generation,
+        borrowers,
+        awaited,
+        until_ms,
+        large_change: 8,
+        has_waiters: true,
+        absorbed_at: 0,
+    };
+    let merged = Account { loans: Loans { absorbed_at: 9, ..loans }, has_line: true, ..plain };
     let lent = Account { share: Share::lent(9), last_heard: Word::Recall, ..plain };
-    for account in [plain, lent, Account { loans, ..plain }, Account { loans, ..lent }] {
+    for account in [plain, lent, merged, Account { loans, ..plain }, Account { loans, ..lent }] {
         assert_eq!(Account::read(account.write(&mut [0; _])), Some(account));
     }
 }

@@ -164,6 +164,10 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Takes all free rights to an asset out of this branch. One that is gone has none.
     fn give_back(&mut self, asset: &str) -> Option<Rights> {
         let (status, mut account) = (&self.status?, self.account(asset));
+        // Its share has gone home with its account, or will with the last page.
+        if status.stage == Stage::Moving && account.to_store_at_branch() == Account::default() {
+            return None;
+        }
         let rights = account.is_borrower(status).then(|| account.give_back(status))?;
         self.set_account(asset, &account);
         Some(rights)
@@ -277,7 +281,7 @@ impl<'a, S: Store> Branch<'a, S> {
             if bytes >= S::PAGE_BYTES {
                 return (page, false);
             }
-            bytes += asset.len() + Account::BYTES_MAX;
+            bytes += asset.len() + Account::BYTES_USUAL;
             page.push((asset, account.balance()));
         }
         (page, true)

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use super::account::{Account, Rights};
 use super::ending::is_predecessors;
 use super::lifecycle::{Lifecycle, share_of};
+use super::line::Line;
 use super::message::{Action, Change, Message, Refusal};
 use super::recovery;
 use super::status::{Stage, Status};
@@ -148,6 +149,9 @@ impl<'a, S: Store> Home<'a, S> {
                 for (asset, theirs) in accounts {
                     let mut account = self.account(&asset);
                     account.absorb(theirs);
+                    if holds.is_none() {
+                        account.note_absorbed(&self.status);
+                    }
                     self.save(&asset, &mut account);
                     self.store.add_moved(self.status.ended, &asset, theirs.owned);
                 }
@@ -177,18 +181,39 @@ impl<'a, S: Store> Home<'a, S> {
         Lifecycle::new(self.store, self.status, self.split_above)
     }
 
+    /// How much is free of an asset that has a line. During a recovery that is not known.
+    pub(super) fn free_for_line(&self, asset: &str) -> Option<i64> {
+        let (account, status) = (self.account(asset), &self.status);
+        (account.has_line() && !status.is_recovering()).then(|| account.home_rights(status).spend)
+    }
+
+    /// Follows any change to an asset's line.
+    pub(super) fn review_line(&mut self, asset: &str) {
+        let mut account = self.account(asset);
+        account.set_has_line(!Line::new(self.store, asset).is_empty());
+        self.save(asset, &mut account);
+    }
+
     #[inline]
     fn account(&self, asset: &str) -> Account {
         self.store.account(asset).at_home(&self.status, || self.store.share(asset))
     }
 
-    /// Every account is written by this, so no change goes on waiting for rights that are here.
+    /// Every account is written by this, so no change goes on waiting for rights or funds that are here.
     #[inline]
     fn save(&mut self, asset: &str, account: &mut Account) {
         if account.has_waiters() {
             self.wake(asset, account);
         }
+        if account.has_line() {
+            self.wake_line(asset, account);
+        }
         self.store.set_account(asset, &account.to_store(&self.status));
+    }
+
+    #[inline(never)]
+    fn wake_line(&mut self, asset: &str, account: &Account) {
+        Line::new(self.store, asset).wake(account.home_rights(&self.status).spend);
     }
 
     /// Wakes as many changes as the rights suffice for, or all once no more rights can come.
@@ -218,9 +243,11 @@ impl<'a, S: Store> Home<'a, S> {
     ) -> Decision<'r> {
         let status @ Status { generation, branches, .. } = self.status;
         let lacks = |change: i64, account: &Account| !account.home_rights(&status).allow(change);
-        // The rights that a closing branch began with come with its last page, after what it has used of them.
+        // A share that a closing branch has not used comes with its last page.
         let is_owed = |change: i64, account: &Account| {
-            status.stage == Stage::Moving && account.first_rights(&status).allow(change.signum())
+            status.stage == Stage::Moving
+                && !account.is_absorbed(&status)
+                && account.first_rights(&status).allow(change.signum())
         };
         let certain = |accounts: &[Account]| {
             changes.iter().zip(accounts).position(|(&(_, change), account)| {

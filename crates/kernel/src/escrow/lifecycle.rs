@@ -175,10 +175,10 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             self.status.pages = 0;
             self.status.holds += holds;
             self.status.branches -= 1;
-            // The rights that it began with have come with this page.
+            // The shares that it has not used have come with this page.
             self.store.wake_all();
             if self.status.branches > 0 {
-                let page_accounts = S::PAGE_BYTES.div_ceil(Account::BYTES_MAX);
+                let page_accounts = S::PAGE_BYTES.div_ceil(Account::BYTES_USUAL);
                 self.pause_or_go_on(page as usize * page_accounts + accounts);
             } else {
                 self.store.set_shares(None);
@@ -278,14 +278,14 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         };
     }
 
-    /// Half of each asset, evenly. An asset stays here if it is nearly full, if its share would be too small, or if the
-    /// table has no room for it. A branch asks for those as it uses them.
+    /// Half of each asset, evenly. An asset stays here if it is nearly full, if its share would be too small, if changes wait
+    /// for it, or if the table has no room for it. A branch asks for those as it uses them.
     fn shares(&self, branches: u32, is_wide: bool, least_share: i64) -> Shares {
         let all_room = branch_net_max(branches) * i64::from(branches);
         let share = |(asset, account): (String, Account)| {
             let Rights { spend, room } = account.rights(Rights { spend: 0, room: i64::MAX });
             let spend = spend / (2 * i64::from(branches));
-            match room > all_room && spend >= least_share {
+            match room > all_room && spend >= least_share && !account.has_line() {
                 true => Some((asset, Share::lent(spend))),
                 false => (!is_wide).then_some((asset, Share::WITHHELD)),
             }

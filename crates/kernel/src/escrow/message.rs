@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::account::{Balance, Rights};
+use super::line::Birth;
 use super::shares::Shares;
+use super::transfer::{Order, Proposal, Transfer, Vote};
 
 /// An asset, and how much it is to change. In a list none is named twice, and no amount is zero.
 pub(crate) type Change<'a> = (&'a str, i64);
@@ -41,7 +43,7 @@ pub(crate) enum Refusal<Name = String> {
     Overflow(Name),
 }
 
-/// What the home answers.
+/// What a home or a coordinator answers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Ruling {
@@ -50,9 +52,18 @@ pub(crate) enum Ruling {
     Refused(Refusal),
     /// It has done nothing, since its last recovery has this number.
     AskAgain(u64),
+    /// The changes of a transfer or of one side are made, or held, under this recovery.
+    Made(u64),
+    /// This actor cannot make its side or, with no refusal, does not exist.
+    RefusedBy {
+        actor_type: String,
+        id: String,
+        refusal: Option<Refusal>,
+    },
+    Order(Order),
 }
 
-/// What one part says to another. Only the first four are answered, with a [`Ruling`].
+/// What one part says to another. Only the first four and those of a transfer are answered, with a [`Ruling`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Message {
@@ -133,6 +144,15 @@ pub(crate) enum Message {
     Rebuild { recovery: u64, step: Step, from: String },
     /// To the home, from its timer: fail with these words, so that an operator finds them.
     Corrected { words: String },
+
+    /// To any actor, from itself: coordinate this.
+    Transfer(Box<Transfer>),
+    /// To a home, from a coordinator.
+    Side(Box<Proposal>),
+    /// To a coordinator, from the side with this number.
+    Vote { birth: Birth, side: u32, vote: Vote },
+    /// To a coordinator: its caller has failed.
+    Withdraw { birth: Birth },
 }
 
 /// Which rows a recovery is going through. They come in this order.

@@ -17,6 +17,7 @@
 use super::account::Account;
 use super::branch::hand_over;
 use super::ending::is_predecessors;
+use super::line::Line;
 use super::message::{Changes, Message, Step};
 use super::status::{Stage, Status};
 use super::store::{Heard, Held, Store};
@@ -69,7 +70,7 @@ pub(super) fn rebuild_home(store: &mut impl Store, recovery: u64, step: Step, fr
         Step::Accounts => {
             let (accounts, rest) = page(store.accounts_from(from), |_| 1);
             for (asset, account) in accounts {
-                store.set_account(&asset, &Account::owning(account.owned()));
+                store.set_account(&asset, &account.only_owning());
             }
             after(step, rest, Some(Step::Moved))
         }
@@ -225,6 +226,9 @@ fn correct(store: &mut impl Store, asset: &str, mut account: Account) {
         store.set_account(asset, &account);
         let words = format!("after lost batches, {asset} added up to {sum} and is now {owned}");
         store.set_timer(store.now_ms(), &Message::Corrected { words });
+    }
+    if account.has_line() {
+        Line::new(store, asset).wake(owned.wrapping_sub(held.spend));
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::account::Account;
+use super::line::{Birth, Turn};
 use super::message::{Changes, Message};
 use super::shares::{Share, Shares};
 use super::status::Status;
@@ -33,7 +34,7 @@ pub(crate) type Ticket = (u64, u32);
 
 /// The stored rows, the clock and the messages of one part of an actor.
 pub(crate) trait Store {
-    /// How many bytes of accounts one page of a merge may carry. Each counts as its name and [`Account::BYTES_MAX`].
+    /// How many bytes of accounts one page of a merge may carry. Each counts as its name and [`Account::BYTES_USUAL`].
     const PAGE_BYTES: usize = 32 << 10;
     /// An actor with more assets than this is *wide*. To recall one that all branches have takes two messages for each
     /// kernel, so a wide actor hands out only those that it is unlikely to recall.
@@ -85,6 +86,17 @@ pub(crate) trait Store {
     fn wake(&mut self, asset: &str, change: i64, ticket: Ticket) -> bool;
     /// Wakes all that wait, for whatever reason.
     fn wake_all(&mut self);
+
+    /// The places in an asset's line that have come so far, oldest first and from this birth on, with what each needs.
+    fn places(&self, asset: &str, turn: Turn, from: Birth) -> impl Iterator<Item = (Birth, u64)>;
+    /// Writes or removes one. Only a change's own step puts it to sleep.
+    fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>);
+    /// Has the change in a place that is asleep go on.
+    fn wake_place(&mut self, asset: &str, birth: Birth);
+    /// What the places that are due need together.
+    fn total_due(&self, asset: &str) -> u128;
+    /// Writes that.
+    fn set_total_due(&mut self, asset: &str, total: u128);
 
     /// Sends a one-way message to the home.
     fn send_home(&mut self, message: &Message);

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::rules::ALARM_ENTRY_BYTES;
 use crate::checkpoint::stored::Stored;
-use crate::escrow::{Held, Ruling};
+use crate::escrow::{Birth, Held, Ruling};
 use crate::parts::wire;
 use crate::{Fault, Time};
 
@@ -35,6 +35,8 @@ pub(crate) enum Stage {
     Merging { call: CallId, generation: u64 },
     /// The task is at a branch, which has asked the home under this recovery.
     Asked { call: CallId, kind: ChangeKind, recovery: u64, ruling: Option<Box<Ruling>> },
+    /// The task has called the coordinator of a transfer. It lists the changes only if they are to be held.
+    Transferring { call: CallId, kind: ChangeKind, birth: Birth, ruling: Option<Box<Ruling>> },
 }
 
 /// What the crank under way has done with its task's claims.
@@ -67,7 +69,8 @@ impl Claims {
     /// Keeps the home's answer to a call, until the guest asks for it.
     pub fn hear(&mut self, ended: CallId, result: &[u8]) {
         for claim in &mut self.list {
-            if let Stage::Asked { call, ruling, .. } = &mut claim.stage
+            if let Stage::Asked { call, ruling, .. } | Stage::Transferring { call, ruling, .. } =
+                &mut claim.stage
                 && *call == ended
             {
                 *ruling = wire::read_ruling(result).map(Box::new);
@@ -95,6 +98,14 @@ impl Claims {
                 let changes = read_amounts(list).flatten().filter(|it| it.1 != 0);
                 (id, Held { changes: changes.map(|it| (it.0.into(), it.1)).collect(), recovery })
             }))
+        })
+    }
+
+    /// The transfers of whose end the handler has not heard.
+    pub fn transfers(&self) -> impl Iterator<Item = (CallId, ChangeKind, Birth)> {
+        self.list.iter().filter_map(|claim| match claim.stage {
+            Stage::Transferring { call, kind, birth, .. } => Some((call, kind, birth)),
+            _ => None,
         })
     }
 
@@ -133,7 +144,7 @@ impl Stage {
     }
 
     pub fn waits_for(&self, ended: CallId) -> bool {
-        matches!(self, Self::Waiting { call, .. } | Self::Merging { call, .. } | Self::Asked { call, .. } if *call == ended)
+        matches!(self, Self::Waiting { call, .. } | Self::Merging { call, .. } | Self::Asked { call, .. } | Self::Transferring { call, .. } if *call == ended)
     }
 }
 

@@ -33,6 +33,10 @@ pub(crate) const NAMES: &str = "/names";
 pub(crate) const LEFT_HOLDS: &str = "/holds";
 /// What waits at the home, each with the crank in which it began to.
 pub(crate) const WAITERS: &str = "/waiters";
+/// The places in the lines for funds, by asset, turn and birth.
+pub(crate) const LINES: &str = "/lines";
+/// By asset, what those that are due need together.
+pub(crate) const DUE: &str = "/due";
 
 /// Each map's name for people, and the schema of its keys.
 const SHOWN: [(&str, &str, &str); 9] = [

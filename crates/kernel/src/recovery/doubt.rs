@@ -160,8 +160,8 @@ impl State {
             let task = self.tasks.get(&id);
             let Some(task) = task.filter(|task| task.find_call(call).is_some()) else { continue };
             if !reach.calls.contains_key(&id) {
-                reach.requests.entry(task.origin.account).or_default().extend(task.handle);
-                events.extend(task.handle.map(ended));
+                reach.requests.entry(task.origin.account).or_default().extend(task.owed());
+                events.extend(task.owed().map(ended));
             }
             reach.calls.entry(id).or_default().entry(call).or_default().add(more);
         }

@@ -37,7 +37,7 @@ impl State {
         let mut handles = self.fetches.handles()?;
         for (_, task) in self.tasks.sorted() {
             missing.extend(task.waiters().map(|waiter| (waiter, task.start.lane.to)));
-            handles.extend(task.handle);
+            handles.extend(task.owed());
         }
         for message in self.mail.waiting() {
             handles.extend(handle_in(message)?);

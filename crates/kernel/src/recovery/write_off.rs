@@ -203,6 +203,7 @@ impl Crank<'_> {
     pub fn give_up(&mut self, task: &mut Task) -> Result<(), Fault> {
         task.calls.iter().for_each(|call| self.cancel_alarm(call.alarm));
         task.undos.mark();
+        self.give_up_transfers(task)?;
         self.report(task, written_off())?;
         task.phase = Phase::Done;
         Ok(())

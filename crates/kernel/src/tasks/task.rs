@@ -14,6 +14,7 @@ use crate::messages::lineage::{Lineage, Offspring};
 use crate::messages::message::{Body, CallName, Handle, Message, Stamp, Start, Waiter};
 use crate::parts::claims::Claims;
 use crate::tasks::calls::Calls;
+use crate::tasks::coordination::Coordination;
 use crate::tasks::effects::Effects;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::undo::{Status, Undos};
@@ -68,6 +69,8 @@ pub(crate) enum Phase {
     Undoing(Failure, Vec<u32>),
     /// Its handler has returned.
     Done,
+    /// It has no guest, and [coordinates a transfer](crate::crank::transfers).
+    Coordinating(Box<Coordination>),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -107,9 +110,17 @@ pub(crate) enum Purpose {
     HeldBack,
     /// A sleep that a write may end early: see [`crate::tasks::conditions`].
     Condition,
+    /// It asks a coordinator for a transfer, or for a change that may wait for funds.
+    Transfer,
+    /// The same for a hold.
+    TransferHold,
 }
 
 impl Purpose {
+    pub fn is_transfers(self) -> bool {
+        matches!(self, Self::Transfer | Self::TransferHold)
+    }
+
     pub fn is_escrows(self) -> bool {
         matches!(self, Self::EscrowChange | Self::EscrowHold)
     }
@@ -177,7 +188,10 @@ impl Task {
     /// Whether it has a further crank to come, and so belongs in the table.
     pub fn waits(&self) -> bool {
         match self.phase {
-            Phase::Waiting { .. } | Phase::Deciding { .. } | Phase::Draining(_) => true,
+            Phase::Waiting { .. }
+            | Phase::Deciding { .. }
+            | Phase::Coordinating(_)
+            | Phase::Draining(_) => true,
             Phase::Undoing(..) => !self.calls.is_empty(),
             Phase::New | Phase::Done => false,
         }
@@ -192,7 +206,10 @@ impl Task {
     /// Whether it has asked its actor's home for a hold, and has not heard what came of that.
     pub fn has_unheard_hold(&self) -> bool {
         self.undos.has_unheard_hold()
-            || self.calls.iter().any(|call| call.purpose == Purpose::EscrowHold)
+            || self
+                .calls
+                .iter()
+                .any(|call| matches!(call.purpose, Purpose::EscrowHold | Purpose::TransferHold))
     }
 
     /// About how much memory it takes.
@@ -262,6 +279,13 @@ impl Task {
 
     pub fn handle_for(&self, call: &OpenCall) -> Handle {
         Handle { vat: self.start.lane.to, waiter: Waiter::Task(self.id, call.name()) }
+    }
+
+    /// All that it has yet to answer.
+    pub fn owed(&self) -> impl Iterator<Item = Handle> {
+        let votes =
+            if let Phase::Coordinating(it) = &self.phase { Some(it.handles()) } else { None };
+        self.handle.into_iter().chain(votes.into_iter().flatten())
     }
 
     /// The place of an open call in `calls`.

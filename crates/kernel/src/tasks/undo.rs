@@ -315,8 +315,12 @@ impl Undos {
         match call.purpose {
             Purpose::HeldBack | Purpose::Condition => {}
             Purpose::Plain => self.receive(handover, Status::Received),
-            Purpose::EscrowChange => self.receive(handover, Status::UnheardChange(call.id)),
-            Purpose::EscrowHold => self.receive(handover, Status::UnheardHold(call.id)),
+            Purpose::EscrowChange | Purpose::Transfer => {
+                self.receive(handover, Status::UnheardChange(call.id))
+            }
+            Purpose::EscrowHold | Purpose::TransferHold => {
+                self.receive(handover, Status::UnheardHold(call.id))
+            }
             Purpose::UndoableFetch => {
                 self.has_effects |= handover.has_effects;
                 let is_its = |undo: &Undo| undo.status == Status::AwaitsFetch(call.id);

@@ -20,6 +20,7 @@ pub fn manifest(name: &str) -> Manifest {
         vats: Vats::OneEach,
         beside: None,
         escrow: None,
+        moved_by: Vec::new(),
         state_schema: "true".into(),
         methods: vec![method("act", MethodKind::Update), method("look", MethodKind::View)],
         maps: Vec::new(),

@@ -142,6 +142,7 @@ mod tests {
             vats,
             beside: None,
             escrow: None,
+            moved_by: Vec::new(),
             state_schema,
             methods,
             maps,

@@ -1,24 +1,14 @@
 // `ctx.escrow`. The kernel keeps the amounts, and this file only asks it, as `crank_abi::EscrowAsk` defines.
 
-import { type Amounts, type Escrow, type Hold, Refusal } from "../escrow.ts";
+import { milliseconds } from "../call.ts";
+import { type Amounts, type Escrow, type Hold, Refusal, type Waiting } from "../escrow.ts";
 import { Failure } from "../failure.ts";
 import { fail } from "./blame.ts";
+import { Progress, Question } from "./escrow-wire.ts";
 import { types } from "./registry.ts";
 import * as state from "./state.ts";
 import { awaitCall } from "./task.ts";
 import { Ask, ask, begin, readBigVarint, readByte, readString, readVarint, seek, writeAmounts, writeByte, writeString, writeVarint } from "./wire.ts";
-
-const enum Question {
-  Change,
-  EndHold,
-  Resume,
-  Standing,
-  Deposit,
-  Split,
-  Merge,
-  Total,
-  Totals,
-}
 
 const enum ChangeKind {
   Apply,
@@ -32,15 +22,6 @@ const enum HoldEnd {
   Release,
 }
 
-const enum Progress {
-  Done,
-  Held,
-  Wait,
-  Short,
-  Overflow,
-  Objection,
-}
-
 /** Gives a type that was just registered its escrow. */
 export function addEscrow(actorType: string): void {
   const type = types.get(actorType)!;
@@ -50,18 +31,18 @@ export function addEscrow(actorType: string): void {
 }
 
 const escrow: Escrow = {
-  async apply(amounts) {
-    const stage = change(ChangeKind.Apply, amounts);
+  async apply(amounts, waiting) {
+    const stage = change(ChangeKind.Apply, amounts, waiting);
     if (typeof stage !== "number") await stage;
   },
 
-  async applyUndoable(amounts) {
-    const stage = change(ChangeKind.ApplyUndoable, amounts);
+  async applyUndoable(amounts, waiting) {
+    const stage = change(ChangeKind.ApplyUndoable, amounts, waiting);
     if (typeof stage !== "number") await stage;
   },
 
-  async hold(amounts) {
-    const stage = change(ChangeKind.Hold, amounts);
+  async hold(amounts, waiting) {
+    const stage = change(ChangeKind.Hold, amounts, waiting);
     return new OpenHold(typeof stage === "number" ? stage : await stage);
   },
 
@@ -134,9 +115,11 @@ class OpenHold implements Hold {
   }
 }
 
-function change(kind: ChangeKind, amounts: Amounts): number | Promise<number> {
-  const list = checked(amounts), start = open(Question.Change);
+function change(kind: ChangeKind, amounts: Amounts, waiting: Waiting | undefined): number | Promise<number> {
+  const list = checked(amounts), until = waiting?.until === undefined ? undefined : milliseconds(waiting.until);
+  const start = open(until === undefined ? Question.Change : Question.ChangeUntil);
   writeByte(kind);
+  if (until !== undefined) writeVarint(until);
   writeAmounts(list);
   return put(start);
 }

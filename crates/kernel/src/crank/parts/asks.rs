@@ -17,8 +17,8 @@ use crate::collections::encoding::{append, text};
 use crate::crank::parts::store::PartStore;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Action, AskHome, Branch, Change, Decision, Home, Message, Refusal, Request, Ruling, Store,
-    destroyed, extra_changes, note_undo, objection_to_destroy, own_all,
+    Action, AskHome, Birth, Branch, Change, Decision, Home, Message, Refusal, Request, Ruling,
+    Side, Store, destroyed, extra_changes, note_undo, objection_to_destroy, own_all,
 };
 use crate::guest::{Halt, check_size};
 use crate::messages::message::Stamp;
@@ -30,12 +30,12 @@ use crate::tasks::undo::Status;
 use crate::{Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
 /// The most that one list of changes may have, so that it fits a message to the home.
-const CHANGES_BYTES_MAX: usize = VALUE_BYTES_MAX * 3 / 4;
+pub(in crate::crank) const CHANGES_BYTES_MAX: usize = VALUE_BYTES_MAX * 3 / 4;
 
 type Changes<'a> = SmallVec<[Change<'a>; 4]>;
 
 /// The part that a crank runs.
-pub(super) struct Part<'w, 'a, 'k> {
+pub(in crate::crank) struct Part<'w, 'a, 'k> {
     store: PartStore<'w, 'a, 'k>,
     /// Its number, unless it is the home.
     branch: Option<u32>,
@@ -45,6 +45,11 @@ pub(super) struct Part<'w, 'a, 'k> {
 impl Writer<'_, '_> {
     /// Answers an ask that may change the escrow, and returns its fuel.
     pub fn ask_escrow(&mut self, ask: EscrowAsk<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
+        if matches!(ask, EscrowAsk::Transfer(..) | EscrowAsk::Resume(_))
+            && let Some(fuel) = self.ask_transfer(ask, answer)?
+        {
+            return Ok(fuel);
+        }
         let mut part = Part::new(self).ok_or_else(|| {
             Halt::violation("this type has no escrow: mark it as one that splits")
         })?;
@@ -78,7 +83,9 @@ impl Writer<'_, '_> {
         if let Some(why) = objection_to_destroy(&status, parse_branch_id(self.actor.id).is_some()) {
             return Err(Halt::Failure(Failure::new(FailureKind::Panic, why)));
         }
-        let fuel = remove(self)?;
+        let mut store = PartStore::new(self);
+        store.wake_lines();
+        let fuel = store.finish()? + remove(self)?;
         let mut store = PartStore::new(self);
         destroyed(&mut store, status);
         Ok(fuel + store.finish()?)
@@ -113,6 +120,14 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         Home::load(&mut self.store, self.split_above)
     }
 
+    pub fn side<'s, 'n>(
+        &'s mut self,
+        changes: &'s [Change<'n>],
+        birth: Option<Birth>,
+    ) -> Side<'s, 'n, PartStore<'w, 'a, 'k>> {
+        Side::new(&mut self.store, self.split_above, changes, birth)
+    }
+
     fn answer(&mut self, ask: EscrowAsk<'_>, answer: &mut Vec<u8>) -> Result<(), Halt> {
         let progress = match ask {
             EscrowAsk::Change(kind, list) => self.change(kind, list, None)?,
@@ -124,6 +139,11 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
                 // A recovery has found that it had ended before.
                 _ => Progress::Done,
             },
+            EscrowAsk::ChangeUntil(kind, deadline_ms, list) => {
+                let changes = own_all(&read_changes(list)?);
+                self.store.writer().change_until(kind, (list, changes), deadline_ms)?
+            }
+            EscrowAsk::Transfer(..) => unreachable!("it needs no part"),
             EscrowAsk::Resume(call) => return self.resume(call, answer),
             EscrowAsk::Deposit(list) if self.branch.is_none() => self.deposit(list)?,
             EscrowAsk::Split | EscrowAsk::Merge if self.branch.is_none() => {
@@ -364,7 +384,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
     }
 
     /// The task's claims, as this crank has left them so far.
-    fn claims(&mut self) -> &mut Claims {
+    pub fn claims(&mut self) -> &mut Claims {
         let Writer { crank, task, .. } = self.store.writer();
         let claims = crank.work.effects.claims.edit(&task.claims);
         // They are searched one by one.
@@ -395,16 +415,22 @@ fn read_list(list: &[u8]) -> Result<Changes<'_>, Halt> {
     for amount in read_amounts_with(list, text) {
         let (asset, amount) = amount.ok_or_else(|| Halt::violation("the amounts are malformed"))?;
         if amount != 0 {
-            if asset.len() >= ROW_KEY_BYTES_MAX / 2 {
-                check_size("an asset's name, as a key,", key_of(&[], asset), ROW_KEY_BYTES_MAX)?;
-            }
+            check_asset(asset)?;
             amounts.push((asset, amount));
         }
     }
     Ok(amounts)
 }
 
-/// The same for changes, which name no asset twice.
+#[inline(always)]
+pub(in crate::crank) fn check_asset(asset: &str) -> Result<(), Halt> {
+    if asset.len() >= ROW_KEY_BYTES_MAX / 2 {
+        check_size("an asset's name, as a key,", key_of(&[], asset), ROW_KEY_BYTES_MAX)?;
+    }
+    Ok(())
+}
+
+/// A guest's changes, which name no asset twice.
 #[inline]
 fn read_changes(list: &[u8]) -> Result<Changes<'_>, Halt> {
     check_size("a list of changes", list, CHANGES_BYTES_MAX)?;

@@ -23,25 +23,44 @@ use crate::{Fault, Time};
 
 /// One try at a message.
 #[derive(Clone, Copy)]
-struct Try {
+pub(in crate::crank) struct Try<'s> {
+    pub start: &'s Start<'s>,
     /// The branch that has sent it, if one has.
     from: Option<u32>,
     /// When it was first tried, and the part's last `destroy` at that time, unless this is the first try.
-    first: Option<(Time, u64)>,
+    pub first: Option<(Time, u64)>,
+    /// The result of the call that it has waited for. A sleep has none.
+    pub result: &'s [u8],
 }
 
 impl Crank<'_> {
     /// Tries a message. If it must wait, its task is left [deciding](Phase::Deciding).
     pub fn deliver_to_part(&mut self, task: &mut Task, start: &Start<'_>) -> Result<(), Fault> {
+        self.try_message(task, start, &[])
+    }
+
+    fn try_message(
+        &mut self,
+        task: &mut Task,
+        start: &Start<'_>,
+        result: &[u8],
+    ) -> Result<(), Fault> {
         let (actor, apps) = (start.envelope.to, &self.state.apps);
         let program = apps.with_escrow(actor.actor_type).cloned();
         let is_here =
             actor.id.len() <= crate::NAME_BYTES_MAX && apps.vat_of(actor) == Some(self.vat);
-        let (Some(program), true, Some(message)) =
-            (program, is_here, wire::read(start.envelope.argument))
-        else {
-            return self.fail(task, unknown_type(actor.actor_type));
-        };
+        let (message, program) =
+            match (wire::read(start.envelope.argument).filter(|_| is_here), program) {
+                (Some(Message::Transfer(transfer)), _) => {
+                    return self.coordinate(task, actor, *transfer);
+                }
+                (Some(Message::Vote { birth, side, vote }), _) => {
+                    return self.take_vote(birth, (side, vote), task.handle);
+                }
+                (Some(Message::Withdraw { birth }), _) => return self.withdraw(birth),
+                (Some(message), Some(program)) => (message, program),
+                _ => return self.fail(task, unknown_type(actor.actor_type)),
+            };
         let name = &ActorName::new(self.vat, actor);
         let from = match start.caller {
             Caller::Actor(sender) => parse_branch_id(sender.id).map(|(_, number)| number),
@@ -56,7 +75,7 @@ impl Crank<'_> {
         self.work.effects.has_no_guest = true;
         let mut writer = Writer { crank: self, task, program: &program, actor, name };
         let mut part = Part::new(&mut writer).expect("its program has an escrow");
-        let ruling = part.receive(message, Try { from, first });
+        let ruling = part.receive(message, Try { start, from, first, result });
         self.fuel += part.finish()?;
         let (end, waits) = match ruling {
             Ok(Some(ruling)) => {
@@ -79,11 +98,11 @@ impl Crank<'_> {
     pub fn resume_part(
         &mut self,
         task: &mut Task,
-        ended: Result<(), Failure>,
+        ended: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
         let start = task.start.clone();
         match ended {
-            Ok(()) => self.deliver_to_part(task, &open_start(&start)?),
+            Ok(result) => self.try_message(task, &open_start(&start)?, result),
             Err(failure) => self.fail(task, Failure { kind: FailureKind::Error, ..failure }),
         }
     }
@@ -91,7 +110,7 @@ impl Crank<'_> {
 
 impl Part<'_, '_, '_> {
     /// Gives nothing if the message must wait.
-    fn receive(&mut self, message: Message, this: Try) -> Result<Option<Ruling>, Halt> {
+    fn receive(&mut self, message: Message, this: Try<'_>) -> Result<Option<Ruling>, Halt> {
         match (message, self.branch()) {
             (Message::Abandon { name, commits }, _) => return self.abandon(&name, commits, this),
             (Message::Destroyed { ended }, Some(_)) => self.clear(ended)?,
@@ -116,6 +135,7 @@ impl Part<'_, '_, '_> {
             (Message::CommitUndoable { changes, recovery }, None) => {
                 self.end_hold(&borrow_all(&changes), HoldEnd::CommitUndoable, recovery)?;
             }
+            (Message::Side(proposal), None) => return self.take_side(&proposal, this),
             (Message::Corrected { words }, None) => return Err(error(words)),
             (message, None) => self.home().receive(message),
         }
@@ -127,7 +147,7 @@ impl Part<'_, '_, '_> {
         &mut self,
         request: Request<'_, '_>,
         (recovery, split): (u64, u64),
-        this: Try,
+        this: Try<'_>,
     ) -> Result<Option<Ruling>, Halt> {
         let (status, destroyed) =
             (self.store().status().unwrap_or_default(), "the actor was destroyed");
@@ -156,7 +176,7 @@ impl Part<'_, '_, '_> {
         &mut self,
         request: Request<'_, '_>,
         recovery: u64,
-        this: Try,
+        this: Try<'_>,
     ) -> Result<Option<Ruling>, Halt> {
         if is_predecessors(recovery, self.store().status().unwrap_or_default().ended()) {
             return Ok(Some(Ruling::Done));
@@ -169,7 +189,7 @@ impl Part<'_, '_, '_> {
         Ok(Some(Ruling::Done))
     }
 
-    fn decide(&mut self, request: Request<'_, '_>, this: Try) -> Result<Option<Ruling>, Halt> {
+    fn decide(&mut self, request: Request<'_, '_>, this: Try<'_>) -> Result<Option<Ruling>, Halt> {
         let now_ms = self.store().now_ms();
         let waited_ms = this.first.map_or(0, |(since, _)| now_ms.saturating_sub(since.0));
         Ok(match self.home().attempt(Request { waited_ms, ..request }) {
@@ -180,7 +200,12 @@ impl Part<'_, '_, '_> {
     }
 
     /// Ends a hold that a task has left. To end it is to remove its row, so none is ended twice.
-    fn abandon(&mut self, name: &str, commits: bool, this: Try) -> Result<Option<Ruling>, Halt> {
+    fn abandon(
+        &mut self,
+        name: &str,
+        commits: bool,
+        this: Try<'_>,
+    ) -> Result<Option<Ruling>, Halt> {
         let (key, writer) = (key_of(&[], name), self.store().writer());
         let held = Rows::new(&writer.crank.state.actors, writer.name).value(LEFT_HOLDS, &key)?;
         let (Some(Held { changes, recovery }), None) = (held, this.first) else {
@@ -202,7 +227,7 @@ impl Part<'_, '_, '_> {
         Ok(())
     }
 
-    fn exists(&mut self) -> Result<bool, Fault> {
+    pub fn exists(&mut self) -> Result<bool, Fault> {
         let Writer { crank, program, actor, name, .. } = self.store().writer();
         let needs_root = program.splitting(actor.actor_type).is_some_and(|it| it.has_constructor);
         Ok(!needs_root || crank.state.actors.root(name)?.is_some())

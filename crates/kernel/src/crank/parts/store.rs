@@ -4,23 +4,23 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use crank_abi::{Address, CallId, Envelope, branch_id, home_id};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::api::id::{InVat, TaskId};
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Account, Change, Heard, Held, Message, Page, Share, Shares, Status, Store, Ticket,
+    Account, Birth, Change, Heard, Held, Message, Page, Share, Shares, Status, Store, Ticket, Turn,
 };
 use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::parts::rows::{
-    ACCOUNTS, EMPTY_ACCOUNTS, HEARD, Key, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES, STATUS,
-    WAITERS, damaged, key_of, read_account, read_value, text_of,
+    ACCOUNTS, DUE, EMPTY_ACCOUNTS, HEARD, Key, LINES, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES,
+    STATUS, WAITERS, damaged, key_of, read_account, read_value, text_of,
 };
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
-use crate::{Fault, KernelId, Source, Time};
+use crate::{DeliveryId, Fault, KernelId, Source, Time};
 
 /// How the keys of the waits for the end of a merge or a recovery begin. No asset's name begins so.
 const FOR_WHOLE: u8 = 0xff;
@@ -28,8 +28,16 @@ const FOR_WHOLE: u8 = 0xff;
 const CHECKED_BYTES_PER_FUEL: usize = 2;
 const TICKET_BYTES: usize = 12;
 
+/// The row of a place in a line.
+#[derive(Serialize, Deserialize)]
+struct Place {
+    need: u64,
+    /// While it is asleep: that sleep, and the crank in which it began.
+    sleeper: Option<(Ticket, DeliveryId)>,
+}
+
 /// The protocol's steps cannot fail, so a damaged row reads as an empty one here, and [`Self::finish`] reports it.
-pub(super) struct PartStore<'w, 'a, 'k> {
+pub(in crate::crank) struct PartStore<'w, 'a, 'k> {
     writer: &'w mut Writer<'a, 'k>,
     fuel: Cell<u64>,
     fault: Cell<Option<Box<Fault>>>,
@@ -61,6 +69,14 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
     pub fn add_waiter(&mut self, change: Option<Change<'_>>, call: CallId) {
         let key = waiter_key(change, (self.writer.task.id.0, call.0));
         self.put_value(WAITERS, &key, Some(&{ self.writer.crank.id }));
+    }
+
+    /// Wakes all changes that wait for funds, as their actor is destroyed.
+    pub fn wake_lines(&mut self) {
+        let places = self.scan((LINES, &[], 0), |_, row| read_value::<Place>(row));
+        for (ticket, waiter) in Vec::from_iter(places.filter_map(|place| place.sleeper)) {
+            self.post_wake(ticket, waiter);
+        }
     }
 
     pub fn put_value(&mut self, map: &str, key: &[u8], value: Option<&impl Serialize>) {
@@ -102,11 +118,14 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         self.writer.send(Envelope { to, method: ESCROW, argument }, Manner::OneWay);
     }
 
-    /// The wake comes from the crank that began to wait, as a sleep's does. So it is part of that request's trace.
-    fn end_wait(&mut self, key: &[u8], (task, call): Ticket) {
+    fn end_wait(&mut self, key: &[u8], ticket: Ticket) {
         let waiter = self.checked(self.rows().value(WAITERS, key)).flatten();
         self.put(WAITERS, key, None);
-        let Some(waiter) = waiter else { return };
+        waiter.into_iter().for_each(|waiter| self.post_wake(ticket, waiter));
+    }
+
+    /// The wake comes from the crank that began to wait, as a sleep's does. So it is part of that request's trace.
+    fn post_wake(&mut self, (task, call): Ticket, waiter: DeliveryId) {
         let Crank { work, vat, .. } = self.writer.crank;
         let body = Body::Wake(TaskId(task), CallId(call));
         let letter = Letter { source: Source::Delivery(waiter), body };
@@ -250,6 +269,43 @@ impl Store for PartStore<'_, '_, '_> {
         waiters.into_iter().for_each(|(ticket, key)| self.end_wait(&key, ticket));
     }
 
+    fn places(&self, asset: &str, turn: Turn, from: Birth) -> impl Iterator<Item = (Birth, u64)> {
+        let first = place_key(asset, turn, from);
+        let prefix_bytes = first.len() - size_of::<Birth>();
+        self.scan((LINES, &first, prefix_bytes), move |key, row| {
+            let words: [_; 3] =
+                key[prefix_bytes..].as_chunks().0.try_into().map_err(|_| damaged())?;
+            let [at_ms, task, vat] = words.map(u64::from_be_bytes);
+            Ok((Birth { at_ms, task, vat }, read_value::<Place>(row)?.need))
+        })
+    }
+
+    /// One that goes to sleep has just opened that call.
+    fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>) {
+        let Writer { crank, task, .. } = &*self.writer;
+        let sleep = crank.work.effects.calls.last().filter(|_| turn == Turn::Asleep);
+        let sleeper = sleep.map(|call| ((task.id.0, call.id.0), crank.id));
+        let place = need.map(|need| Place { need, sleeper });
+        self.put_value(LINES, &place_key(asset, turn, birth), place.as_ref());
+    }
+
+    fn wake_place(&mut self, asset: &str, birth: Birth) {
+        let place = self.rows().value::<Place>(LINES, &place_key(asset, Turn::Asleep, birth));
+        if let Some((ticket, waiter)) = self.checked(place).flatten().and_then(|it| it.sleeper) {
+            self.post_wake(ticket, waiter);
+        }
+    }
+
+    fn total_due(&self, asset: &str) -> u128 {
+        let total = self.checked(self.rows().value::<[u64; 2]>(DUE, &key_of(&[], asset)));
+        total.flatten().map_or(0, |[high, low]| u128::from(high) << 64 | u128::from(low))
+    }
+
+    fn set_total_due(&mut self, asset: &str, total: u128) {
+        let halves = [(total >> 64) as u64, total as u64];
+        self.put_value(DUE, &key_of(&[], asset), Some(&halves).filter(|_| total > 0));
+    }
+
     fn send_home(&mut self, message: &Message) {
         self.send(home_id(self.writer.actor.id), &wire::write(message));
     }
@@ -304,6 +360,13 @@ fn waiter_key(change: Option<Change<'_>>, (task, call): Ticket) -> Key {
         key.extend(change.unsigned_abs().to_be_bytes());
     }
     key.extend(task.to_be_bytes().into_iter().chain(call.to_be_bytes()));
+    key
+}
+
+fn place_key(asset: &str, turn: Turn, Birth { at_ms, task, vat }: Birth) -> Key {
+    let mut key = key_of(&[], asset);
+    key.push(turn as u8);
+    key.extend_from_slice([at_ms, task, vat].map(u64::to_be_bytes).as_flattened());
     key
 }
 

@@ -1,0 +1,67 @@
+//! What a task that fails, or is given up after lost batches, owes to the transfers that it has a part in.
+
+use crank_abi::{Address, Caller, ChangeKind, Envelope, home_id};
+
+use crate::Fault;
+use crate::actors::ActorName;
+use crate::crank::Crank;
+use crate::crank::commit::Run;
+use crate::crank::parts::asks::Part;
+use crate::crank::unwind::written_off;
+use crate::crank::writer::Writer;
+use crate::escrow::{Aim, Message, borrow_all};
+use crate::messages::message::{Manner, Start, Verdict};
+use crate::parts::{ESCROW, wire};
+use crate::tasks::task::{Phase, Task, open_start};
+
+impl Crank<'_> {
+    /// A caller withdraws its transfers, and a side leaves its lines.
+    pub fn leave_transfers(&mut self, task: &mut Task) -> Result<(), Fault> {
+        for (_, _, birth) in task.claims.transfers().filter(|it| task.find_call(it.0).is_some()) {
+            self.tell(task, open_start(&task.start)?.envelope.to, &Message::Withdraw { birth })?;
+        }
+        if matches!(task.phase, Phase::Deciding { .. }) { self.leave_lines(task) } else { Ok(()) }
+    }
+
+    /// The same after lost batches. Nobody knows what a coordinator has decided in them, so its sides stall with their holds.
+    pub fn give_up_transfers(&mut self, task: &mut Task) -> Result<(), Fault> {
+        self.leave_transfers(task)?;
+        let mut awaits_hold = task.claims.transfers().any(|it| it.1 == ChangeKind::Hold);
+        if let Phase::Coordinating(coordination) = &task.phase {
+            awaits_hold = coordination.aim() == Aim::Hold;
+            for handle in coordination.handles() {
+                self.reply(Some(handle), Verdict::Stalled(written_off()))?;
+            }
+        }
+        if awaits_hold {
+            // That may be on its way here. No task or incident would have it, so the actor's recovery frees it.
+            let actor = open_start(&task.start)?.envelope.to;
+            self.tell(task, Address { id: home_id(actor.id), ..actor }, &Message::Recover)?;
+        }
+        Ok(())
+    }
+
+    fn leave_lines(&mut self, task: &mut Task) -> Result<(), Fault> {
+        let start = task.start.clone();
+        let Envelope { to: actor, argument, .. } = open_start(&start)?.envelope;
+        let (Some(Message::Side(proposal)), Some(program)) =
+            (wire::read(argument), &self.state.apps.with_escrow(actor.actor_type).cloned())
+        else {
+            return Ok(());
+        };
+        let name = &ActorName::new(self.vat, actor);
+        let mut writer = Writer { crank: self, task, program, actor, name };
+        let mut part = Part::new(&mut writer).expect("its program has an escrow");
+        part.side(&borrow_all(&proposal.changes), proposal.birth_in_line()).leave_lines();
+        // It may be no delivery, and so takes no fuel. It has paid as much to get into those lines.
+        part.finish()?;
+        self.conclude(task, Run::without_guest(actor, name, program, Ok(())))
+    }
+
+    fn tell(&mut self, task: &Task, to: Address<'_>, news: &Message) -> Result<(), Fault> {
+        let envelope = Envelope { to, method: ESCROW, argument: &wire::write(news) };
+        let start = Start::new(Caller::Actor(to), envelope, Manner::OneWay);
+        let message = self.address(Start { origin: task.origin, ..start });
+        self.post(message)
+    }
+}

@@ -1,0 +1,118 @@
+//! The changes that wait for one asset, at its home.
+//!
+//! A change that may wait takes a place once it has lacked the asset, and keeps that until it is made or gives up. It may
+//! take only what is left after all older places. While there is a line, all rights to the asset stay at the home, so
+//! whatever frees some of it passes through [`Line::wake`].
+
+use serde::{Deserialize, Serialize};
+
+use super::store::Store;
+
+/// One step wakes at most so many. Each of them wakes more, so no deposit pays for a long line.
+const WAKES_MAX: usize = 64;
+
+/// When a change was asked for. No two have the same, so all lines agree on which of them goes first.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) struct Birth {
+    pub at_ms: u64,
+    /// Its coordinator's task.
+    pub task: u64,
+    pub vat: u64,
+}
+
+/// How far a place has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Turn {
+    Asleep,
+    /// There was enough for it, so it was woken. Younger changes must leave it that much.
+    Due,
+    /// A hold has set aside what it needs.
+    Held,
+}
+
+/// One asset's line, for the length of one step.
+pub(super) struct Line<'a, S> {
+    store: &'a mut S,
+    asset: &'a str,
+}
+
+impl<'a, S: Store> Line<'a, S> {
+    pub fn new(store: &'a mut S, asset: &'a str) -> Self {
+        Self { store, asset }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        Turn::ALL.into_iter().all(|turn| self.first(turn).is_none())
+    }
+
+    pub fn has_place(&self, birth: Birth) -> bool {
+        self.find(birth).is_some()
+    }
+
+    /// Whether a change may take so much, out of what is free.
+    pub fn allows(&self, birth: Birth, need: u64, free: i64) -> bool {
+        self.first(Turn::Asleep).is_none_or(|(first, _)| first >= birth)
+            && self.leaves_enough(birth, need, free)
+    }
+
+    /// Gives a change its place, moves that on or, with no turn, removes it.
+    pub fn set(&mut self, birth: Birth, need: u64, turn: Option<Turn>) {
+        let before = self.find(birth);
+        before.inspect(|&turn| self.store.set_place(self.asset, turn, birth, None));
+        turn.inspect(|&turn| self.store.set_place(self.asset, turn, birth, Some(need)));
+        let due = |turn| if turn == Some(Turn::Due) { u128::from(need) } else { 0 };
+        if due(before) != due(turn) {
+            let total = (self.store.total_due(self.asset) + due(turn)).saturating_sub(due(before));
+            self.store.set_total_due(self.asset, total);
+        }
+    }
+
+    /// Wakes the oldest changes, for as long as what is free suffices.
+    pub fn wake(&mut self, free: i64) {
+        for _ in 0..WAKES_MAX {
+            let first = self.first(Turn::Asleep);
+            let Some((birth, need)) = first.filter(|it| self.leaves_enough(it.0, it.1, free))
+            else {
+                return;
+            };
+            self.store.wake_place(self.asset, birth);
+            self.set(birth, need, Some(Turn::Due));
+        }
+    }
+
+    /// Whether the older changes that are due would still get theirs.
+    fn leaves_enough(&self, birth: Birth, need: u64, free: i64) -> bool {
+        let Some(left) = free.max(0).cast_unsigned().checked_sub(need).map(u128::from) else {
+            return false;
+        };
+        // Their sum is closed in on from both ends, so neither the first of a long line nor the last reads all of it.
+        let (mut least, mut most) = (0, self.store.total_due(self.asset));
+        let mut older = self.store.places(self.asset, Turn::Due, Birth::default());
+        let mut others = self.store.places(self.asset, Turn::Due, birth);
+        while least <= left && left < most {
+            match (older.next().filter(|it| it.0 < birth), others.next()) {
+                (None, _) => most = least,
+                (_, None) => least = most,
+                (Some((_, older)), Some((_, other))) => {
+                    (least, most) = (least + u128::from(older), most.saturating_sub(other.into()));
+                }
+            }
+        }
+        most <= left
+    }
+
+    fn first(&self, turn: Turn) -> Option<(Birth, u64)> {
+        self.store.places(self.asset, turn, Birth::default()).next()
+    }
+
+    fn find(&self, birth: Birth) -> Option<Turn> {
+        let first = |turn| self.store.places(self.asset, turn, birth).next();
+        Turn::ALL.into_iter().find(|turn| first(*turn).is_some_and(|it| it.0 == birth))
+    }
+}
+
+impl Turn {
+    const ALL: [Self; 3] = [Self::Asleep, Self::Due, Self::Held];
+}

@@ -1,0 +1,90 @@
+//! One escrow's side of a [transfer](super::transfer), at its home: a hold, and its places in [lines](super::line).
+
+use super::home::{Decision, Home, Request};
+use super::line::{Birth, Line, Turn};
+use super::message::{Action, Change, Refusal};
+use super::store::Store;
+
+/// A side, for the length of one step.
+pub(crate) struct Side<'a, 'n, S> {
+    store: &'a mut S,
+    split_above: u64,
+    changes: &'a [Change<'n>],
+    /// Nothing if it has no deadline, and so passes all lines.
+    birth: Option<Birth>,
+}
+
+impl<'a, 'n, S: Store> Side<'a, 'n, S> {
+    pub fn new(
+        store: &'a mut S,
+        split_above: u64,
+        changes: &'a [Change<'n>],
+        birth: Option<Birth>,
+    ) -> Self {
+        Self { store, split_above, changes, birth }
+    }
+
+    /// Holds its changes, unless that would take what older ones wait for.
+    pub fn attempt(&mut self, waited_ms: u64) -> Decision<'n> {
+        let changes = self.changes;
+        if let Some(birth) = self.birth {
+            for &(asset, change) in changes.iter().filter(|it| it.1 < 0) {
+                if let Some(free) = self.home().free_for_line(asset)
+                    && !Line::new(self.store, asset).allows(birth, change.unsigned_abs(), free)
+                {
+                    return Decision::Refused(Refusal::Short(asset));
+                }
+            }
+        }
+        let decision =
+            self.home().attempt(Request { action: Action::Hold, changes, wants: None, waited_ms });
+        if decision == Decision::Done {
+            self.move_places(Some(Turn::Held));
+        }
+        decision
+    }
+
+    /// Sleeps in the line for the asset that it has just been short of.
+    pub fn join_line(&mut self, asset: &str) {
+        let change = self.changes.iter().find(|it| it.0 == asset);
+        if let (Some(birth), Some(&(_, change))) = (self.birth, change) {
+            Line::new(self.store, asset).set(birth, change.unsigned_abs(), Some(Turn::Asleep));
+            self.home().review_line(asset);
+        }
+    }
+
+    /// It was woken, and passes that on.
+    pub fn wake_others(&mut self) {
+        for &(asset, _) in self.changes {
+            if self.store.account(asset).has_line() {
+                self.home().review_line(asset);
+            }
+        }
+    }
+
+    /// Frees what it holds under this recovery, and keeps its places.
+    pub fn release(&mut self, recovery: u64) {
+        let changes = self.changes;
+        self.move_places(Some(Turn::Due));
+        self.home().end_hold(changes, false, recovery);
+    }
+
+    pub fn leave_lines(&mut self) {
+        self.move_places(None);
+    }
+
+    fn move_places(&mut self, turn: Option<Turn>) {
+        let Some(birth) = self.birth else { return };
+        for &(asset, change) in self.changes.iter().filter(|it| it.1 < 0) {
+            if self.store.account(asset).has_line() && Line::new(self.store, asset).has_place(birth)
+            {
+                Line::new(self.store, asset).set(birth, change.unsigned_abs(), turn);
+                self.home().review_line(asset);
+            }
+        }
+    }
+
+    fn home(&mut self) -> Home<'_, S> {
+        Home::load(self.store, self.split_above)
+    }
+}
