@@ -41,6 +41,7 @@ mod stories;
 mod sweep;
 pub mod tidewater;
 mod trace;
+mod transfers;
 mod workload;
 mod world;
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use crank_kernel::Outcome;
 use serde_json::{Value, json};
 
+use crate::transfers::Transfers;
 use crate::{Action, Aftermath, App, Call, Chance, Ended, Optimize, Workload};
 
 const ACCOUNTS: [&str; 3] = ["a0", "a1", "a2"];
@@ -21,6 +22,11 @@ pub fn app(optimize: Optimize) -> App {
 /// One seed's workloads.
 pub fn workloads(_: &mut Chance) -> Vec<Box<dyn Workload>> {
     vec![Box::new(Sagas::default()), Box::new(Spending)]
+}
+
+/// Transfers among the app's pools, and nothing else. In half of the seeds, clients cancel them too.
+pub fn transfers(chance: &mut Chance) -> Vec<Box<dyn Workload>> {
+    vec![if chance.one_in(2) { Box::new(Cancelled(Box::new(Transfers))) } else { Box::new(Transfers) }]
 }
 
 /// The same with handlers that wait for each other, and with clients that cancel half of all calls.

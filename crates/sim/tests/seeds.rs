@@ -45,6 +45,16 @@ fn cancels_are_answered_truly_and_no_wake_up_is_lost() {
 }
 
 #[test]
+fn transfers_keep_the_books_whatever_fails_while_they_wait() {
+    let simulator = Simulator::new(sagas::app(Optimize::None), sagas::transfers);
+    let sweep = simulator.sweep(0..40, 2, 1, |_| {});
+    if let Some(report) = sweep.failed.first() {
+        let failure = report.failure.as_ref().expect("it failed");
+        panic!("{failure}\n    cargo xtask sim --transfers --seed {} --trace", report.seed);
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../failed-seeds.txt").lines();
     let seeds = lines.filter(|line| !line.starts_with('#')).filter_map(|line| line.split_once(' '));

@@ -1,11 +1,12 @@
 //! Explores every order of events for a small split actor, with the protocol's own code.
 //!
-//! `explorer` has the steps, `rules` has what must hold after each, and this file has the sizes.
+//! `explorer` has the steps, `rules` has what must hold after each, and this file has the sizes. `transfers` is a second model, of several actors.
 //! `journal/escrow-model.md` says what is left out.
 
 mod explorer;
 mod memory;
 mod rules;
+mod transfers;
 mod world;
 
 use stateright::{Checker, Model};
@@ -28,6 +29,7 @@ const THIN: Size = Size {
     ticks: 0,
     has_holds: true,
     has_read: false,
+    has_deadlines: false,
     split_above: u64::MAX,
     mistake: None,
 };
@@ -88,7 +90,7 @@ fn a_thin_actor_splits_merges_and_splits_again() {
     use Reached::*;
     assert_holds::<SMALL_PAGE>(
         THIN,
-        &[Short, Page, ClosedBranch, HoldEndedAtHome, Resplit, Woken, Overdrawn],
+        &[Short, Page, ClosedBranch, HoldEndedAtHome, Resplit, Woken, ShareAbsorbed],
     );
     // A branch spends its share, and is lent more.
     let small = Size { menu: &[[-2, 1], [-1, 0]], commands: 2, ..THIN };
@@ -128,7 +130,18 @@ fn a_wide_actor_lends_and_recalls_only_where_an_asset_is_used() {
     assert_holds::<SMALL_PAGE>(ample, &[LentAhead, Woken]);
     // The asset that was handed out is merged in the first page, and may be recalled before the second.
     let mixed = Size { opening: [64, 8], menu: &[[-16, 0], [-64, 0], [-1, -1]], ..WIDE };
-    assert_holds::<SMALL_PAGE>(mixed, &[LentAhead, Grant, Short, Overdrawn, Resplit]);
+    assert_holds::<SMALL_PAGE>(mixed, &[LentAhead, Grant, Short, ShareAbsorbed, Resplit]);
+}
+
+#[test]
+fn a_change_that_waits_for_funds_is_woken_wherever_they_come_in() {
+    let waiting = Size { menu: &[[-9, 0], [1, 1]], has_holds: false, has_deadlines: true, ..THIN };
+    assert_holds::<SMALL_PAGE>(waiting, &[Reached::Funded, Reached::Page, Reached::Resplit]);
+    let plenty =
+        Size { menu: &[[-18, 0], [1, 0]], has_holds: false, has_deadlines: true, ..PLENTY };
+    assert_holds::<LARGE_PAGE>(plenty, &[Reached::Funded]);
+    let held = Size { menu: &[[-2, 1], [-7, 0]], commands: 2, has_deadlines: true, ..THIN };
+    assert_holds::<SMALL_PAGE>(held, &[Reached::Funded, Reached::ShareAbsorbed]);
 }
 
 #[test]

@@ -137,7 +137,9 @@ impl State {
     }
 }
 
-/// A change that a branch has asked its home for counts from the moment of asking.
+/// A change that a branch has asked its home for counts from the moment of asking. A transfer's side counts while it holds.
 fn is_trading(task: &Task) -> bool {
-    task.undos.has_changed_escrow() || task.calls.iter().any(|call| call.purpose.is_escrows())
+    task.undos.has_changed_escrow()
+        || task.claims.has_holds()
+        || task.calls.iter().any(|call| call.purpose.is_escrows())
 }

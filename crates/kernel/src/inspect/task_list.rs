@@ -8,9 +8,10 @@ use crank_abi::{CallId, Caller, Envelope, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::message::{Body, Handle, Manner, Start, Waiter};
+use crate::parts::wire;
 use crate::state::State;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
-use crate::{ActorId, Answer, Fault, RequestId, RequestState, Time};
+use crate::{ActorId, Answer, Fault, RequestId, RequestState, Time, escrow};
 
 /// Which tasks to list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,12 +51,16 @@ pub struct ListedTask {
 }
 
 /// One thing that a task waits for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Awaited {
     /// The end of a sleep.
     Sleep,
     /// The other parts of its actor, for a change to the escrow.
     Escrow,
+    /// The parties to a transfer.
+    Transfer,
+    /// Enough of this asset at this actor.
+    Funds(ActorId, String),
     /// The reply to a call.
     Reply(CallId),
     /// A change to its actor that makes a condition hold.
@@ -109,12 +114,16 @@ impl State {
 
     fn list_task(&self, task: &Task) -> Result<ListedTask, Fault> {
         let awaited = |call: &OpenCall| match call.wait {
+            _ if call.purpose.is_transfers() => Awaited::Transfer,
             _ if call.purpose.is_escrows() || call.is_ended_by_escrow() => Awaited::Escrow,
             Wait::Sleep if call.purpose == Purpose::Condition => Awaited::Condition,
             Wait::Sleep => Awaited::Sleep,
             Wait::Reply | Wait::LateReply => Awaited::Reply(call.id),
         };
-        let waits = task.calls.iter().map(|call| (awaited(call), call.alarm.map(|due| due.0)));
+        let waits = task.calls.iter().map(|call| {
+            let funds = self.funds_awaited_by(task, call.id)?;
+            Ok(funds.unwrap_or_else(|| (awaited(call), call.alarm.map(|due| due.0))))
+        });
         Ok(ListedTask {
             name: (task.start.lane.to, task.id.0),
             handler: handler(open_start(&task.start)?.envelope),
@@ -123,7 +132,7 @@ impl State {
             last_ran: task.last_ran,
             is_failing: matches!(task.phase, Phase::Draining(_) | Phase::Undoing(..)),
             is_cancelling: self.cancels.of_task(task.name()).is_some(),
-            waits: waits.take(WAITS_MAX).collect(),
+            waits: waits.take(WAITS_MAX).collect::<Result<_, Fault>>()?,
             wait_count: task.calls.len() as u64,
         })
     }
@@ -144,6 +153,28 @@ impl State {
         })
     }
 
+    /// What a call to a coordinator lacks, if anything, and its deadline.
+    fn funds_awaited_by(
+        &self,
+        task: &Task,
+        call: CallId,
+    ) -> Result<Option<(Awaited, Option<Time>)>, Fault> {
+        let transfer = task.claims.transfers().find(|it| it.0 == call);
+        let Some((coordinator, coordination)) = transfer.and_then(|it| self.coordinator(it.2))
+        else {
+            return Ok(None);
+        };
+        let asked = wire::read(open_start(&coordinator.start)?.envelope.argument);
+        let (Some(escrow::Message::Transfer(transfer)), Some((side, asset))) =
+            (asked, coordination.lack())
+        else {
+            return Ok(None);
+        };
+        let party = &transfer.parties[side as usize];
+        let funds = Awaited::Funds(ActorId::new(&party.actor_type, &party.id), asset.into());
+        Ok(Some((funds, coordinator.calls.last().and_then(|call| call.alarm).map(|due| due.0))))
+    }
+
     /// Those of these calls that this kernel has the handle of.
     pub fn find_callees(&self, calls: &BTreeSet<(TaskName, CallId)>) -> Result<Vec<Callee>, Fault> {
         let wanted = |Handle { vat, waiter }| match waiter {
@@ -154,7 +185,7 @@ impl State {
         let mut found =
             Vec::from_iter(self.fetches.handles()?.into_iter().filter_map(wanted).map(outside));
         for task in self.tasks.values() {
-            if let Some(call) = task.handle.and_then(wanted) {
+            for call in task.owed().filter_map(wanted) {
                 let handler = Some(handler(open_start(&task.start)?.envelope));
                 found.push(Callee { call, handler, stage: CallStage::Running });
             }

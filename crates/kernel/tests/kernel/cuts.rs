@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use crate::cluster::{Cluster, SANDBOX};
 use crate::network::Weather::{Calm, Stormy};
+use crate::transfers::{MINUTE_MS, Market};
 
 impl Cluster {
     /// Tells the kernels of a cut one by one, with batches in between, so that packets tell some of them first.
@@ -42,6 +43,27 @@ impl Cluster {
         }
         past
     }
+}
+
+#[test]
+fn a_transfer_is_an_open_trade_while_it_is_half_made_but_not_while_it_waits_for_funds() {
+    let (mut market, mut unbalanced) = (Market::new(4, Stormy, 0), 0);
+    market.start(0, &[(0, 1, "gold", 1), (1, 2, "seats", 1)], Some(100 * MINUTE_MS), "answer");
+    for number in 1..=60 {
+        let from = number as usize % 4;
+        market.start(from, &[(from, (from + 1) % 4, "cash", 7)], None, "answer");
+        (0..market.cluster.random.random_range(0..150)).for_each(|_| market.cluster.step());
+        let is_at_rest = number % 10 == 0;
+        is_at_rest.then(|| market.cluster.drain());
+        let ends = market.cluster.cut(number);
+        let past = market.cluster.at(&ends);
+        let stock = |shop| past.combined::<serde_json::Value>(&market.shop(shop), "stock");
+        let cash: u64 = (0..4).filter_map(|shop| stock(shop)["amounts"]["cash"].as_u64()).sum();
+        let is_open = CutEnd::open_trades(&ends).next().is_some();
+        assert!(if is_open { !is_at_rest } else { cash == 400 }, "cut {number}");
+        unbalanced += u32::from(cash != 400);
+    }
+    assert!(unbalanced > 0);
 }
 
 #[test]

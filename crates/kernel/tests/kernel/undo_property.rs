@@ -3,6 +3,8 @@
 //! Every change of a handler adds a power of four that no other adds. So the sum of all balances says how often each
 //! change stands, and an undo that is sent twice, or for a change that was never made, cannot be hidden by another.
 
+use std::ops::Range;
+
 use bank_actors::{End, Op, Target};
 use crank_abi::FailureKind;
 use crank_kernel::{Code, Finished, Outcome, Remedy};
@@ -16,6 +18,8 @@ use crate::network::Weather::{Calm, Stormy};
 const SEEDS: u64 = 52;
 /// The seeds from this one on also draw unusual statements.
 const USUAL_SEEDS: u64 = 40;
+/// These further ones also draw transfers, and changes that wait for funds.
+const TRANSFER_SEEDS: Range<u64> = SEEDS..SEEDS + 18;
 const LEDGERS: usize = 3;
 /// An escrow change also moves a multiple of this, which is above all the powers of four.
 const UNIT: i64 = 1 << 48;
@@ -33,6 +37,8 @@ struct Generator<'a> {
     is_careful: bool,
     /// Whether it also drops futures, passes the point of no return, and declines after naming an undo.
     is_unusual: bool,
+    /// If it draws transfers, the ledger that is their other end. Its balance is not in the sum.
+    mint: Option<String>,
     statements_left: u32,
     /// The sum of the powers of four so far.
     changes: i64,
@@ -74,6 +80,17 @@ impl Generator<'_> {
 
     fn statement(&mut self, depth: u32, may_be_branch: bool) -> Op {
         let is_sound = self.is_careful || self.random.random_bool(0.7);
+        if let Some(mint) = self.mint.clone()
+            && self.random.random_bool(0.3)
+        {
+            let (change, id, wait_ms) =
+                (self.escrow_change(), self.target().id, self.pick(&[None, Some(0), Some(60)]));
+            return match self.random.random_range(0..4) {
+                kind @ 0..2 => Op::Await(change, kind == 0, wait_ms.unwrap_or(20)),
+                _ if change < 0 => Op::Transfer(id, mint, change.unsigned_abs(), wait_ms),
+                _ => Op::Transfer(mint, id, change.unsigned_abs(), wait_ms),
+            };
+        }
         if self.is_unusual && self.random.random_bool(0.2) {
             match self.random.random_range(0..4) {
                 0 if !is_sound => return Op::NoReturn,
@@ -161,6 +178,8 @@ fn check(
             cluster.call(name, "split", &()).bytes();
         }
     }
+    let mint = generator.mint.as_ref().map(|id| format!("ledger/{id}"));
+    mint.iter().for_each(|name| _ = cluster.call(name, "fund", &FUNDS).bytes());
     cluster.drain();
     let books = |it: &Cluster| -> Books { names.each_ref().map(|name| it.combined(name, "books")) };
     let before = books(cluster);
@@ -179,6 +198,13 @@ fn check(
     let sum = |books: Books| books.iter().flat_map(|it| it.0).sum::<i64>();
     let standing = (sum(after) - sum(before)).rem_euclid(UNIT);
     assert_eq!(standing & !generator.changes, 0, "a change was undone wrongly: {story}");
+    if let (Some(mint), Outcome::Failed(_)) = (&mint, &outcome) {
+        assert_eq!(
+            cluster.combined::<([i64; 3], u64)>(mint, "books"),
+            ([0, 0, FUNDS], 0),
+            "{story}"
+        );
+    }
     match &outcome {
         Outcome::Failed(_) => assert_eq!((after, incidents.len()), (before, 0), "{story}"),
         Outcome::Stalled(_) => assert!(!generator.is_careful && !incidents.is_empty(), "{story}"),
@@ -189,9 +215,9 @@ fn check(
 }
 
 /// Draws each seed's handler once for each of its points.
-fn at_each_point(pauses: bool, mut run: impl FnMut(&mut Cluster, &Generator<'_>, &[Op])) {
+fn at_each_point(seeds: Range<u64>, pauses: bool, mut run: impl FnMut(&mut Cluster, &Generator<'_>, &[Op])) {
     let mut clusters = [Calm, Stormy].map(|it| Cluster::new(LEDGERS as u32, &["bank"], it, 0));
-    for seed in 0..SEEDS {
+    for seed in seeds {
         let cluster = &mut clusters[usize::from(seed % 4 == 3)];
         for fails_at in 0.. {
             let stem = format!("seed{seed}-point{fails_at}-");
@@ -201,6 +227,7 @@ fn at_each_point(pauses: bool, mut run: impl FnMut(&mut Cluster, &Generator<'_>,
                 ledgers: &ledgers,
                 is_careful: seed % 3 == 0,
                 is_unusual: seed >= USUAL_SEEDS,
+                mint: TRANSFER_SEEDS.contains(&seed).then(|| format!("{stem}mint")),
                 statements_left: 16,
                 changes: 0,
                 points: 0,
@@ -218,21 +245,41 @@ fn at_each_point(pauses: bool, mut run: impl FnMut(&mut Cluster, &Generator<'_>,
 
 #[test]
 fn failed_leaves_every_balance_as_it_was_and_only_a_forgotten_undo_stalls() {
+    let (failed, stalled) = fail_at_each_point(0..SEEDS);
+    assert!(failed > 4 * SEEDS && stalled > SEEDS, "{failed} failed, and {stalled} stalled");
+}
+
+#[test]
+fn a_cancel_leaves_every_balance_as_it_was_or_is_refused_and_never_stalls() {
+    let (cancelled, too_late) = cancel_at_each_point(0..SEEDS);
+    assert!(cancelled > SEEDS && too_late > SEEDS, "{cancelled} cancelled, {too_late} too late");
+}
+
+#[test]
+fn both_hold_with_transfers_and_with_changes_that_wait_for_funds() {
+    let ((failed, stalled), least) = (fail_at_each_point(TRANSFER_SEEDS), TRANSFER_SEEDS.count() as u64);
+    assert!(failed > 4 * least && stalled > 0, "{failed} failed, and {stalled} stalled");
+    let (cancelled, too_late) = cancel_at_each_point(TRANSFER_SEEDS);
+    assert!(cancelled > least && too_late > least, "{cancelled} cancelled, {too_late} too late");
+}
+
+/// Gives how many runs have failed, and how many have stalled.
+fn fail_at_each_point(seeds: Range<u64>) -> (u64, u64) {
     let (mut failed, mut stalled) = (0, 0);
-    at_each_point(false, |cluster, generator, ops| {
+    at_each_point(seeds, false, |cluster, generator, ops| {
         match check(cluster, generator, ops, |_, _| {}) {
             Outcome::Failed(_) => failed += 1,
             Outcome::Stalled(_) => stalled += 1,
             Outcome::Returned(_) => {}
         }
     });
-    assert!(failed > 4 * SEEDS && stalled > SEEDS, "{failed} failed, and {stalled} stalled");
+    (failed, stalled)
 }
 
-#[test]
-fn a_cancel_leaves_every_balance_as_it_was_or_is_refused_and_never_stalls() {
+/// Gives how many runs were cancelled, and for how many that came too late.
+fn cancel_at_each_point(seeds: Range<u64>) -> (u64, u64) {
     let (mut cancelled, mut too_late) = (0, 0);
-    at_each_point(true, |cluster, generator, ops| {
+    at_each_point(seeds, true, |cluster, generator, ops| {
         let mut answer = Fate::Unheard;
         let outcome = check(cluster, generator, ops, |cluster, request| {
             // It comes while the handler is on its way to the pause, is in it, or is leaving it.
@@ -253,5 +300,5 @@ fn a_cancel_leaves_every_balance_as_it_was_or_is_refused_and_never_stalls() {
         assert!(is_true, "{ops:?} came to {outcome:?}, and its cancel to {answer:?}");
         cancelled += u64::from(answer == Fate::Done);
     });
-    assert!(cancelled > SEEDS && too_late > SEEDS, "{cancelled} cancelled, {too_late} too late");
+    (cancelled, too_late)
 }

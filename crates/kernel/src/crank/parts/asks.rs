@@ -259,6 +259,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
                 Ruling::Refused(Refusal::Short(asset)) => Progress::Short(asset),
                 Ruling::Refused(Refusal::Overflow(asset)) => Progress::Overflow(asset),
                 Ruling::AskAgain(later) => self.ask_home(*kind, list, None, *later)?,
+                _ => return Err(Halt::violation("the home has given no ruling on that change")),
             },
             _ => return Err(Halt::violation("that call to the escrow has failed")),
         };

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use stateright::{Model, Property};
 
-use super::memory::{ASSETS, BRANCHES, HOME, Memory, Rows, place_of, unpack};
+use super::memory::{ASSETS, BRANCHES, HOME, Memory, Rows, birth, place_of, unpack};
 use super::rules::{Broken, require};
 use super::world::{
     Amounts, Mistake, Reached, Read, Size, Step, Task, World, amounts_of, changes_of,
@@ -17,6 +17,7 @@ use crate::escrow::branch::{AskHome, Branch};
 use crate::escrow::home::{Decision, Home, Request};
 use crate::escrow::message::{Action, Changes, Message, Refusal, borrow_all};
 use crate::escrow::shares::{Share, Shares};
+use crate::escrow::side::Side;
 use crate::escrow::status::{Stage, Status};
 use crate::escrow::store::Store;
 use crate::escrow::sums::{Part, Sums};
@@ -45,6 +46,8 @@ impl<const PAGE_BYTES: usize> Model for Explorer<PAGE_BYTES> {
         let size = &self.size;
         let actions = &[Action::Apply, Action::Hold][..=usize::from(size.has_holds)];
         for part in (0..=HOME).filter(|_| world.changes < size.changes) {
+            let takes = size.menu.iter().filter(|it| size.has_deadlines && part > 0 && it[0] < 0);
+            steps.extend(takes.map(|&amounts| Step::BeginPatient { part, amounts }));
             for &action in actions {
                 steps.extend(size.menu.iter().map(|&amounts| Step::Begin {
                     part,
@@ -58,6 +61,10 @@ impl<const PAGE_BYTES: usize> Model for Explorer<PAGE_BYTES> {
                 Task::Waiting { lacks, .. } => {
                     steps.extend(lacks.is_none().then_some(Step::Retry(task)))
                 }
+                Task::Patient { lacks, sleeps_for, .. } => match sleeps_for {
+                    Some(_) => steps.push(Step::GiveUp(task)),
+                    None => steps.extend(lacks.is_none().then_some(Step::Retry(task))),
+                },
                 Task::Held { .. } => {
                     steps.extend([true, false].map(|commits| Step::EndHold { task, commits }));
                 }
@@ -100,6 +107,9 @@ impl<const PAGE_BYTES: usize> Model for Explorer<PAGE_BYTES> {
             Task::Waiting { part, action, amounts, wants, lacks } => {
                 (part, amounts, action as u8, wants, lacks)
             }
+            Task::Patient { part, amounts, number, .. } => {
+                (part, amounts, 2 + number, [false; 2], None)
+            }
             Task::Held { part, amounts } => (part, amounts, u8::MAX, [false; 2], None),
         });
         (world != *before).then_some(world)
@@ -122,8 +132,9 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             RecallOfOne,
             RefusedAtOnce,
             LentAhead,
-            Overdrawn,
+            ShareAbsorbed,
             PausedMerge,
+            Funded,
         ]);
         Self { size, reached: paths.map(|path| (path, false.into())).collect() }
     }
@@ -135,10 +146,16 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
     /// Checks the rules that hold in every state.
     fn check(&self, world: &World) -> Result<(), Broken> {
         world.check_sums()?;
-        self.note(Reached::Overdrawn, world.rights_at(HOME, 0).spend < 0);
+        let is_moving = world.parts[HOME].status.is_some_and(|it| it.stage == Stage::Moving);
+        self.note(Reached::ShareAbsorbed, is_moving && world.has_handed_over(0));
         for task in &world.tasks {
-            if let Task::Waiting { lacks: Some((asset, change)), .. } = *task {
+            if let Task::Waiting { lacks: Some((asset, change)), .. }
+            | Task::Patient { lacks: Some((asset, change)), .. } = *task
+            {
                 world.check_wait(asset, change)?;
+            }
+            if let Task::Patient { number, sleeps_for: Some(asset), .. } = *task {
+                world.check_sleep(number, asset)?;
             }
         }
         if world.mail.is_empty() {
@@ -157,7 +174,24 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             Step::Begin { part, action, amounts } => {
                 return self.begin(world, part, action, amounts);
             }
-            Step::Retry(task) => {
+            Step::BeginPatient { part, amounts } => {
+                world.changes += 1;
+                self.try_patient(world, part, amounts, world.changes);
+            }
+            Step::Retry(task) | Step::GiveUp(task)
+                if matches!(world.tasks[task], Task::Patient { .. }) =>
+            {
+                let Task::Patient { part, amounts, number, .. } = world.tasks.remove(task) else {
+                    unreachable!()
+                };
+                match step {
+                    Step::Retry(_) => self.try_patient(world, part, amounts, number),
+                    _ => self.at_side(world, &borrow_all(&changes_of(amounts)), number, |it| {
+                        it.leave_lines()
+                    }),
+                }
+            }
+            Step::Retry(task) | Step::GiveUp(task) => {
                 let Task::Waiting { part, action, amounts, wants, .. } = world.tasks.remove(task)
                 else {
                     unreachable!()
@@ -259,6 +293,42 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             }
         }
         Ok(())
+    }
+
+    /// Its coordinator takes the hold at once, and leaves it to the part that has asked.
+    fn try_patient(&self, world: &mut World, part: usize, amounts: Amounts, number: u8) {
+        let (changes, had_lines) = (changes_of(amounts), world.lines != Default::default());
+        let changes = &borrow_all(&changes);
+        let (lacks, sleeps_for) = match self.at_side(world, changes, number, |it| it.attempt(0)) {
+            Decision::Wait(change) => {
+                let (asset, change) = change.unwrap_or_default();
+                (Some((place_of(asset), change)), None)
+            }
+            Decision::Refused(Refusal::Short(asset)) => {
+                self.at_side(world, changes, number, |it| it.join_line(asset));
+                (None, Some(place_of(asset)))
+            }
+            decision => {
+                self.at_side(world, changes, number, |it| it.leave_lines());
+                if decision == Decision::Done {
+                    self.note(Reached::Funded, had_lines && world.lines == Default::default());
+                    world.accept(part, Action::Hold, amounts);
+                }
+                return;
+            }
+        };
+        world.tasks.push(Task::Patient { part, amounts, number, lacks, sleeps_for });
+    }
+
+    fn at_side<'n, T>(
+        &self,
+        world: &mut World,
+        changes: &[(&'n str, i64)],
+        number: u8,
+        run: impl FnOnce(&mut Side<'_, 'n, Memory<PAGE_BYTES>>) -> T,
+    ) -> T {
+        let (split_above, birth) = (self.size.split_above, Some(birth(number)));
+        self.crank(world, HOME, |store| run(&mut Side::new(store, split_above, changes, birth)))
     }
 
     fn end_hold(&self, world: &mut World, part: usize, changes: Changes, commits: bool) {
@@ -382,13 +452,20 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
     ) -> T {
         let mut store = self.memory(world.parts[part], world);
         for (ticket, task) in (0..).zip(&world.tasks).filter(|_| part == HOME) {
-            if let Task::Waiting { lacks: Some((asset, change)), .. } = *task {
+            if let Task::Waiting { lacks: Some((asset, change)), .. }
+            | Task::Patient { lacks: Some((asset, change)), .. } = *task
+            {
                 store.waiters.push((asset, change, (ticket, 0)));
             }
         }
+        store.lines = std::mem::take(&mut world.lines);
         let result = run(&mut store);
+        world.lines = store.lines;
         for (ticket, task) in (0..).zip(&mut world.tasks).filter(|_| part == HOME) {
-            if let Task::Waiting { lacks, .. } = task
+            if let Task::Patient { number, sleeps_for, .. } = task {
+                sleeps_for.take_if(|_| store.woken.contains(number));
+            }
+            if let Task::Waiting { lacks, .. } | Task::Patient { lacks, .. } = task
                 && !store.waiters.iter().any(|it| it.2 == (ticket, 0))
                 && !self.makes(Mistake::WakeIsLost)
             {

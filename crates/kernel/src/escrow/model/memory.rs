@@ -1,8 +1,10 @@
 //! A [`Store`] in memory, for one part and one crank.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::escrow::account::Account;
+use crate::escrow::line::{Birth, Turn};
 use crate::escrow::message::Message;
 use crate::escrow::shares::{Share, Shares};
 use crate::escrow::status::Status;
@@ -34,6 +36,18 @@ impl Rows {
     }
 }
 
+/// The rows of a home's lines.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct Lines {
+    places: BTreeMap<(usize, Turn, u8), u64>,
+    due: [u64; 2],
+}
+
+/// That of the nth change.
+pub fn birth(number: u8) -> Birth {
+    Birth { task: number.into(), ..Birth::default() }
+}
+
 pub fn unpack(shares: &Shares) -> [Share; 2] {
     ASSETS.map(|asset| Shares::find(shares.checked_bytes().unwrap(), asset).unwrap())
 }
@@ -41,6 +55,9 @@ pub fn unpack(shares: &Shares) -> [Share; 2] {
 #[derive(Default)]
 pub struct Memory<const PAGE_BYTES: usize> {
     pub rows: Rows,
+    pub lines: Lines,
+    /// The changes in those that it has woken.
+    pub woken: Vec<u8>,
     pub now_ms: u64,
     /// Each message with the part that it is for.
     pub sent: Vec<(usize, Message)>,
@@ -144,6 +161,30 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
 
     fn wake_all(&mut self) {
         self.waiters.clear();
+    }
+
+    fn places(&self, asset: &str, turn: Turn, from: Birth) -> impl Iterator<Item = (Birth, u64)> {
+        let key = |number| (place_of(asset), turn, number);
+        let places = self.lines.places.range(key(from.task as u8)..=key(u8::MAX));
+        places.map(|(key, need)| (birth(key.2), *need))
+    }
+
+    fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>) {
+        let key = (place_of(asset), turn, birth.task as u8);
+        self.lines.places.remove(&key);
+        self.lines.places.extend(need.map(|need| (key, need)));
+    }
+
+    fn wake_place(&mut self, _: &str, birth: Birth) {
+        self.woken.push(birth.task as u8);
+    }
+
+    fn total_due(&self, asset: &str) -> u128 {
+        self.lines.due[place_of(asset)].into()
+    }
+
+    fn set_total_due(&mut self, asset: &str, total: u128) {
+        self.lines.due[place_of(asset)] = total.try_into().unwrap();
     }
 
     fn send_home(&mut self, message: &Message) {

@@ -30,6 +30,12 @@ pub enum Broken {
     /// A change that nothing has woken waits for nothing, or for a branch whose rights it does not need.
     NeedlessWait,
     WrongRead,
+    /// One side of a transfer has committed, and another has not.
+    HalfMade,
+    /// A change with a deadline has taken what an older one waits for.
+    Overtaken,
+    /// A transfer tries again and again, or without having been woken.
+    Restless,
 }
 
 pub fn require(holds: bool, otherwise: Broken) -> Result<(), Broken> {
@@ -54,7 +60,7 @@ impl World {
     pub fn holds(&self) -> impl Iterator<Item = Amounts> {
         let held = self.tasks.iter().filter_map(|task| match task {
             Task::Held { amounts, .. } => Some(*amounts),
-            Task::Waiting { .. } => None,
+            Task::Waiting { .. } | Task::Patient { .. } => None,
         });
         held.chain(self.messages().filter_map(|message| match message {
             Message::EndHold { changes, .. } => Some(amounts_of(changes)),
@@ -82,10 +88,7 @@ impl World {
             require(total(at_parts.chain(in_mail)) == (spend, room), Broken::Rights)?;
             for part in 0..=HOME {
                 let rights = self.rights_at(part, asset);
-                // A closing branch's first rights come with its last page, after what it has used of them.
-                let is_owed = part == HOME && home.stage == Stage::Moving;
-                let owed = if is_owed { self.first_rights(asset) } else { Rights::default() };
-                require(rights.spend >= -owed.spend && rights.room >= -owed.room, Broken::Range)?;
+                require(rights.spend >= 0 && rights.room >= 0, Broken::Range)?;
                 let status = &self.parts[part].status.unwrap_or_default();
                 let is_known = part == HOME || self.account(part, asset).is_borrower(status);
                 require(is_known || rights == Rights::default(), Broken::UnknownBorrower)?;
@@ -123,7 +126,10 @@ impl World {
             return Ok(());
         }
         let woken = self.tasks.iter().filter_map(|task| match task {
-            Task::Waiting { lacks: None, amounts, .. } => Some(needed(amounts[asset])),
+            Task::Waiting { lacks: None, amounts, .. }
+            | Task::Patient { lacks: None, sleeps_for: None, amounts, .. } => {
+                Some(needed(amounts[asset]))
+            }
             _ => None,
         });
         let taken = total(woken);
@@ -139,6 +145,28 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Judges the nth change, which sleeps in this asset's line. Only older ones may keep it from what the actor has.
+    pub fn check_sleep(&self, nth: u8, asset: usize) -> Result<(), Broken> {
+        let needs = self.tasks.iter().filter_map(|task| match task {
+            Task::Patient { number, amounts, .. } if *number <= nth => Some(needed(amounts[asset])),
+            _ => None,
+        });
+        require(total(needs).0 > self.free(asset).0, Broken::NeedlessWait)
+    }
+
+    /// Whether the closing branch has sent its account of an asset, in another page than its last.
+    pub fn has_handed_over(&self, asset: usize) -> bool {
+        let is_in = |message: &Message| match message {
+            Message::Absorb { accounts, holds: None } => {
+                accounts.iter().any(|it| place_of(&it.0) == asset)
+            }
+            _ => false,
+        };
+        let home = &self.parts[HOME].status.unwrap_or_default();
+        self.messages().any(is_in)
+            || home.branches > 0 && self.account(HOME, asset).is_absorbed(home)
     }
 
     /// What the actor as a whole may spend and take in, counting open holds.
@@ -165,7 +193,13 @@ impl World {
     pub fn rights_at(&self, part: usize, asset: usize) -> Rights {
         let (status, account) =
             (&self.parts[part].status.unwrap_or_default(), self.account(part, asset));
-        if part == HOME { account.home_rights(status) } else { account.branch_rights(status) }
+        match part {
+            HOME => account.home_rights(status),
+            _ if status.stage == Stage::Moving && self.has_handed_over(asset) => {
+                account.rights(Rights::default())
+            }
+            _ => account.branch_rights(status),
+        }
     }
 
     fn rights_in(&self, message: &Message, asset: usize) -> Rights {
@@ -184,7 +218,15 @@ impl World {
                     .iter()
                     .filter(|it| place_of(&it.0) == asset)
                     .for_each(|it| account.absorb(it.1));
-                account.rights(holds.map(|_| self.first_rights(asset)).unwrap_or_default())
+                let brings_share = match holds {
+                    Some(_) => !self.has_handed_over(asset),
+                    None => account != Account::default(),
+                };
+                account.rights(if brings_share {
+                    self.first_rights(asset)
+                } else {
+                    Rights::default()
+                })
             }
             _ => Rights::default(),
         }

@@ -1,6 +1,6 @@
 //! The state of the model, its steps, and how much may happen in one history.
 
-use super::memory::{ASSETS, BRANCHES, Rows};
+use super::memory::{ASSETS, BRANCHES, Lines, Rows};
 use super::rules::Broken;
 use crate::escrow::message::{Action, Changes, Message};
 use crate::escrow::sums::Part;
@@ -21,6 +21,8 @@ pub struct Size {
     pub ticks: u64,
     pub has_holds: bool,
     pub has_read: bool,
+    /// Whether a hold may wait for funds.
+    pub has_deadlines: bool,
     pub split_above: u64,
     pub mistake: Option<Mistake>,
 }
@@ -64,9 +66,11 @@ pub enum Reached {
     RefusedAtOnce,
     /// A wide actor handed out an asset as it split.
     LentAhead,
-    /// The home has spent what a closing branch had returned of its share, and has had its account but not its last page.
-    Overdrawn,
+    /// The home has had a closing branch's account and its share, but not its last page.
+    ShareAbsorbed,
     PausedMerge,
+    /// A change was made after it had slept in a line.
+    Funded,
 }
 
 /// A change that is not over, and is not in a message.
@@ -83,6 +87,14 @@ pub enum Task {
     Held {
         part: usize,
         amounts: Amounts,
+    },
+    /// The nth change is a hold with a deadline. It waits like the first kind, or `sleeps_for` an asset in its line.
+    Patient {
+        part: usize,
+        amounts: Amounts,
+        number: u8,
+        lacks: Option<(usize, i64)>,
+        sleeps_for: Option<usize>,
     },
 }
 
@@ -102,6 +114,7 @@ pub struct World {
     /// Sender, receiver and message. It is sorted by the pair, and each pair's are in the order sent.
     pub mail: Vec<(usize, usize, Message)>,
     pub tasks: Vec<Task>,
+    pub lines: Lines,
     /// The opening amounts plus every change that was made.
     pub truth: [i128; 2],
     pub broken: Option<Broken>,
@@ -120,7 +133,9 @@ pub struct World {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Step {
     Begin { part: usize, action: Action, amounts: Amounts },
+    BeginPatient { part: usize, amounts: Amounts },
     Retry(usize),
+    GiveUp(usize),
     EndHold { task: usize, commits: bool },
     Deliver(usize),
     SplitOrMerge,

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
-use crankworks::{Answer, Call, Context, Map, Result, bail, join_all};
+use crankworks::{Answer, Call, Context, Leg, Map, Result, bail, join_all};
 
 /// Two of its three balances.
 #[crankworks::state]
@@ -46,6 +46,10 @@ pub enum Op {
     Apply(i64, bool),
     /// Hold such a change, run some statements, and end the hold.
     Hold(i64, Vec<Op>, End),
+    /// Add to the escrow, by a hold or not, waiting for funds for so many milliseconds. It has an undo.
+    Await(i64, bool, u64),
+    /// Move an amount from the first ledger to the second, perhaps waiting likewise.
+    Transfer(String, String, u64, Option<u64>),
     /// Call with a timeout in milliseconds, and fail if the call does.
     Call(Target, u64, Vec<Op>),
     /// The same, but go on whatever comes of it.
@@ -74,7 +78,7 @@ pub enum Op {
     Panic,
 }
 
-#[crankworks::actor(split)]
+#[crankworks::actor(split, moved_by(Ledger))]
 impl Ledger {
     #[public]
     fn fund(&mut self, ctx: Context<Self>, amount: u64) -> Result<()> {
@@ -160,6 +164,20 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
                 End::Commit => hold.commit().await,
                 End::CommitUndoable => hold.commit_undoable().await,
                 End::Release => hold.release().await,
+            }
+        }
+        Op::Await(amount, by_hold, wait_ms) => {
+            let (escrow, changes) = (escrow.until(ctx.now_ms() + wait_ms), [("cash", amount)]);
+            match by_hold {
+                true => escrow.hold(changes).await?.commit_undoable().await,
+                false => escrow.apply_undoable(changes).await?,
+            }
+        }
+        Op::Transfer(from, to, amount, wait_ms) => {
+            let transfer = ctx.transfer([Leg::new::<Ledger>(&from, &to, "cash", amount)]);
+            match wait_ms {
+                Some(wait_ms) => transfer.until(ctx.now_ms() + wait_ms).await?,
+                None => transfer.await?,
             }
         }
         Op::Call(to, timeout_ms, ops) => to.call(ctx, ops).timeout(ms(timeout_ms)).await?,

@@ -28,7 +28,8 @@ struct Parameters {
 pub fn route() -> Route {
     let any = json!({});
     let wait = object(json!({
-        "for": {"enum": ["sleep", "condition", "escrow", "reply"]}, "until_ms": any, "actor": any, "method": any,
+        "for": {"enum": ["sleep", "condition", "escrow", "transfer", "funds", "reply"]}, "asset": any,
+        "until_ms": any, "actor": any, "method": any,
         "stage": {"enum": ["in_transit", "queued", "paused", "running", "outside", null]},
     }));
     let task = object(json!({
@@ -106,6 +107,15 @@ fn describe(pass: &Pass, kernel: u64, task: &ListedTask, callees: &Callees) -> V
             Awaited::Sleep => ("sleep", None),
             Awaited::Condition => ("condition", None),
             Awaited::Escrow => ("escrow", None),
+            Awaited::Transfer => ("transfer", None),
+            Awaited::Funds(actor, asset) => {
+                // Who is short is no business of another party's client.
+                let lack = pass.meets(Need::Watch).is_ok().then(|| (actor.to_string(), asset));
+                let (actor, asset) = lack.unzip();
+                return json!({
+                    "for": "funds", "until_ms": until, "stage": null, "actor": actor, "method": null, "asset": asset,
+                });
+            }
             Awaited::Reply(call) => ("reply", callees.get(&(task.name, *call))),
         };
         let handler = callee.and_then(|callee| callee.handler.as_ref());
@@ -114,7 +124,7 @@ fn describe(pass: &Pass, kernel: u64, task: &ListedTask, callees: &Callees) -> V
         });
         json!({
             "for": what, "until_ms": until, "stage": callee.map(|callee| callee.stage),
-            "actor": handler.map(|it| it.0.to_string()), "method": handler.map(|it| &it.1),
+            "actor": handler.map(|it| it.0.to_string()), "method": handler.map(|it| &it.1), "asset": null,
         })
     };
     let (actor, method) = &task.handler;

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use crankworks::{Answer, Context, Map, Result, bail, join};
+use crankworks::{Answer, Context, Leg, Map, Result, bail, join};
 
 use crate::Entry;
+
+/// From which pool, to which, and how much.
+type Legs = Vec<(String, String, u64)>;
 
 /// What a saga does.
 #[crankworks::data]
@@ -97,6 +100,26 @@ impl Saga {
         let hall = ctx.actor::<Hall>("hall");
         let (waited, came) = join(hall.expect(visit.0), hall.come(visit)).await;
         came.and(waited).map(drop)
+    }
+
+    /// Moves cash among pools, and says whether it has.
+    #[public]
+    #[overlapping]
+    async fn transfer(
+        ctx: Context<Self>,
+        (legs, wait_ms, fails): (Legs, Option<u64>, bool),
+    ) -> Result<bool> {
+        let mut transfer =
+            ctx.transfer(legs.iter().map(|it| Leg::new::<Pool>(&it.0, &it.1, "cash", it.2)));
+        if let Some(wait_ms) = wait_ms {
+            transfer = transfer.until(ctx.now_ms() + wait_ms);
+        }
+        let is_made = transfer.await.is_ok();
+        if fails {
+            ctx.sleep(Duration::from_millis(wait_ms.unwrap_or(0))).await;
+            bail!("no, after all");
+        }
+        Ok(is_made)
     }
 
     /// Spends at the nearest part of the pool.
@@ -192,7 +215,7 @@ impl Hall {
 #[crankworks::state]
 pub struct Pool {}
 
-#[crankworks::actor(split)]
+#[crankworks::actor(split, moved_by(Saga))]
 impl Pool {
     #[public]
     fn open(ctx: Context<Self>, amount: u64) -> Result<Self> {
@@ -208,6 +231,23 @@ impl Pool {
             bail!("no, after all");
         }
         Ok(())
+    }
+
+    /// Waits until it can hold so much, and says whether it could.
+    #[public]
+    #[overlapping]
+    async fn prove_funds(ctx: Context<Self>, (amount, wait_ms): (i64, u64)) -> bool {
+        let escrow = ctx.escrow().until(ctx.now_ms() + wait_ms);
+        let Ok(hold) = escrow.hold([("cash", -amount)]).await else { return false };
+        hold.release().await;
+        true
+    }
+
+    /// Its cash, and how many holds are open.
+    #[view]
+    fn books(&self, ctx: Context<Self>) -> (u64, u64) {
+        let totals = ctx.escrow().totals();
+        (totals.of("cash"), totals.holds)
     }
 
     #[public]

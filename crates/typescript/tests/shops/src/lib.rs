@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use crankworks::{Answer, Caller, Context, Location, Result};
+use crankworks::{Answer, Caller, Context, Leg, Location, Result};
 
 #[crankworks::data]
 #[derive(Clone)]
@@ -19,6 +19,9 @@ pub struct Order {
     commits: bool,
     other: String,
 }
+
+/// From, to, asset and amount.
+type Legs = Vec<(String, String, String, u64)>;
 
 #[crankworks::data]
 pub struct Stock {
@@ -32,7 +35,7 @@ pub struct Shop {
     visits: u32,
 }
 
-#[crankworks::actor(split_above = 60)]
+#[crankworks::actor(split_above = 60, moved_by(Till))]
 impl Shop {
     #[public]
     fn open(ctx: Context<Self>, amounts: Vec<(String, u64)>) -> Result<Self> {
@@ -76,6 +79,25 @@ impl Shop {
             false => hold.release().await,
         }
         Ok(())
+    }
+
+    /// Makes the changes, by a hold or not, and waits for funds for as long as the pause.
+    #[public]
+    #[overlapping]
+    async fn await_funds(ctx: Context<Self>, (order, how): (Order, String)) -> Result<()> {
+        let escrow = ctx.escrow().until(ctx.now_ms() + u64::from(order.pause_ms));
+        match &*how {
+            "hold" => escrow.hold(order.changes).await?.commit().await,
+            _ => escrow.apply(order.changes).await?,
+        }
+        Ok(())
+    }
+
+    /// Takes cash from a shop.
+    #[public]
+    #[overlapping]
+    async fn grab(ctx: Context<Self>, from: String) -> Result<()> {
+        Ok(ctx.transfer([Leg::new::<Self>(&from, &ctx.id(), "cash", 1)]).await?)
     }
 
     /// Makes the changes after the pause, from a timer.
@@ -228,6 +250,35 @@ pub struct Till {}
 
 #[crankworks::actor(vats = 64, beside = Shop)]
 impl Till {
+    /// Answers with the refusal, if there is one, unless it is `then` to fail.
+    #[public]
+    #[overlapping]
+    async fn transfer(
+        ctx: Context<Self>,
+        (legs, wait_ms, then): (Legs, Option<u32>, String),
+    ) -> Result<Option<String>> {
+        let mut transfer =
+            ctx.transfer(legs.into_iter().map(|it| Leg::new::<Shop>(&it.0, &it.1, &it.2, it.3)));
+        if let Some(wait_ms) = wait_ms {
+            transfer = transfer.until(ctx.now_ms() + u64::from(wait_ms));
+        }
+        let mut transfer = transfer.into_future();
+        match &*then {
+            "answer" => return Ok(transfer.await.err().map(|refusal| refusal.to_string())),
+            "leave" => poll_fn(|waker| Poll::Ready(_ = transfer.as_mut().poll(waker))).await,
+            _ => transfer.await?,
+        }
+        if then != "fail" {
+            ctx.sleep(Duration::from_millis(500)).await;
+        }
+        crankworks::bail!("no, after all")
+    }
+
+    #[public]
+    fn await_funds(ctx: Context<Self>, plan: (Order, String)) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&plan.0.shop.clone()).await_funds(plan))
+    }
+
     #[public]
     fn change(ctx: Context<Self>, order: Order) -> Answer<()> {
         Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).change(order))

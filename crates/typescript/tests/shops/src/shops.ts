@@ -1,6 +1,6 @@
 // The TypeScript twin of `lib.rs`. The kernel's tests run both.
 
-import { actor, ctx, ensure, Failure, type Forward, type i64, method, overlapping, type u32, type u64, type Undone, view } from "crankworks";
+import { actor, ctx, ensure, Failure, type Forward, type i64, method, overlapping, TransferRefusal, type u32, type u64, type Undone, view } from "crankworks";
 
 interface Order {
   shop: string;
@@ -10,7 +10,7 @@ interface Order {
   other: string;
 }
 
-@actor({ splitAbove: 60 })
+@actor({ splitAbove: 60, movedBy: ["till"] })
 export class Shop {
   visits: u32 = 0;
 
@@ -48,6 +48,18 @@ export class Shop {
     const hold = await ctx.escrow.hold(Object.fromEntries(changes));
     await ctx.sleep(pause_ms);
     await (commits ? hold.commit() : hold.release());
+  }
+
+  /** Makes the changes, by a hold or not, and waits for funds for as long as the pause. */
+  @method @overlapping async await_funds([order, how]: [Order, string]): Promise<void> {
+    const changes = Object.fromEntries(order.changes), until = Date.now() + order.pause_ms;
+    if (how === "hold") await (await ctx.escrow.hold(changes, { until })).commit();
+    else await ctx.escrow.apply(changes, { until });
+  }
+
+  /** Takes cash from a shop. */
+  @method @overlapping async grab(from: string): Promise<void> {
+    await ctx.transfer([{ type: Shop, from, to: ctx.id, asset: "cash", amount: 1 }]);
   }
 
   /** Makes the changes after the pause, from a timer. */
@@ -157,6 +169,25 @@ export class Shop {
 /** Passes each order to the nearest part of its shop. */
 @actor({ vats: 64, beside: Shop })
 export class Till {
+  /** Answers with the refusal, if there is one, unless it is `then` to fail. */
+  @method @overlapping async transfer([legs, waitMs, then]: [[string, string, string, u64][], u32 | null, string]): Promise<string | null> {
+    const until = waitMs === null ? undefined : Date.now() + waitMs;
+    const transfer = ctx.transfer(legs.map(([from, to, asset, amount]) => ({ type: Shop, from, to, asset, amount })), { until });
+    try {
+      if (then !== "leave") await transfer;
+    } catch (error) {
+      if (then === "answer" && error instanceof TransferRefusal) return error.message;
+      throw error;
+    }
+    if (then === "answer") return null;
+    if (then !== "fail") await ctx.sleep(500);
+    throw new Failure("no, after all");
+  }
+
+  @method await_funds(plan: [Order, string]): Forward<void> {
+    return ctx.nearest(Shop, plan[0].shop).await_funds(plan).forward();
+  }
+
   @method change(order: Order): Forward<void> {
     return ctx.nearest(Shop, order.shop).change(order).forward();
   }
