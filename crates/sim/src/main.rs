@@ -46,6 +46,11 @@ struct Arguments {
     /// Have the sagas' clients cancel half of their calls.
     #[arg(long, requires = "sagas")]
     cancels: bool,
+    // Off because it takes the place of the trades. Turn it on after a change to transfers. No gain
+    // was measured. See journal/transfers.md.
+    /// Run transfers that wait for funds, and not Tidewater.
+    #[arg(long, conflicts_with = "sagas")]
+    transfers: bool,
     /// Stop after so many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
@@ -102,6 +107,7 @@ impl Arguments {
                 Simulator::new(sagas::app(optimize), sagas::cancelled_workloads)
             }
             true => Simulator::new(sagas::app(optimize), sagas::workloads),
+            false if self.transfers => Simulator::new(sagas::app(optimize), sagas::transfers),
             false => Simulator::new(tidewater::app(optimize), tidewater::workloads),
         };
         let without: Faults = self.without.iter().copied().collect();
@@ -133,6 +139,9 @@ impl Arguments {
             let mut again = format!("cargo xtask sim --seed {seed} --trace");
             if self.sagas {
                 again += if self.cancels { " --sagas --cancels" } else { " --sagas" };
+            }
+            if self.transfers {
+                again += " --transfers";
             }
             if let Some(only) = &self.only {
                 again += &format!(" --only {}", list(only));
