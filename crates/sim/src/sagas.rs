@@ -26,7 +26,11 @@ pub fn workloads(_: &mut Chance) -> Vec<Box<dyn Workload>> {
 
 /// Transfers among the app's pools, and nothing else. In half of the seeds, clients cancel them too.
 pub fn transfers(chance: &mut Chance) -> Vec<Box<dyn Workload>> {
-    vec![if chance.one_in(2) { Box::new(Cancelled(Box::new(Transfers))) } else { Box::new(Transfers) }]
+    vec![if chance.one_in(2) {
+        Box::new(Cancelled(Box::new(Transfers)))
+    } else {
+        Box::new(Transfers)
+    }]
 }
 
 /// The same with handlers that wait for each other, and with clients that cancel half of all calls.

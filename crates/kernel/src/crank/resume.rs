@@ -60,7 +60,7 @@ impl Crank<'_> {
             return self.resume_part(task, reply);
         }
         if let Phase::Coordinating(_) = task.phase {
-            return self.resume_coordinator(task, woken.is_none().then_some((call, reply)));
+            return self.resume_coordinator(task, (call, woken), reply);
         }
         // A run that may be taken back and tried again needs an image to begin from.
         if (woken.is_some() || self.state.apps.may_hold_back())

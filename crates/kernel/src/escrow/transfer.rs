@@ -134,6 +134,22 @@ impl Coordinator {
             return if self.may_wait { self.begin_waiting() } else { self.expire() };
         }
         self.count += 1;
+        self.go_on()
+    }
+
+    /// Whether it waits for funds with no order under way. Only a side that is woken, or its deadline, can then move it on.
+    pub fn is_at_rest(&self) -> bool {
+        self.fate.is_none() && self.is_waiting && self.votes.iter().all(Option::is_some)
+    }
+
+    /// Hears that a side was woken, but stays at rest until [`Self::go_on`].
+    pub fn note_ready(&mut self, side: u32) {
+        self.votes[side as usize] = Some(Vote::Ready);
+        self.count += 1;
+    }
+
+    /// Commits if all hold, and begins the next round if all are ready.
+    pub fn go_on(&mut self) -> Orders {
         let awaited = Some(if self.is_waiting { Vote::Ready } else { Vote::Held });
         // After lost batches a side may have voted twice.
         if self.count < self.votes.len() || self.votes.iter().any(|vote| *vote != awaited) {

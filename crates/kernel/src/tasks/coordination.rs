@@ -57,6 +57,20 @@ impl Coordination {
         self.answers(orders)
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.coordinator.is_at_rest()
+    }
+
+    pub fn note_ready(&mut self, side: u32) -> Answers {
+        self.coordinator.note_ready(side);
+        Vec::new()
+    }
+
+    pub fn go_on(&mut self) -> Answers {
+        let orders = self.coordinator.go_on();
+        self.answers(orders)
+    }
+
     pub fn expire(&mut self) -> Answers {
         let orders = self.coordinator.expire();
         self.answers(orders)

@@ -238,11 +238,14 @@ impl Undos {
     pub fn would_take_amounts(&self) -> Result<bool, Fault> {
         for undo in self.list.iter().filter(|_| self.has_changed_escrow) {
             let Envelope { method, argument, .. } = undo.envelope()?;
-            if method == ESCROW
-                && let Some(escrow::Message::Revert { changes, .. }) = wire::read(argument)
-                && changes.iter().any(|(_, change)| *change < 0)
-            {
-                return Ok(true);
+            match Some(argument).filter(|_| method == ESCROW).and_then(wire::read) {
+                Some(escrow::Message::Revert { changes, .. })
+                    if changes.iter().any(|it| it.1 < 0) =>
+                {
+                    return Ok(true);
+                }
+                Some(escrow::Message::Transfer(_)) => return Ok(true),
+                _ => {}
             }
         }
         Ok(false)

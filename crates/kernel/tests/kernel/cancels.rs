@@ -119,6 +119,28 @@ fn if_any_task_is_past_its_point_of_no_return_all_go_on() {
 }
 
 #[test]
+fn a_transfer_that_has_agreed_is_not_made_when_its_funds_come_unless_the_cancel_is_refused() {
+    for (has_undo, left) in [(true, [101, 100]), (false, [0, 201])] {
+        let mut bank = Bank::new();
+        let transfer = Transfer(bank.ids[0].clone(), bank.ids[1].clone(), 101, Some(LONG_MS));
+        let away = bank.call(2, vec![Field(1, has_undo), Sleep(LONG_MS)]);
+        let request = bank.begin(&[Join(vec![vec![transfer], vec![away]])]);
+        bank.cluster.network.cut_off = Some(KernelId(2));
+        let cancel = bank.cluster.begin_cancel(request);
+        (0..30).for_each(|_| bank.cluster.step());
+        bank.cluster.call(&format!("ledger/{}", bank.ids[0]), "fund", &1).bytes();
+        (0..30).for_each(|_| bank.cluster.step());
+        assert_eq!(bank.books()[0], ([0, 0, 101], 0));
+
+        bank.cluster.network.cut_off = None;
+        assert_eq!(bank.cluster.wait(cancel) == Fate::Done, has_undo);
+        bank.cluster.drain();
+        assert_eq!(bank.books()[..2], left.map(|cash| ([0, 0, cash], 0)));
+        bank.cluster.assert_no_incidents();
+    }
+}
+
+#[test]
 fn a_task_that_has_agreed_stands_still_until_a_kernel_that_is_away_has_voted() {
     for (has_undo, left) in [(true, 0), (false, 7)] {
         let mut bank = Bank::new();

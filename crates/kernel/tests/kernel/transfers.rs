@@ -1,10 +1,11 @@
 //! Transfers among many escrows, and changes that wait for funds, in both languages.
 
-use crank_kernel::{Finished, KernelId, Outcome, Remedy};
+use crank_abi::FailureKind;
+use crank_kernel::{Answer, Awaited, Code, Finished, KernelId, Outcome, Query, Remedy, TaskFilter};
 use rand::RngExt;
 use serde_json::Value;
 
-use crate::cluster::{Cluster, Ticket};
+use crate::cluster::{Cluster, Ticket, actor};
 use crate::fate::Fate;
 use crate::network::Weather::{self, Calm, Stormy};
 use crate::shops::order;
@@ -234,6 +235,49 @@ fn one_that_times_out_or_whose_handler_fails_leaves_its_place_to_the_next() {
         market.assert_all_is_free();
         market.cluster.assert_no_incidents();
     }
+}
+
+#[test]
+fn a_cancel_that_races_with_the_funds_ends_the_wait_or_is_too_late() {
+    let mut outcomes = [0; 2];
+    for (is_cancel_first, steps) in (0..24).map(|case| (case < 6, case % 18)) {
+        let mut market = Market::new(3, Calm, 0);
+        let first = market.queue(1, &[(0, 2, "cash", 101)], MINUTE_MS);
+        let next = market.queue(2, &[(0, 1, "cash", 1)], MINUTE_MS);
+        let early = is_cancel_first.then(|| market.cluster.begin_cancel(first));
+        (0..steps).filter(|_| is_cancel_first).for_each(|_| market.cluster.step());
+        market.cluster.start(&market.shop(0), "deposit", &[("cash", 1)]);
+        (0..steps).for_each(|_| market.cluster.step());
+        let cancel = early.unwrap_or_else(|| market.cluster.begin_cancel(first));
+        let is_cancelled = market.cluster.wait(cancel) == Fate::Done;
+        market.cluster.drain();
+        if is_cancelled {
+            assert_eq!(market.cluster.fate(first).failure().kind, FailureKind::Cancelled);
+            assert_eq!(market.amounts("cash"), [100, 101, 100]);
+        } else {
+            let code = market.cluster.fate(cancel).refusal().code;
+            assert!(matches!(code, Code::TooLate | Code::AlreadyEnded));
+            assert_eq!(
+                (market.amounts("cash"), market.are_open([next])),
+                (vec![0, 100, 201], [true])
+            );
+        }
+        outcomes[usize::from(is_cancelled)] += 1;
+        market.cluster.assert_no_incidents();
+    }
+    assert!(!outcomes.contains(&0), "{outcomes:?}");
+}
+
+#[test]
+fn a_task_is_listed_with_the_funds_that_it_waits_for() {
+    let mut market = Market::new(3, Calm, 0);
+    market.queue(1, &[(0, 2, "cash", 1), (2, 0, "seats", 11)], MINUTE_MS);
+    let filter =
+        TaskFilter { principal: Some("exchange".into()), from: Default::default(), most: 9 };
+    let Answer::Tasks(tasks) = market.cluster.query(1, &Query::Tasks(filter)) else { panic!() };
+    let (awaited, until) = &tasks[0].waits[0];
+    assert_eq!(*awaited, Awaited::Funds(actor(&market.shop(2)), "seats".into()));
+    assert_eq!(until.unwrap().0, tasks[0].began.0 + u64::from(MINUTE_MS));
 }
 
 #[test]

@@ -215,7 +215,11 @@ fn check(
 }
 
 /// Draws each seed's handler once for each of its points.
-fn at_each_point(seeds: Range<u64>, pauses: bool, mut run: impl FnMut(&mut Cluster, &Generator<'_>, &[Op])) {
+fn at_each_point(
+    seeds: Range<u64>,
+    pauses: bool,
+    mut run: impl FnMut(&mut Cluster, &Generator<'_>, &[Op]),
+) {
     let mut clusters = [Calm, Stormy].map(|it| Cluster::new(LEDGERS as u32, &["bank"], it, 0));
     for seed in seeds {
         let cluster = &mut clusters[usize::from(seed % 4 == 3)];
@@ -257,7 +261,8 @@ fn a_cancel_leaves_every_balance_as_it_was_or_is_refused_and_never_stalls() {
 
 #[test]
 fn both_hold_with_transfers_and_with_changes_that_wait_for_funds() {
-    let ((failed, stalled), least) = (fail_at_each_point(TRANSFER_SEEDS), TRANSFER_SEEDS.count() as u64);
+    let ((failed, stalled), least) =
+        (fail_at_each_point(TRANSFER_SEEDS), TRANSFER_SEEDS.count() as u64);
     assert!(failed > 4 * least && stalled > 0, "{failed} failed, and {stalled} stalled");
     let (cancelled, too_late) = cancel_at_each_point(TRANSFER_SEEDS);
     assert!(cancelled > least && too_late > least, "{cancelled} cancelled, {too_late} too late");

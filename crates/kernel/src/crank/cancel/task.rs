@@ -178,7 +178,9 @@ impl Crank<'_> {
     /// The rule for the point of no return.
     fn objection(&mut self, task: &Task) -> Result<Option<TooLate>, Fault> {
         self.fuel += GLANCE_FUEL * (task.calls.len() + task.undos.list().len()) as u64;
-        let is_apps = |call: &OpenCall| call.wait.is_for_call() && !call.purpose.is_escrows();
+        let is_apps = |call: &OpenCall| {
+            call.wait.is_for_call() && !call.purpose.is_escrows() && !call.purpose.is_transfers()
+        };
         Ok(if task.claims.has_holds() && task.calls.iter().any(is_apps) {
             Some(TooLate::Asked)
         } else if task.undos.is_marked() && !undoes_by_hand(task)? {
@@ -232,16 +234,18 @@ impl Crank<'_> {
     }
 }
 
-/// The calls whose callees have neither agreed nor answered.
+/// The calls whose callees have neither agreed nor answered. A coordinator speaks for its sides.
 fn pending_calls<'t>(task: &'t Task, poll: &Poll) -> impl Iterator<Item = &'t OpenCall> {
-    task.calls.iter().filter(|call| call.wait.is_for_call() && !poll.has_agreed(call.id))
+    let calls = if let Phase::Coordinating(_) = task.phase { &[] } else { &task.calls[..] };
+    calls.iter().filter(|call| call.wait.is_for_call() && !poll.has_agreed(call.id))
 }
 
-/// Any other task is sending its undos or ending a hold, and is left to answer.
+/// Any other task is sending its undos, ending a hold or trying a transfer, and is left to answer.
 fn takes_part(task: &Task) -> Result<bool, Fault> {
     Ok(match task.phase {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),
+        Phase::Coordinating(ref coordination) => coordination.is_at_rest(),
         Phase::New | Phase::Undoing(..) | Phase::Done => false,
     })
 }

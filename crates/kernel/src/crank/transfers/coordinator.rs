@@ -1,10 +1,14 @@
 //! The task that coordinates a transfer. Its nth call is to the nth side, and its deadline is a sleep after those.
+//!
+//! It takes part in [a cancel](crate::tasks::cancels) only while it is at rest, and then speaks for its sides too. If one of those
+//! is woken while it stands still, it has a wake of its first call kept back, and goes on with that.
 
 use crank_abi::{Address, Ask, CallId, Envelope, Failure, FailureKind};
 
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::api::id::{InVat, TaskId};
+use crate::api::origin::Account;
 use crate::api::rules::{BYTE_FUEL, EFFECT_FUEL};
 use crate::apps::unknown_type;
 use crate::collections::encoding::encode;
@@ -18,7 +22,7 @@ use crate::messages::message::{Handle, Handover, Stamp, Verdict, Waiter};
 use crate::parts::{ESCROW, wire};
 use crate::state::State;
 use crate::tasks::coordination::{Answers, Coordination};
-use crate::tasks::task::{Phase, Purpose, Task, Wait, open_start};
+use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
 use crate::tasks::undo::Status;
 
 impl State {
@@ -79,6 +83,9 @@ impl Crank<'_> {
         vote: (u32, Vote),
         handle: Option<Handle>,
     ) -> Result<(), Fault> {
+        if handle.is_none() && self.stands_still(birth) {
+            return self.with_coordinator(birth, |it| it.note_ready(vote.0)).map(drop);
+        }
         match self.with_coordinator(birth, |it| it.hear(vote, handle))? || handle.is_none() {
             true => Ok(()),
             // A coordinator waits for all its sides, so lost batches have taken this one.
@@ -87,18 +94,29 @@ impl Crank<'_> {
     }
 
     pub fn withdraw(&mut self, birth: Birth) -> Result<(), Fault> {
+        if self.stands_still(birth) {
+            return Ok(());
+        }
         self.with_coordinator(birth, Coordination::withdraw).map(drop)
     }
 
-    /// Goes on after the end of a side or, with none, at the deadline.
+    /// Goes on after the end of a side, or a wake.
     pub fn resume_coordinator(
         &mut self,
         task: &mut Task,
-        ended: Option<(CallId, Result<&[u8], Failure>)>,
+        (CallId(side), woken): (CallId, Option<OpenCall>),
+        end: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
-        let Some((CallId(side), end)) = ended else {
-            return self.step_coordinator(task, Coordination::expire);
-        };
+        match woken {
+            Some(call) if call.wait == Wait::Sleep => {
+                return self.step_coordinator(task, Coordination::expire);
+            }
+            Some(call) => {
+                task.reopen(call);
+                return self.step_coordinator(task, Coordination::go_on);
+            }
+            None => {}
+        }
         let end = end.map(wire::read_ruling);
         if let (Ok(Some(Ruling::Made(_))), Phase::Coordinating(coordination)) = (&end, &task.phase)
             && !coordination.has_committed()
@@ -107,6 +125,24 @@ impl Crank<'_> {
             return self.give_up(task);
         }
         self.step_coordinator(task, |it| it.end_side(side, end))
+    }
+
+    /// Whether it has agreed to a cancel. It is then woken if that is called off.
+    fn stands_still(&mut self, birth: Birth) -> bool {
+        self.state.coordinator(birth).is_some()
+            && self.state.cancels.keep_back(InVat(TaskId(birth.task), self.vat), CallId(0))
+    }
+
+    pub(super) fn send_orders(&mut self, answers: Answers, account: Account) -> Result<(), Fault> {
+        (self.work.account, self.work.effects.has_no_guest) = (account, true);
+        for (handle, order) in answers {
+            let (result, handover) =
+                (&wire::write_ruling(&Ruling::Order(order)), Handover::default());
+            self.fuel += EFFECT_FUEL;
+            self.reply(Some(handle), Verdict::Returned { result, handover, account })?;
+        }
+        self.work.effects.has_no_guest = false;
+        Ok(())
     }
 
     /// Says whether that coordinator is there.
@@ -125,19 +161,13 @@ impl Crank<'_> {
         task: &mut Task,
         step: impl FnOnce(&mut Coordination) -> Answers,
     ) -> Result<(), Fault> {
+        let is_still = self.state.cancels.of_task(task.name()).is_some_and(|it| it.stands_still());
         let Phase::Coordinating(coordination) = &mut task.phase else { return Ok(()) };
         // The message that says so may come after the last vote.
-        let is_wanted = self.is_wanted(coordination.aim(), task.handle);
+        let is_wanted = is_still || self.is_wanted(coordination.aim(), task.handle);
         let mut answers = if is_wanted { Vec::new() } else { coordination.withdraw() };
         answers.extend(step(coordination));
-        (self.work.account, self.work.effects.has_no_guest) = (task.origin.account, true);
-        for (handle, order) in answers {
-            let result = &wire::write_ruling(&Ruling::Order(order));
-            let (handover, account) = (Handover::default(), task.origin.account);
-            self.fuel += EFFECT_FUEL;
-            self.reply(Some(handle), Verdict::Returned { result, handover, account })?;
-        }
-        self.work.effects.has_no_guest = false;
+        self.send_orders(answers, task.origin.account)?;
         if task.calls.first().is_some_and(|call| call.wait.is_for_call()) {
             return Ok(());
         }

@@ -15,8 +15,16 @@ use crate::parts::{ESCROW, wire};
 use crate::tasks::task::{Phase, Task, open_start};
 
 impl Crank<'_> {
-    /// A caller withdraws its transfers, and a side leaves its lines.
+    /// A coordinator has its sides abort.
     pub fn leave_transfers(&mut self, task: &mut Task) -> Result<(), Fault> {
+        match &mut task.phase {
+            Phase::Coordinating(it) => self.send_orders(it.withdraw(), task.origin.account),
+            _ => self.withdraw_from_transfers(task),
+        }
+    }
+
+    /// A caller tells its coordinators, and a side leaves its lines.
+    fn withdraw_from_transfers(&mut self, task: &mut Task) -> Result<(), Fault> {
         for (_, _, birth) in task.claims.transfers().filter(|it| task.find_call(it.0).is_some()) {
             self.tell(task, open_start(&task.start)?.envelope.to, &Message::Withdraw { birth })?;
         }
@@ -25,7 +33,7 @@ impl Crank<'_> {
 
     /// The same after lost batches. Nobody knows what a coordinator has decided in them, so its sides stall with their holds.
     pub fn give_up_transfers(&mut self, task: &mut Task) -> Result<(), Fault> {
-        self.leave_transfers(task)?;
+        self.withdraw_from_transfers(task)?;
         let mut awaits_hold = task.claims.transfers().any(|it| it.1 == ChangeKind::Hold);
         if let Phase::Coordinating(coordination) = &task.phase {
             awaits_hold = coordination.aim() == Aim::Hold;
