@@ -12,6 +12,7 @@ use crate::api::rules::MANIFEST_LIST_MAX;
 use crate::apps::old_manifest;
 use crate::collections::encoding::decode;
 use crate::guest::describe;
+use crate::outside::feed_guard::check_feed_guard;
 use crate::parts::rows;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
 
@@ -29,7 +30,9 @@ impl Program {
     /// The inner error says why no kernel would take it.
     pub fn load(sandbox: &Sandbox, wasm: &[u8]) -> Result<Result<Self, String>, Fault> {
         let is_new = |it: Self| if it.is_old { Err(other_version(OLD_VERSION)) } else { Ok(it) };
-        Ok(Self::load_kept(sandbox, wasm)?.and_then(is_new))
+        let is_safe =
+            |it: Self| it.manifest.types.iter().try_for_each(check_feed_guard).map(|()| it);
+        Ok(Self::load_kept(sandbox, wasm)?.and_then(is_new).and_then(is_safe))
     }
 
     /// The same for a module that a kernel has already, which may be an old one.

@@ -1,6 +1,6 @@
 //! What a manifest may declare.
 
-use crank_abi::{Access, ActorType, Map, Method};
+use crank_abi::{Access, ActorType, Map, Method, MethodKind};
 use crank_kernel::Code;
 
 use crate::cluster::Cluster;
@@ -25,6 +25,25 @@ fn a_manifest_with_a_list_too_long_to_search_is_refused() {
         }
         let deployed = Cluster::new(1, &[], Calm, 0).deploy(&module(&postcard(&app), "", ""));
         assert_eq!(deployed.err().map(|it| it.code), (count > 512).then_some(Code::BadModule));
+    }
+}
+
+#[test]
+fn a_guard_for_feeds_that_no_node_would_ask_is_refused() {
+    for (name, kind, access, is_refused) in [
+        ("authorize_feed", MethodKind::View, Access::Public, false),
+        ("authorize_fee", MethodKind::Update, Access::Public, false),
+        ("authorize_feed", MethodKind::Update, Access::Public, true),
+        ("authorize_feed", MethodKind::View, Access::Internal, true),
+        ("authorizeFeed", MethodKind::View, Access::Public, true),
+        ("authorise_feeds", MethodKind::View, Access::Public, true),
+    ] {
+        let mut app = manifest("guarded");
+        let guard = Method { name: name.into(), kind, access, ..app.types[0].methods[0].clone() };
+        app.types[0].methods.push(guard);
+        let deployed = Cluster::new(1, &[], Calm, 0).deploy(&module(&postcard(&app), "", ""));
+        let says_why = deployed.err().map(|it| it.detail.contains("exactly `authorize_feed`"));
+        assert_eq!(says_why, is_refused.then_some(true), "{name}");
     }
 }
 

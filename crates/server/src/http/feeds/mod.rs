@@ -14,7 +14,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
 use crank_index::{Audience, Cursor, Place};
-use crank_kernel::{ActorId, Answer, Code, KernelId, Problem};
+use crank_kernel::{ActorId, Answer, Code, FEED_GUARD, KernelId, Problem};
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
 use serde::Deserialize;
@@ -37,7 +37,6 @@ use crate::indexer::wall_time;
 use crate::timeouts::http_events::SILENCE_MAX;
 use crate::timeouts::indexer::CLOCK_SLACK;
 
-const AUTHORIZING_VIEW: &str = "authorize_feed";
 const CBOR_NULL: &[u8] = &[0xf6];
 const CBOR_FALSE: &[u8] = &[0xf4];
 
@@ -144,7 +143,7 @@ async fn authorize(
     let view = crank_kernel::Query::View {
         principal: pass.principal().to_owned(),
         actor: actor.clone(),
-        view: AUTHORIZING_VIEW.to_owned(),
+        view: FEED_GUARD.to_owned(),
         argument: Bytes::from_static(CBOR_NULL),
     };
     let read = Operation::Read(view, Freshness::Linearizable);
