@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use crank_abi::{VatId, branch_id};
-use crank_kernel::{ActorId, BatchIndex, Kernel, KernelId, Time};
+use crank_kernel::{ActorId, BatchIndex, Holdings, Kernel, KernelId, Time};
 use serde::Serialize;
 
-use crate::escrow::Escrow;
 use crate::legend::Legend;
 use crate::sweep::in_turns;
 use crate::{AuditError, Auditor, Json};
@@ -19,7 +18,7 @@ pub struct Snapshot {
     pub home: Part,
     /// Its branches in the order of their kernels. There are none unless it was split.
     pub branches: Vec<Part>,
-    /// If it was split, how much it owned of each asset. None while a merge was moving accounts.
+    /// If it was split, how much it owned of each asset. None while it was recovering from lost batches.
     pub totals: Option<BTreeMap<String, u64>>,
 }
 
@@ -82,7 +81,7 @@ impl Auditor<'_> {
             self.part(&branch, kernel, at(kernel), rows_max)
         });
         let (branches, escrows): (Vec<_>, Vec<_>) = parts.into_iter().collect::<Result<_, _>>()?;
-        let totals = escrow.totals(&escrows).filter(|_| !branches.is_empty());
+        let totals = escrow.total(&(0..).zip(escrows).collect()).filter(|_| !branches.is_empty());
         Ok(Snapshot { home, branches, totals })
     }
 
@@ -92,14 +91,13 @@ impl Auditor<'_> {
         kernel: KernelId,
         batch: BatchIndex,
         rows_max: usize,
-    ) -> Result<(Part, Escrow), AuditError> {
+    ) -> Result<(Part, Holdings), AuditError> {
         let cursor = self.cursor_after(kernel, batch)?;
         let legend = Legend::of(&cursor.kernel);
-        // Totals need every account, however few rows are shown.
-        let has_escrow = legend.has_map(&actor.actor_type, crate::ESCROW_STATUS);
-        let wanted = if has_escrow { usize::MAX } else { rows_max.saturating_add(1) };
-        let state = cursor.kernel.actor_state(actor, wanted).map_err(|it| cursor.fault(it))?;
-        let (escrow, truncated) = (Escrow::of(&state), state.rows.len() > rows_max);
+        let state = cursor.kernel.actor_state(actor, rows_max.saturating_add(1));
+        let state = state.map_err(|it| cursor.fault(it))?;
+        let escrow = cursor.kernel.holdings(actor).map_err(|it| cursor.fault(it))?;
+        let (escrow, truncated) = (escrow.unwrap_or_default(), state.rows.len() > rows_max);
         let rows = state.rows.into_iter().take(rows_max).map(|(map, key, value)| Row {
             key: legend.key(&actor.actor_type, &map, &key),
             map,

@@ -50,11 +50,6 @@ impl Legend {
         }
     }
 
-    /// Whether an actor type declares a map.
-    pub fn has_map(&self, actor_type: &str, map: &str) -> bool {
-        self.0.get(actor_type).is_some_and(|maps| maps.contains_key(map))
-    }
-
     /// A key as JSON, or in hex if it is not what the manifest says.
     pub fn key(&self, actor_type: &str, map: &str, key: &[u8]) -> Json {
         let schema = self.0.get(actor_type).and_then(|maps| maps.get(map));

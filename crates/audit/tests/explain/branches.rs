@@ -58,7 +58,6 @@ fn market(weather: Weather) -> Cluster {
 
 #[test]
 fn a_split_firms_totals_are_what_its_trades_add_up_to_at_a_consistent_cut() {
-    let mut in_transit = 0;
     for weather in [Weather::Stormy, Weather::Calm] {
         let record = Record::of(&market(weather));
         let (auditor, mut with_totals) = (record.auditor(3), 0);
@@ -82,10 +81,9 @@ fn a_split_firms_totals_are_what_its_trades_add_up_to_at_a_consistent_cut() {
                     assert_eq!(totals["cash"] as i64, shown.map(gain).sum::<i64>(), "at {batch}");
                     with_totals += 1;
                 }
-                None => in_transit += usize::from(!snapshot.branches.is_empty()),
+                None => assert!(snapshot.branches.is_empty(), "no totals at {batch}"),
             }
         }
         assert!(with_totals > 50, "{with_totals}");
     }
-    assert!(in_transit > 0);
 }

@@ -55,6 +55,13 @@ impl Shares {
         fst::raw::Fst::new(&self.0).and_then(|table| table.verify()).ok().map(|()| &*self.0)
     }
 
+    /// All that such bytes say, unless they are damaged.
+    pub fn list(bytes: &[u8]) -> Option<Vec<(String, Share)>> {
+        fst::raw::Fst::new(bytes).and_then(|table| table.verify()).ok()?;
+        let all = fst::Map::new(bytes).ok()?.stream().into_str_vec().ok()?.into_iter();
+        all.map(|(asset, share)| Some((asset, Share(share.try_into().ok()?)))).collect()
+    }
+
     /// Looks in such bytes.
     pub fn find(bytes: &[u8], asset: &str) -> Option<Share> {
         // The library would panic at a root that is out of range. A fault drill alters just these last bytes of a row.
@@ -85,7 +92,10 @@ fn a_table_has_just_the_first_names_that_fit() {
     assert!(listed > 300 && bytes.len() < 11_000, "{listed} in {}", bytes.len());
     assert!((listed..3000).all(|it| find(it) == Share::UNLISTED));
     assert_eq!(Shares::find(bytes, "000"), Some(Share::UNLISTED));
+    let all = (0..listed).map(|it| (name(it), Share::lent(it as i64)));
+    assert_eq!(Shares::list(bytes), Some(all.collect()));
     let mut drilled = bytes.to_vec();
     drilled.iter_mut().rev().take(8).for_each(|byte| *byte ^= 0x55);
     assert_eq!(Shares::find(&drilled, "000"), None);
+    assert_eq!(Shares::list(&drilled), None);
 }

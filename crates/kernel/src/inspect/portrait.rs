@@ -33,6 +33,8 @@ pub struct Framing {
 pub struct Portrait {
     /// Its vat.
     pub vat: Vat,
+    /// How many branches it has. They are on the kernels below that number.
+    pub branches: u32,
     /// Its root value, unless it has none stored.
     pub root: Option<Shaped>,
     /// The maps that the active module declares.
@@ -92,6 +94,7 @@ impl State {
         let timers = self.actors.timers(&name).take(most).map(|timer| self.timer(&name, &timer));
         Ok(Portrait {
             vat,
+            branches: self.escrow_status(address)?.map_or(0, |status| status.branches()),
             root: self.actors.root(&name)?.map(shaped),
             maps: self.pages(&actor.actor_type, &name, framing)?,
             tasks: tasks.iter().take(most).map(|task| waiting(task)).collect::<Result<_, _>>()?,

@@ -4,6 +4,7 @@
 //! auditors are shown each of these maps under a plain name, and each value as CBOR.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -12,7 +13,7 @@ use smallvec::SmallVec;
 use crate::Fault;
 use crate::actors::shape::bare;
 use crate::actors::{ActorName, Actors, Place, RowName, Span};
-use crate::escrow::{Account, Heard, Status};
+use crate::escrow::{Account, Heard, Share, Shares, Status};
 use crate::parts::to_cbor;
 
 /// The accounts that own something, by asset. A view that reads them all pays for no other.
@@ -181,7 +182,12 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
     let shown = match map {
         ACCOUNTS | EMPTY_ACCOUNTS => Account::read(row).map(|it| to_cbor(&it)),
         STATUS => Status::read(row).map(|it| to_cbor(&it)),
-        SHARES => Some(to_cbor(&serde_bytes::Bytes::new(row))),
+        SHARES => Shares::list(row).map(|table| {
+            // What each branch began with the right to spend, or null if it has no right to that asset at all.
+            let spend =
+                |(asset, it): (_, Share)| (asset, (it != Share::WITHHELD).then(|| it.spend()));
+            to_cbor(&BTreeMap::from_iter(table.into_iter().map(spend)))
+        }),
         _ => None,
     };
     shown.map_or_else(|| bare(row), Bytes::from)

@@ -5,9 +5,8 @@ use std::fmt::Write;
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
-use bytes::Bytes;
 use crank_abi::{branch_id, home_id};
-use crank_audit::{ESCROW_STATUS, count_branches, read_key};
+use crank_audit::read_key;
 use crank_kernel::{
     ActorId, Answer, BatchIndex, Framing, KernelId, MapPage, Portrait, Query, Shaped, WaitingTask,
 };
@@ -68,18 +67,9 @@ async fn portray(
     let (actor, framing) = (ActorId { actor_type, id }, Framing { map: map.zip(Some(from)), most });
 
     let kernel = api.kernel_of(&actor, api.catalog.vats(&actor.actor_type, Instant::now()).await?);
-    let is_one_map = framing.map.is_some();
     let (portrait, batch) = ask(&api, kernel, &actor, framing).await?;
-    let status = match portrait.maps.iter().find(|page| page.map.name == ESCROW_STATUS) {
-        page if !is_one_map && page.is_none_or(|page| !page.more) => page.cloned(),
-        _ => {
-            let framing = Framing { map: Some((ESCROW_STATUS.into(), Bytes::new())), most: 1 };
-            ask(&api, kernel, &actor, framing).await?.0.maps.pop()
-        }
-    };
-    let count = status.and_then(|page| Some(count_branches(&page.rows.first()?.1.1))).unwrap_or(0);
     let name = |id: &str| format!("{}/{id}", actor.actor_type);
-    let kernels = 0..count.min(api.settings.kernel.kernels);
+    let kernels = 0..portrait.branches.min(api.settings.kernel.kernels);
     let branches: Vec<_> = kernels.map(|kernel| name(&branch_id(&actor.id, kernel))).collect();
     let branch_of = Some(home_id(&actor.id)).filter(|home| *home != actor.id).map(name);
     let timers = portrait.timers.iter().map(|(due, invocation)| {
