@@ -50,7 +50,9 @@ impl DeadLetters {
         let is_full = |bytes: &u64| *bytes >= UNHEARD_BYTES_MAX;
         if letter.invocation.is_none() && self.unheard.get(&letter.vat).is_some_and(is_full) {
             let tally = self.tallies.get(&letter.vat).and_then(|number| self.table.get(number));
+            let is_in_trade = letter.has_changed_escrow;
             letter = tally.map_or(letter, |tally| Incident::clone(tally));
+            letter.has_changed_escrow |= is_in_trade;
             letter.dropped += 1;
             letter.failure.message = format!(
                 "{} more calls from this vat have failed after their callers had ended; a replay finds them",

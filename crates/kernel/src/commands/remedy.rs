@@ -99,7 +99,8 @@ impl State {
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
             let argument = &invocation.sent_argument();
             let envelope = crank_abi::Envelope { argument, ..invocation.envelope() };
-            let start = Start::new(Caller::Actor(sender.address()), envelope, manner);
+            let mut start = Start::new(Caller::Actor(sender.address()), envelope, manner);
+            start.handover.has_changed_escrow = incident.has_changed_escrow;
             let written_for = incident.module_for(kind, &invocation);
             let name = incident.name_of(kind, &invocation);
             let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);

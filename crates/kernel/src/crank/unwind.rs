@@ -90,7 +90,8 @@ impl Crank<'_> {
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
             // It is made in the name of the actor that wrote it, so a caller needs no right to its method.
             let envelope = undo.envelope()?;
-            let start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
+            let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
+            start.handover.has_changed_escrow = task.undos.has_changed_escrow();
             let (written_for, lineage) = (undo.written_for, undo.lineage);
             let origin = task.origin.undoing();
             let message = self.address(Start { lineage, written_for, origin, ..start });

@@ -365,7 +365,7 @@ impl<'a> Writer<'a, '_> {
         purpose: Purpose,
         timeout_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
-        let stamp = Stamp::of_batch(self.crank.work.seed);
+        let stamp = Stamp::of_call(self.crank.work.seed, self.has_changed_escrow());
         let call = self.open_call((Wait::Reply, purpose), stamp, timeout_ms)?;
         let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
         self.send(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
@@ -386,14 +386,12 @@ impl<'a> Writer<'a, '_> {
         let lineage = lineage.next_message(envelope.method, *offspring, now);
         let mut start = Start::new(Caller::Actor(self.actor), envelope, manner);
         // Its receiver may be the one to complete the trade, after this task has ended.
-        start.handover.has_changed_escrow = (self.task.undos.has_changed_escrow()
-            || self.crank.work.effects.undos.has_changed_escrow())
-            && match manner {
-                Manner::Call(_) => true,
-                Manner::OneWay => start.is_for_another_actor(),
-                _ => false,
-            };
+        start.handover.has_changed_escrow = self.has_changed_escrow();
         Start { lineage, written_for, origin: self.task.origin, ..start }
+    }
+
+    fn has_changed_escrow(&self) -> bool {
+        self.task.undos.has_changed_escrow() || self.crank.work.effects.undos.has_changed_escrow()
     }
 
     pub fn open_call(

@@ -1,14 +1,15 @@
 //! The work that a kernel has begun and not ended, and which of it keeps the books from balancing.
 //!
-//! Amounts are part-way from one escrow to another only while a *trade is open*. That is so wherever there is
+//! Once a handler has changed or held an amount, itself or through its calls, **it and all that it causes from then on are a
+//! trade, which is open until all of that has ended**: calls and their replies, messages, timers, undos, and the incidents and
+//! repairs of any that fail. Any of them may be the one that puts the amount back.
 //!
-//! - a task that has a hold, or has changed an escrow itself or through its calls;
-//! - a reply or a forward from such a task, or an incident that it has stalled in;
-//! - a call that it has made since, or a message to another actor, until the handler for that has ended or its dead letter is closed;
-//! - or a one-way message from an actor that has an escrow to another actor.
+//! A one-way message from an actor that has an escrow to another actor counts too while it is on its way, since its sender may
+//! have made the change just after sending it.
 
 use crank_abi::Caller;
 
+use crate::api::id::{Due, InVat};
 use crate::api::in_flight::{InFlight, InFlightKind};
 use crate::crank::parts::holds::abandoned_task;
 use crate::messages::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
@@ -71,10 +72,11 @@ impl State {
             Ok::<_, Fault>(())
         };
         self.visit_messages(&mut |message, sent| show(message, None, sent))?;
-        if wanted == Wanted::All {
-            self.alarms.range(..).try_for_each(|(due, alarm)| show(alarm, Some(due.0.0), None))?;
+        let show = |(due, alarm): (&InVat<Due>, _)| show(alarm, Some(due.0.0), None);
+        match wanted {
+            Wanted::All => self.alarms.range(..).try_for_each(show),
+            Wanted::OpenTrades => self.alarms.in_trades().try_for_each(show),
         }
-        Ok(())
     }
 
     /// Shows each message that waits here, and each that was sent and not acknowledged, with its kernel and number.
@@ -110,16 +112,21 @@ impl State {
             }
             Body::Start(start) if start.is_escrows() && start.manner.is_timer() => return Ok(None),
             Body::Start(start) => {
-                let (kind, is_open_trade) = match start.manner {
-                    Manner::Request(..) => (InFlightKind::Request, false),
-                    Manner::Call(_) => (InFlightKind::Call, start.handover.has_changed_escrow),
-                    Manner::OneWay => (InFlightKind::Message, self.may_carry_amounts(&start)),
-                    Manner::Timer(..) | Manner::BranchTimer(_) => (InFlightKind::Timer, false),
+                let kind = match start.manner {
+                    Manner::Request(..) => InFlightKind::Request,
+                    Manner::Call(_) => InFlightKind::Call,
+                    Manner::OneWay => InFlightKind::Message,
+                    Manner::Timer(..) | Manner::BranchTimer(_) => InFlightKind::Timer,
                 };
+                let is_open_trade = start.handover.has_changed_escrow
+                    || (kind == InFlightKind::Message && self.may_carry_amounts(&start));
                 (kind, Some(start.envelope), is_open_trade)
             }
             Body::Reply(_, Verdict::Returned { handover, .. }) => {
                 (InFlightKind::Reply, None, handover.has_changed_escrow)
+            }
+            Body::Reply(Waiter::Task(_, call), _) => {
+                (InFlightKind::Reply, None, call.stamp.is_in_trade())
             }
             Body::Reply(..) => (InFlightKind::Reply, None, false),
         };
@@ -131,8 +138,7 @@ impl State {
     }
 
     fn may_carry_amounts(&self, one_way: &Start<'_>) -> bool {
-        one_way.handover.has_changed_escrow
-            || one_way.is_escrows()
+        one_way.is_escrows()
             || matches!(one_way.caller, Caller::Actor(from) if one_way.is_for_another_actor() && self.has_escrow(from))
     }
 }

@@ -175,12 +175,22 @@ pub(crate) struct CallName {
 /// Tells a call from one with the same numbers that lost batches have made, and whose reply may yet come.
 ///
 /// It is part of the random seed of the batch that made the call. What no other kernel can answer has the default.
+///
+/// Its last bit says whether the call is part of [a trade](crate::inspect::in_flight). So a failure tells that too, after its caller has ended.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp(pub(super) [u8; 4]);
 
 impl Stamp {
     pub fn of_batch(seed: u64) -> Self {
-        Self((seed as u32).to_le_bytes())
+        Self::of_call(seed, false)
+    }
+
+    pub fn of_call(seed: u64, is_in_trade: bool) -> Self {
+        Self((seed as u32 & (u32::MAX >> 1) | u32::from(is_in_trade) << 31).to_le_bytes())
+    }
+
+    pub fn is_in_trade(self) -> bool {
+        u32::from_le_bytes(self.0) >> 31 == 1
     }
 }
 

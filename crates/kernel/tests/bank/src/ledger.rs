@@ -58,6 +58,8 @@ pub enum Op {
     Forward(Target, i64, Target, Vec<Op>),
     /// Send one way.
     Send(Target, Vec<Op>),
+    /// Have a timer run some statements after so many milliseconds.
+    Later(u64, Vec<Op>),
     /// Run several lists side by side in this task.
     Join(Vec<Vec<Op>>),
     /// Start some statements, and drop them at their first wait.
@@ -186,6 +188,7 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
             ctx.actor::<Ledger>(&by.id).relay((amount, to, ops)).await?;
         }
         Op::Send(to, ops) => to.call(ctx, ops).send(),
+        Op::Later(delay_ms, ops) => _ = ctx.after(ms(delay_ms), |me| me.run(ops)),
         Op::Join(parts) => {
             let ends = join_all(parts.into_iter().map(|ops| run_all(ctx, ops))).await;
             ends.into_iter().collect::<Result<()>>()?;

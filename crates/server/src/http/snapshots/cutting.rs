@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use crank_kernel::{Answer, CutEnd, InFlight, KernelId, Query, Source};
+use crank_kernel::{Answer, CutEnd, InFlight, InFlightKind, KernelId, Query, Source};
 use crank_node::{Freshness, LONGEST_HOLD, Operation, Reply};
 use futures_util::future::join_all;
 use tokio::time::Instant;
@@ -79,12 +79,16 @@ async fn ask_all(api: &ApiState, freshness: Freshness) -> Result<Vec<Standing>, 
 
 fn still_open(ends: &[CutEnd]) -> ApiError {
     let named = Vec::from_iter(CutEnd::open_trades(ends).take(NAMED_MAX).map(describe));
-    let detail = format!(
+    let mut detail = format!(
         "trades were still open after {} ms, so nothing was closed: {}. `crank tasks` says what \
          they wait for, and `crank incidents` lists those that have stalled",
         LONGEST_HOLD.as_millis(),
         named.join("; ")
     );
+    if CutEnd::open_trades(ends).any(|work| work.kind == InFlightKind::Timer) {
+        detail += ". A timer that is set after a change to an escrow may have to complete that \
+                   trade; set any other before the change";
+    }
     ApiError::refused(StatusCode::CONFLICT, "trades_open", detail)
 }
 
