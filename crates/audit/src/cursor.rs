@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use crank_kernel::{Batch, BatchIndex, Fault, Kernel, KernelId, Observer, Outputs, RootSum};
+use crank_kernel::{
+    Batch, BatchIndex, BranchBooks, Fault, Kernel, KernelId, Observer, Outputs, RootSum,
+};
 use crank_node::archive::Recorded;
 use crank_storage::segment::Span;
 
@@ -84,6 +86,13 @@ impl Cursor<'_> {
             self.next = Some(decoded.map_err(|fault| self.finding(index, fault))?);
         }
         Ok(self.next.as_ref())
+    }
+
+    /// What the kernel's branches own, if the next batch takes a cut.
+    pub fn branch_books(&mut self) -> Result<Option<BranchBooks>, Finding> {
+        self.peek()?;
+        let Some(next) = &self.next else { return Ok(None) };
+        self.kernel.branch_books_before(next).map_err(|fault| self.fault(fault))
     }
 
     /// Runs the next batch, unless the history ends here.

@@ -39,8 +39,9 @@ impl<'a> Auditor<'a> {
 
 fn next_excerpt(cursor: &mut Cursor<'_>) -> Result<Excerpt, Finding> {
     let after = cursor.kernel.mark();
+    let books = cursor.branch_books()?;
     let outputs = cursor.step(None)?;
     let outputs =
         outputs.ok_or_else(|| cursor.finding(after.batch.next(), "the history ends before it"))?;
-    Ok(Excerpt::of(&outputs, [after, cursor.kernel.mark()], false))
+    Ok(Excerpt::of(&outputs, [after, cursor.kernel.mark()], false).with_branch_books(books))
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crank_kernel::{BatchIndex, KernelId, KeyDigest, Time};
+use crank_kernel::{BatchIndex, BranchBooks, KernelId, KeyDigest, Time};
 use crank_node::excerpt::Excerpt;
 use crank_node::sizes::INDEX_RUN_BYTES;
 use parking_lot::Mutex;
@@ -81,6 +81,15 @@ impl Index {
         bytes: usize,
     ) -> Result<Page, Unanswered> {
         self.read((kernel, at_least), after, |view| view.page(after, audience, bytes))
+    }
+
+    /// What a kernel's branches owned at a cut after the given batch, if that is kept.
+    pub fn branch_books(
+        &self,
+        kernel: KernelId,
+        batch: BatchIndex,
+    ) -> Result<Option<BranchBooks>, Unanswered> {
+        self.read((kernel, batch.next()), Place::START, |view| view.branch_books(batch).map(Ok))
     }
 
     fn read<T>(

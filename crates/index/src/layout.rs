@@ -7,6 +7,7 @@
 //! | kernel, generation, `R`, batch, number | A page of that run's requests |
 //! | kernel, generation, `P`, bucket, batch | Pointers into those pages |
 //! | kernel, generation, `E`, batch, last tag, number | A page of its events |
+//! | kernel, generation, `B`, batch | What the kernel's branches owned at a cut after that batch |
 
 use std::ops::Range;
 
@@ -71,6 +72,10 @@ impl Keys {
 
     pub fn last_tag_of_event_page(key: &[u8]) -> Option<Tag> {
         Some(Tag((u64::from_be_bytes(*key.last_chunk()?) >> u32::BITS) as u32))
+    }
+
+    pub fn branch_books(self, batch: BatchIndex) -> Vec<u8> {
+        self.key(b'B', &[&batch.0.to_be_bytes()])
     }
 
     fn key(self, kind: u8, parts: &[&[u8]]) -> Vec<u8> {

@@ -7,11 +7,13 @@
 //!   the bucket that its tag begins with. The store keeps one bucket's lists of all runs together, so a look-up reads
 //!   a 256th of the pointers, in one scan.
 //! - **Events** are sorted by their recipient's tag, so a feed reads only its own pages of each run.
+//! - **Branches' books** are kept for each cut, but of a close's attempts only for the last.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Hash, KernelId, Time};
+use crank_kernel::{BatchIndex, BranchBooks, Hash, KernelId, Time};
+use crank_node::LONGEST_HOLD;
 use crank_node::excerpt::{Excerpt, Record, Tag};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes as Raw;
@@ -39,6 +41,8 @@ pub struct Run {
     pub pointers: Vec<(u8, Vec<u8>)>,
     /// Each with the tag of its last event.
     pub event_pages: Vec<(Tag, Vec<u8>)>,
+    /// Each with the last batch before its cut.
+    pub branch_books: Vec<(BatchIndex, Vec<u8>)>,
 }
 
 /// Cuts rows into pages.
@@ -55,13 +59,31 @@ impl Run {
     pub fn pack(excerpts: &[Arc<Excerpt>]) -> Result<Self, StoreError> {
         let span =
             Span { after: *excerpts[0].after(), until: *excerpts[excerpts.len() - 1].until() };
-        let (request_pages, pointers, event_pages) = Default::default();
-        let mut run = Self { span, request_pages, pointers, event_pages };
+        let (request_pages, pointers, event_pages, branch_books) = Default::default();
+        let mut run = Self { span, request_pages, pointers, event_pages, branch_books };
         let mut packer =
             Packer { compressor: Compressor::new(COMPRESSION_LEVEL)?, open: Vec::new() };
         run.pack_requests(excerpts, &mut packer)?;
         run.pack_events(excerpts, &mut packer)?;
+        run.pack_branch_books(excerpts, &mut packer)?;
         Ok(run)
+    }
+
+    fn pack_branch_books(
+        &mut self,
+        excerpts: &[Arc<Excerpt>],
+        packer: &mut Packer,
+    ) -> Result<(), StoreError> {
+        let cuts = excerpts.iter().filter_map(|it| Some((it.until().time, it.branch_books()?)));
+        let mut cuts = cuts.peekable();
+        while let Some((Time(taken_ms), books)) = cuts.next() {
+            let hold_ends = Time(taken_ms.saturating_add(LONGEST_HOLD.as_millis() as u64));
+            if cuts.peek().is_none_or(|(next, _)| *next > hold_ends) {
+                let page = packer.compressor.compress(&postcard::to_allocvec(books)?)?;
+                self.branch_books.push((books.end().0, page));
+            }
+        }
+        Ok(())
     }
 
     fn pack_requests(
@@ -172,6 +194,10 @@ impl Unpacker {
             }
         }
         Ok(())
+    }
+
+    pub fn branch_books(&mut self, page: &[u8]) -> Result<BranchBooks, StoreError> {
+        Ok(postcard::from_bytes(&self.unpack(page)?)?)
     }
 
     fn unpack(&mut self, page: &[u8]) -> Result<Vec<u8>, StoreError> {

@@ -73,7 +73,7 @@ impl Store {
             // Of two, one spins for as long as the other compacts.
             .worker_threads(1)
             .open()?;
-        // Pages lie apart from their keys, so compaction rewrites only pointers. No read asks for a key that is absent.
+        // Pages lie apart from their keys, so compaction rewrites only pointers. Hardly a read asks for a key that is absent.
         let options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(MEMTABLE_BYTES)
@@ -210,11 +210,13 @@ impl Snapshot {
         self.snapshot.range(&self.keyspace, keys)
     }
 
+    pub fn get(&self, key: Vec<u8>) -> Result<Option<Slice>, StoreError> {
+        Ok(self.snapshot.get(&self.keyspace, key)?)
+    }
+
     /// A value that something else in the store names.
     pub fn require(&self, key: Vec<u8>) -> Result<Slice, StoreError> {
-        self.snapshot
-            .get(&self.keyspace, key)?
-            .ok_or_else(|| StoreError::damaged("a page is missing"))
+        self.get(key)?.ok_or_else(|| StoreError::damaged("a page is missing"))
     }
 
     /// The spans of the runs that end at a time or later, in order.
@@ -232,6 +234,9 @@ impl Snapshot {
         for (bucket, list) in run.pointers {
             put(keys.pointers(bucket, end.batch), list);
             self.coverage.count_pointer_list(bucket);
+        }
+        for (batch, page) in run.branch_books {
+            put(keys.branch_books(batch), page);
         }
         if !self.coverage.has_expired(&run.span) {
             for (number, (last, page)) in (0..).zip(run.event_pages) {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time};
+use crank_kernel::{
+    BatchIndex, BranchBooks, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time,
+};
 use crank_node::excerpt::{Excerpt, Tag};
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +93,15 @@ impl View {
             None if self.starts_at_origin() => Err(Unanswered::EarlierFormat(self.start.time)),
             None => Err(Unanswered::Gap(self.start.time)),
         })
+    }
+
+    pub fn branch_books(&self, batch: BatchIndex) -> Result<Option<BranchBooks>, StoreError> {
+        let next = self.recent.iter().find(|excerpt| excerpt.after().batch == batch);
+        let (None, Some(disk)) = (next, &self.disk) else {
+            return Ok(next.and_then(|next| next.branch_books()).cloned());
+        };
+        let page = disk.get(disk.keys().branch_books(batch))?;
+        page.map(|page| Unpacker::new()?.branch_books(&page)).transpose()
     }
 
     pub fn page(&self, after: Place, audience: &Audience, room_bytes: usize) -> Answered<Page> {

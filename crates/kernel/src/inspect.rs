@@ -1,6 +1,7 @@
 //! What clients, operators and auditors may ask of a kernel between two batches.
 
 pub mod actor_list;
+pub mod branch_books;
 pub mod cut;
 pub mod holdings;
 pub mod in_flight;

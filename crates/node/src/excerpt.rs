@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use crank_abi::Address;
-use crank_kernel::{BatchIndex, Event, KeyDigest, Mark, Notice, Outcome, Outputs, RequestId};
+use crank_kernel::{
+    BatchIndex, BranchBooks, Event, KeyDigest, Mark, Notice, Outcome, Outputs, RequestId,
+};
 use serde::Serialize;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -24,6 +26,7 @@ pub struct Excerpt {
     /// First one for each record of a request, and then one for each feed that an event is in.
     slots: Vec<Slot>,
     requests: usize,
+    branch_books: Option<Box<BranchBooks>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -61,6 +64,7 @@ impl Excerpt {
             bytes: Vec::with_capacity(room),
             slots: Vec::with_capacity(notices.len() + 2 * events.len()),
             requests: 0,
+            branch_books: None,
         };
         for (place, notice) in notices.iter().enumerate() {
             let ends_next = |request| matches!(notices.get(place + 1), Some(Notice::Finished(it)) if it.request == request);
@@ -86,6 +90,16 @@ impl Excerpt {
             excerpt.slots.extend(event.feeds().map(slot));
         }
         excerpt
+    }
+
+    /// Adds what the kernel's branches owned before the batch, if it took a cut.
+    pub fn with_branch_books(self, books: Option<BranchBooks>) -> Self {
+        Self { branch_books: books.map(Box::new), ..self }
+    }
+
+    /// What was added so.
+    pub fn branch_books(&self) -> Option<&BranchBooks> {
+        self.branch_books.as_deref()
     }
 
     /// Where the kernel stood before the batch.
@@ -115,7 +129,8 @@ impl Excerpt {
 
     /// The memory that it takes.
     pub fn weight(&self) -> usize {
-        size_of::<Self>() + self.bytes.capacity() + self.slots.capacity() * size_of::<Slot>()
+        let records = self.bytes.capacity() + self.slots.capacity() * size_of::<Slot>();
+        size_of::<Self>() + records + self.branch_books().map_or(0, BranchBooks::weight)
     }
 
     fn record(&self, Slot { tag, position, bytes }: &Slot) -> Record<'_> {

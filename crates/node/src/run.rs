@@ -109,9 +109,11 @@ impl Run {
         for bytes in &self.batches {
             let batch = Batch::decode(bytes)?;
             let before = kernel.mark();
+            let books = if self.is_indexed { kernel.branch_books_before(&batch)? } else { None };
             let mut outputs = kernel.run(&batch)?;
             let excerpt = || Excerpt::of(&outputs, [before, kernel.mark()], batch.checkpoint);
-            let excerpt = self.is_indexed.then(excerpt).map(Arc::new);
+            let excerpt =
+                self.is_indexed.then(excerpt).map(|it| Arc::new(it.with_branch_books(books)));
             // What nobody will read is freed here, where it is still in the cache and in this thread's heap.
             outputs.emitted = Default::default();
             if !self.is_leaders {

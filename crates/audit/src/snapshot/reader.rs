@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 
-use crank_kernel::{Answer, BranchRead, BranchResults, Kernel, KernelId, Query, Sandbox};
+use crank_kernel::{
+    ActorId, Answer, BranchBooks, BranchRead, BranchResults, Kernel, KernelId, Query, Sandbox,
+};
 use crank_node::{Combined, Reply};
 
 use super::SnapshotCut;
@@ -27,12 +29,14 @@ impl SnapshotReader {
     }
 
     /// Answers a [`Query::View`] of an actor of this kernel, as a node would have then.
+    ///
+    /// `indexed` gives what is known of an actor's branches on so many kernels. The kernel of any other is replayed.
     pub fn read(
         &mut self,
         origin: &dyn Origin,
         snapshot: &SnapshotCut,
-        home: KernelId,
-        query: &Query,
+        (home, query): (KernelId, &Query),
+        indexed: impl Fn(&ActorId, u32) -> Vec<Option<BranchBooks>>,
     ) -> Result<Reply, AuditError> {
         let mut ask = |kernel, query: &Query| self.ask(origin, snapshot, kernel, query);
         let (mut answer, batch) = (ask(home, query)?, snapshot.batch(home));
@@ -43,7 +47,16 @@ impl SnapshotReader {
                 return Ok(Reply::Read(answer, batch));
             };
             let (kernels, mut results) = ((0..read.branches).map(KernelId), Vec::new());
+            let mut known = indexed(&actor, read.branches).into_iter();
             for kernel in kernels.clone() {
+                if let Some(books) = known.next().flatten()
+                    && let (batch, hash) = books.end()
+                    && snapshot.ends_with(kernel, batch, hash)
+                    && let Some(result) = books.result(&actor, &read)
+                {
+                    results.push(result);
+                    continue;
+                }
                 let BranchRead { view, argument, .. } = read.clone();
                 match ask(kernel, &Query::Branch { actor: actor.clone(), view, argument })? {
                     Answer::Branch(result) => results.push(result),

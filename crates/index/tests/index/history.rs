@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use crank_index::{KeyState, Place};
 use crank_kernel::{
-    ActorId, Attempt, Era, Event, Finished, Hash, KernelId, KeyDigest, Mark, Notice, Outcome,
-    Outputs, RequestId, Time,
+    ActorId, Attempt, BranchBooks, Era, Event, Finished, Hash, KernelId, KeyDigest, Mark, Notice,
+    Outcome, Outputs, RequestId, Time,
 };
 use crank_node::excerpt::Excerpt;
 use fastrand::Rng;
@@ -70,6 +70,16 @@ impl History {
     pub fn tick(&mut self, time: Time) {
         let mark = self.next_mark(time);
         self.add(Outputs::default(), mark, false);
+    }
+
+    /// Runs a batch that takes a cut, so many milliseconds after the last.
+    pub fn cut(&mut self, after_ms: u64) -> BranchBooks {
+        let books = BranchBooks::empty(self.mark.batch, self.mark.hash);
+        let mark = self.next_mark(Time(self.mark.time.0 + after_ms));
+        let marks = [std::mem::replace(&mut self.mark, mark), mark];
+        let excerpt = Excerpt::of(&Outputs::default(), marks, false);
+        self.excerpts.push(Arc::new(excerpt.with_branch_books(Some(books.clone()))));
+        books
     }
 
     /// Runs a batch that admits a call with this key, and ends it.

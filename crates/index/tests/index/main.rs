@@ -259,3 +259,18 @@ fn a_feed_does_not_expire_for_a_first_batch_that_has_no_time() {
     index.expire(KERNEL, Time(1 << 39)).unwrap();
     assert_whole(&index, &history);
 }
+
+#[test]
+fn the_branches_books_of_each_snapshot_are_kept_but_not_those_of_a_closes_first_tries() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    let index = index_in(&folder, 1);
+    let cuts = [1_000, 1_000, 20, 20].map(|after_ms| history.cut(after_ms));
+    let kept = |index: &Index| {
+        cuts.each_ref().map(|it| index.branch_books(KERNEL, it.end().0) == Ok(Some(it.clone())))
+    };
+    feed(&index, KERNEL, &history.excerpts);
+    assert_eq!(kept(&index), [true; 4]);
+    history.run(400, 100);
+    feed(&index, KERNEL, &history.excerpts[4..]);
+    assert_eq!(kept(&index), [true, false, false, true]);
+}

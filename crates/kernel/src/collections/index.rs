@@ -101,6 +101,12 @@ impl Index {
         })
     }
 
+    /// Every number, in no fixed order.
+    pub fn numbers(&self) -> impl Iterator<Item = u32> {
+        let slots = self.shards.iter().flat_map(|shard| &shard.slots);
+        slots.filter(|(tag, _)| *tag != VACANT).map(|(_, number)| *number)
+    }
+
     /// Adds an entry, beside any that has the same tag.
     pub fn add(&mut self, tag: Tag, number: u32) {
         self.len += 1;

@@ -18,15 +18,17 @@ impl State {
     /// Takes the cut that the inputs of the next batch call for, if any does.
     #[inline]
     pub fn cut_before(&mut self, inputs: &[Input], time: Time) -> Result<(), Fault> {
+        self.cut_in(inputs).map_or(Ok(()), |number| self.take_cut(number, time))
+    }
+
+    #[inline]
+    pub(super) fn cut_in(&self, inputs: &[Input]) -> Option<u64> {
         let named = |input: &Input| match input {
             Input::Packet(packet) => packet.cut,
             Input::Command(Command::Cut { number }) => *number,
             _ => 0,
         };
-        match inputs.iter().map(named).max() {
-            Some(number) if number > self.head.cut => self.take_cut(number, time),
-            _ => Ok(()),
-        }
+        inputs.iter().map(named).max().filter(|number| *number > self.head.cut)
     }
 
     #[cold]

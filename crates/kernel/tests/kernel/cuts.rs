@@ -1,7 +1,10 @@
 //! A cut is consistent whatever is under way, and the books balance at one that has no open trade.
 
 use bank_actors::{Op, Target};
-use crank_kernel::{Answer, Command, CutEnd, InFlightKind, Input, Kernel, KernelId, Query, Remedy};
+use crank_kernel::{
+    ActorId, Answer, BranchRead, Command, CutEnd, InFlightKind, Input, Kernel, KernelId, Query,
+    Remedy,
+};
 use probe_actors::Step::{Add, Call, Sleep};
 use rand::RngExt;
 
@@ -22,6 +25,25 @@ impl Cluster {
             *end
         };
         (0..3).map(end).collect()
+    }
+
+    /// The kinds of work that the next cut names as open trades.
+    fn open_trades(&mut self) -> Vec<InFlightKind> {
+        let next = self.members[0].kernel.pressure().cut + 1;
+        CutEnd::open_trades(&self.cut(next)).map(|it| it.kind).collect()
+    }
+
+    /// What an index keeps of a firm's branches at a cut must be what those would have answered.
+    fn check_branch_books(&self, past: &Self, firm: &str) {
+        let (actor, view) = (ActorId::new("firm", firm), "#owned".to_owned());
+        let read = BranchRead { branches: 3, view: view.clone(), argument: vec![0xf6].into() };
+        let query = Query::Branch { actor: actor.clone(), view, argument: read.argument.clone() };
+        for (now, then) in self.members.iter().zip(&past.members) {
+            let (next, _) = &now.log[then.kernel.batch().0 as usize];
+            let books = then.kernel.branch_books_before(next).unwrap().unwrap().only(&actor);
+            let kept = Answer::Branch(books.result(&actor, &read).unwrap());
+            assert_eq!(kept, then.kernel.query(&query).unwrap());
+        }
     }
 
     /// The same kernels as they stood at a cut.
@@ -83,6 +105,7 @@ fn the_books_balance_at_every_cut_that_names_no_open_trade() {
             (0..cluster.random.random_range(0..250)).for_each(|_| cluster.step());
             let ends = cluster.cut(number);
             let past = cluster.at(&ends);
+            firms.iter().for_each(|firm| cluster.check_branch_books(&past, firm));
             let books = firms.iter().map(|firm| past.books(firm));
             let totals =
                 books.fold((0, 0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1, sum.2 + it.2));
@@ -139,12 +162,12 @@ fn transfer(credit: fn(Target) -> Op, kind: InFlightKind, complete: fn(&mut Clus
     cluster.pass_time(1_000);
     cluster.wait(ticket).bytes();
     assert_eq!([cash(&cluster, "a"), cash(&cluster, "b")], [90, 100]);
-    assert_eq!(Vec::from_iter(CutEnd::open_trades(&cluster.cut(1)).map(|it| it.kind)), [kind]);
+    assert_eq!(cluster.open_trades(), [kind]);
 
     complete(&mut cluster);
     cluster.drain();
     assert_eq!([cash(&cluster, "a"), cash(&cluster, "b")], [90, 110]);
-    assert_eq!(CutEnd::open_trades(&cluster.cut(2)).next(), None);
+    assert_eq!(cluster.open_trades(), []);
 }
 
 fn late_credit() -> Vec<Op> {
@@ -172,6 +195,71 @@ fn a_trade_is_open_while_its_message_is_a_dead_letter() {
         let letter = cluster.all_incidents().remove(0);
         cluster.resolve(&letter, Remedy::Retry);
     });
+}
+
+#[test]
+fn a_trade_is_open_while_it_waits_for_a_timer_or_a_message_to_its_own_actor() {
+    fn credit(to: Target) -> Op {
+        Op::Call(to, 1_000, vec![Op::Apply(10, false)])
+    }
+    let wait = |cluster: &mut Cluster| cluster.pass_time(60_000);
+    transfer(|to| Op::Later(60_000, vec![credit(to)]), InFlightKind::Timer, wait);
+    let by_two_timers = |to| Op::Later(1, vec![Op::Later(50_000, vec![credit(to)])]);
+    transfer(by_two_timers, InFlightKind::Timer, wait);
+    let by_message = |to| {
+        Op::Send(Target { id: "a".into(), is_nearest: false }, vec![Op::Sleep(60_000), credit(to)])
+    };
+    transfer(by_message, InFlightKind::Task, wait);
+}
+
+#[test]
+fn a_trade_stays_open_after_the_retry_of_its_dead_letter_has_passed_it_on() {
+    let credit = |to| {
+        Op::Send(to, vec![Op::Later(60_000, vec![Op::Apply(10, false)]), Op::Apply(-500, false)])
+    };
+    transfer(credit, InFlightKind::DeadLetter, |cluster| {
+        cluster.call("ledger/b", "fund", &500).bytes();
+        let letter = cluster.all_incidents().remove(0);
+        cluster.resolve(&letter, Remedy::Retry);
+        cluster.drain();
+        assert_eq!(cluster.open_trades(), [InFlightKind::Timer]);
+        cluster.pass_time(60_000);
+    });
+}
+
+#[test]
+fn a_trade_whose_call_fails_after_its_caller_has_ended_is_open_at_every_step() {
+    let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+    let [a, b] = [0, 1].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
+    let payer = format!("ledger/{a}");
+    cluster.call(&payer, "fund", &100).bytes();
+    let credit =
+        Op::Try(Target { id: b, is_nearest: false }, 1, vec![Op::Sleep(60_000), Op::Refuse]);
+    let ticket = cluster.start(&payer, "run", &[Op::Apply(-10, false), credit]);
+    cluster.drain();
+    cluster.pass_time(1_000);
+    cluster.wait(ticket).bytes();
+    assert_eq!(cluster.open_trades(), [InFlightKind::Task]);
+    cluster.pull(&payer, Command::Pause);
+    cluster.pass_time(60_000);
+    assert_eq!(cluster.open_trades(), [InFlightKind::Reply]);
+    cluster.pull(&payer, Command::Resume);
+    cluster.drain();
+    assert_eq!(cluster.open_trades(), [InFlightKind::DeadLetter]);
+    let letter = cluster.all_incidents().remove(0);
+    cluster.resolve(&letter, Remedy::Discard);
+    assert_eq!(cluster.open_trades(), []);
+}
+
+#[test]
+fn a_timer_or_a_failed_call_from_before_any_change_opens_no_trade() {
+    let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+    let call = Op::Call(Target { id: "b".into(), is_nearest: false }, 1_000, vec![Op::Refuse]);
+    let ops = [Op::Later(60_000, vec![]), Op::Abandon(vec![call]), Op::Apply(10, false)];
+    cluster.call("ledger/a", "run", &ops).bytes();
+    cluster.drain();
+    assert_eq!(cluster.all_incidents().len(), 1);
+    assert_eq!(cluster.open_trades(), []);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crank_index::{Audience, Entry, Index, KeyState, Page, Place, StoreError, Unanswered};
-use crank_kernel::{BatchIndex, Command, KernelId, KeyDigest, Query};
+use crank_kernel::{ActorId, BatchIndex, BranchBooks, Command, KernelId, KeyDigest, Query};
 use crank_node::{Freshness, Operation, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -36,6 +36,12 @@ pub enum Question {
         /// The reader waits for every kernel to pass this place.
         awaited: Place,
     },
+    /// What an actor's branch owned at the cut after a batch.
+    Branch {
+        kernel: KernelId,
+        batch: BatchIndex,
+        actor: ActorId,
+    },
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -51,6 +57,7 @@ pub enum Answer {
     /// In the order asked, but perhaps not all.
     Pages(Vec<Result<Page, Unanswered>>),
     Busy,
+    Branch(Option<BranchBooks>),
 }
 
 impl Indexer {
@@ -60,6 +67,14 @@ impl Indexer {
             Question::Key { kernel, at_least, key } => {
                 self.catch_up(vec![(kernel, at_least)], Place::START).await;
                 self.read(move |index| Answer::Key(index.find(kernel, at_least, key))).await
+            }
+            Question::Branch { kernel, batch, actor } => {
+                self.catch_up(vec![(kernel, batch.next())], Place::START).await;
+                let read = move |index: &Index| {
+                    let books = index.branch_books(kernel, batch).ok().flatten();
+                    Answer::Branch(books.map(|books| books.only(&actor)))
+                };
+                self.read(read).await
             }
             Question::Pages { pages, audience, page_bytes, awaited } => {
                 self.catch_up(pages.iter().map(|it| (it.kernel, it.at_least)).collect(), awaited)

@@ -5,7 +5,7 @@ use std::io::{self, Read as _, Write};
 
 use bytes::Bytes;
 use crank_audit::{AuditError, Origin, SnapshotReader};
-use crank_kernel::{KernelId, Sandbox};
+use crank_kernel::{ActorId, BranchBooks, KernelId, Sandbox};
 use crank_node::{NodeId, Reply};
 use serde::de::DeserializeOwned;
 
@@ -28,7 +28,8 @@ pub fn serve_past_reads(sandbox: Sandbox, memory_bytes: u64) -> io::Result<()> {
             Some((_, reply)) => Ok(reply.clone()),
             None => {
                 let Read { snapshot, kernel, query } = &read;
-                let reply = reader.read(&ThroughParent(holders), snapshot, *kernel, query);
+                let reply =
+                    reader.read(&ThroughParent(holders), snapshot, (*kernel, query), indexed);
                 reply.inspect(|reply| answers.push_front((read, reply.clone())))
             }
         };
@@ -56,13 +57,25 @@ impl Origin for ThroughParent {
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
         get(node, format!("/v1/node/kernels/{kernel}/history/{name}"))
     }
+
+    fn duplicate(&self) -> Option<Box<dyn Origin + Send>> {
+        Some(Box::new(Self(self.0.clone())))
+    }
+}
+
+fn indexed(actor: &ActorId, branches: u32) -> Vec<Option<BranchBooks>> {
+    ask(&Step::Branches(actor.clone(), branches)).unwrap_or_default()
+}
+
+fn ask<T: DeserializeOwned>(step: &Step) -> io::Result<T> {
+    // Whoever holds this has both pipes.
+    let mut input = io::stdin().lock();
+    send(step)?;
+    receive(&mut input)
 }
 
 fn get(node: NodeId, path: String) -> io::Result<Bytes> {
-    // Whoever holds this has both pipes.
-    let mut input = io::stdin().lock();
-    send(&Step::Get(node, path))?;
-    let Relayed { status, body, .. } = receive(&mut input)?;
+    let Relayed { status, body, .. } = ask(&Step::Get(node, path))?;
     let kind = match status {
         200 => return Ok(body),
         404 => io::ErrorKind::NotFound,

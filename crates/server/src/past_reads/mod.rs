@@ -1,13 +1,13 @@
 //! Reads of a snapshot.
 //!
-//! Such a read takes a replay, which must cost settlements nothing. So a child process runs it, with a low priority and a limit
+//! Such a read takes a replay of the actor's kernel, which must cost settlements nothing. So a child process runs it, with a low priority and a limit
 //! on memory. The reader's token may not read history, so the child has no token: it asks this node for each file, through a pipe.
 
 mod child;
 mod parent;
 
 use crank_audit::SnapshotCut;
-use crank_kernel::{KernelId, Query};
+use crank_kernel::{ActorId, KernelId, Query};
 use crank_node::{NodeId, Reply};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ struct Read {
 enum Step {
     /// Get this path from that node. The parent answers with a `Relayed`.
     Get(NodeId, String),
+    /// Ask the indexes about an actor's branches on so many kernels. The parent answers with an `Option<BranchBooks>` for each.
+    Branches(ActorId, u32),
     Done(Result<Reply, Unread>),
 }
 

@@ -5,8 +5,9 @@ use std::process::Stdio;
 use std::sync::{Arc, OnceLock, Weak};
 
 use crank_audit::SnapshotCut;
-use crank_kernel::{Code, KernelId, Problem, Query};
+use crank_kernel::{ActorId, BranchBooks, Code, KernelId, Problem, Query};
 use crank_node::Reply;
+use futures_util::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, oneshot};
@@ -14,9 +15,12 @@ use tokio::time::timeout;
 
 use super::{PAST_READS_SUBCOMMAND, Read, Step, Unread, frame};
 use crate::http::{ApiState, gentle_child, get_from_node};
+use crate::indexer::{Answer, Question};
 use crate::timeouts::past_reads::{IDLE_LIMIT, STEP_LIMIT};
 
 const WAITING_MAX: usize = 256;
+const QUESTIONS_AT_ONCE: usize = 32;
+const INDEXES_ASKED_MAX: usize = 4;
 
 type Queued = (Read, oneshot::Sender<Reply>);
 
@@ -90,7 +94,7 @@ async fn converse(
     let map = api.control.map();
     let groups = map.groups().take(api.settings.kernel.kernels as usize);
     let holders = Vec::from_iter(groups.map(|(_, group)| Vec::from_iter(group.holders())));
-    input.write_all(&frame(&(read, holders))).await?;
+    input.write_all(&frame(&(&read, holders))).await?;
     loop {
         let mut bytes = vec![0; timeout(STEP_LIMIT, output.read_u32_le()).await?? as usize];
         output.read_exact(&mut bytes).await?;
@@ -98,9 +102,33 @@ async fn converse(
             Step::Get(node, path) => {
                 input.write_all(&frame(&get_from_node(api, node, path).await)).await?
             }
+            Step::Branches(actor, count) => {
+                let ask = |kernel| branch_books(api, &read.snapshot, KernelId(kernel), &actor);
+                let all = stream::iter(0..count).map(ask).buffered(QUESTIONS_AT_ONCE);
+                input.write_all(&frame(&all.collect::<Vec<_>>().await)).await?
+            }
             Step::Done(outcome) => return Ok(outcome),
         }
     }
+}
+
+/// Gives nothing if no index that was asked can tell. The child then replays that kernel.
+async fn branch_books(
+    api: &ApiState,
+    snapshot: &SnapshotCut,
+    kernel: KernelId,
+    actor: &ActorId,
+) -> Option<BranchBooks> {
+    let question = Question::Branch { kernel, batch: snapshot.batch(kernel), actor: actor.clone() };
+    for turn in 0..INDEXES_ASKED_MAX {
+        let node = api.indexes.choose(kernel, turn);
+        if let Ok(Answer::Branch(Some(books))) = api.indexes.ask(node, question.clone(), turn).await
+        {
+            return Some(books);
+        }
+    }
+    tracing::info!("no index has kernel {kernel} at snapshot {}, so it is replayed", snapshot.id);
+    None
 }
 
 fn start(mut command: Command) -> io::Result<Child> {

@@ -154,7 +154,8 @@ impl Manifest {
             return self.check(restorer.finish(self.kernel, settings, sandbox.clone())?, sum);
         }
         let fetch = |id| Ok::<_, StoreError>((id, pieces(id)?));
-        let files: BTreeMap<_, _> = self.pieces().map(fetch).collect::<Result<_, _>>()?;
+        let files: BTreeMap<_, _> =
+            self.pieces_of_records().map(fetch).collect::<Result<_, _>>()?;
         let pieces = |id| Ok(files[&id].clone());
         let sum_share = |share: usize| {
             let (mut sum, mut turns) = (RootSum::default(), (0..helpers).cycle());
