@@ -85,6 +85,8 @@ class OnACluster(unittest.TestCase):
         self.assertEqual([self.client.send(call)], self.client.batch([call]))
         self.assertEqual(self.client.look_up("puppet", "q", call.key), self.client.send(call))
         self.assertIsNone(self.client.look_up("puppet", "q", call.key, principal="another"))
+        request = self.client.send(call).request or ""
+        self.assertEqual(self.client.trace(request)["deliveries"][0]["request"], request)
 
     def test_a_certificate_is_read_however_it_was_saved(self) -> None:
         pem = Path(os.environ["CRANK_CA_CERT"]).read_text() + "Zürich\n"

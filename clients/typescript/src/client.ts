@@ -7,7 +7,7 @@ import { type EventOptions, Events, type FeedOptions } from "./events.js";
 import { readText } from "./files.js";
 import { Gatherer } from "./gatherer.js";
 import { stringify } from "./json.js";
-import type { LogPage, Snapshot, TaskPage } from "./lists.js";
+import type { LogPage, Snapshot, TaskPage, Trace } from "./lists.js";
 import { CONNECTIONS_MAX, type Message, Nodes } from "./nodes.js";
 import { asLine, asMessage, type Call, keyed, newKey, path, query, type Read, type Sent } from "./request.js";
 import { Throttle } from "./throttle.js";
@@ -196,6 +196,11 @@ export class Client {
   takeSnapshot({ close = false } = {}): Promise<Snapshot> {
     const headers = { "idempotency-key": newKey(), "content-type": "application/json" };
     return this.#retry<Snapshot>({ method: "POST", target: path("snapshots"), headers, body: stringify({ close }) }, "id");
+  }
+
+  /** Every delivery that a request caused, as `crank trace --json` gives it. For auditors. */
+  trace(request: string): Promise<Trace> {
+    return this.#retry<Trace>(get("history", "traces", request), "deliveries");
   }
 
   /** All snapshots, oldest first. */

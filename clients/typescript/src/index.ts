@@ -4,5 +4,5 @@ export { type Answer, CrankError, type Outcome, type Problem, type Receipt } fro
 export { Client, type ClientOptions } from "./client.js";
 export type { Event, EventOptions, Events, FeedOptions } from "./events.js";
 export type { Integer } from "./json.js";
-export type { LogLine, LogPage, Snapshot, Task, TaskPage, Wait } from "./lists.js";
+export type { LogLine, LogPage, Snapshot, Task, TaskPage, Trace, Wait } from "./lists.js";
 export { type Call, newKey, type Read } from "./request.js";

@@ -55,3 +55,15 @@ export interface LogPage {
   gap: boolean;
   silent_kernels: number[];
 }
+
+/** A request's causal tree. */
+export interface Trace {
+  request: string | null;
+  /** What its client was told, if it has ended. */
+  outcome: unknown;
+  /** Each has a `depth`, and is followed by those that it caused. */
+  deliveries: Record<string, unknown>[];
+  /** The messages and timers that are still on their way. */
+  pending: Record<string, unknown>[];
+  truncated: boolean;
+}

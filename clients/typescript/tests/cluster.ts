@@ -64,6 +64,7 @@ test("integers, ids and keys arrive as they are", async () => {
     assert.deepEqual(answer.result, ["-9223372036854775808"]);
     assert.deepEqual(await client.lookUp("puppet", id, call.key), answer);
     assert.equal(await client.lookUp("puppet", id, call.key, { principal: "another" }), undefined);
+    assert.equal((await client.trace(answer.request ?? "")).deliveries[0]?.request, answer.request);
     const feed = client.feed("puppet", id, { follow: false });
     assert.deepEqual((await all(feed)).map((it) => [it.topic, it.request]), [[id, answer.request]]);
     assert.deepEqual(await all(feed), []);

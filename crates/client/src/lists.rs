@@ -117,6 +117,11 @@ impl Client {
         self.get(&format!("/v1/tasks{wanted}")).await
     }
 
+    /// Every delivery that a request caused, as `crank trace --json` gives it. For auditors.
+    pub async fn trace(&self, request: &str) -> Result<serde_json::Value, Error> {
+        self.get(&format!("/v1/history/traces/{}", escape(request))).await
+    }
+
     /// The lines that all actors, those of a type or one actor have logged lately.
     pub async fn logs(
         &self,

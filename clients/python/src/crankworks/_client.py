@@ -163,6 +163,10 @@ class Client:
         page = self._get("logs", type=type, id=id, after=after)
         return build(LogPage, page | {"lines": [build(LogLine, it) for it in page["lines"]]})
 
+    def trace(self, request: str) -> Any:
+        """Every delivery that a request caused, as `crank trace --json` gives it. For auditors."""
+        return self._get("history", "traces", request)
+
     def take_snapshot(self, *, close: bool = False) -> Snapshot:
         """A close is refused with `trades_open` unless the trades under way end within 300 ms."""
         key = new_key()

@@ -92,7 +92,8 @@ fn closes_under_load_balance_and_can_be_checked_read_and_restored() {
 
 #[test]
 fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
-    let mut cluster = setup(1, 2).shape(1, 2, 1).flags(CALM).start().unwrap();
+    let mut cluster =
+        setup(1, 2).shape(1, 2, 1).flags(CALM).flags(["--explain-niceness", "0"]).start().unwrap();
     let [a, b] = [0, 1].map(|kernel| cluster.id_on(kernel, "firm", "f").unwrap());
     let [buyer, seller, contract] =
         [format!("firm/{a}"), format!("firm/{b}"), format!("contract/{a}:c")];
@@ -136,6 +137,9 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
 
     crank(&cluster, &["vat", "resume", &seller]);
     assert_eq!(crank(&cluster, &trade)["result"]["status"], "settled");
+    let request = saved["request"].as_str().unwrap();
+    let trace = cluster.with_client(async |client| client.trace(request).await).unwrap();
+    assert_eq!(trace["deliveries"].as_array().unwrap().len(), 5);
     assert_eq!(cluster.close_day("closed").unwrap()["tables"]["open_trades"], 0);
     let again = ["snapshot", &path(&cluster, "again"), "--id", open["id"].as_str().unwrap()];
     assert_eq!(crank(&cluster, &again), open);
