@@ -86,11 +86,16 @@ impl<'a> Auditor<'a> {
         (self.budget.jobs.get() - 1).min(3)
     }
 
-    /// How many kernels may be held at once, if they are like one at the given checkpoint.
+    /// How many kernels may run at once, if they are like one at the given checkpoint.
     pub(crate) fn seats(&self, kernel: KernelId, checkpoint: BatchIndex) -> usize {
+        self.kernels_that_fit(kernel, checkpoint).min(self.budget.jobs.get())
+    }
+
+    /// How many of those may be held at once.
+    pub(crate) fn kernels_that_fit(&self, kernel: KernelId, checkpoint: BatchIndex) -> usize {
         let manifest = (checkpoint.0 > 0).then(|| self.history.manifest(kernel, checkpoint).ok());
         let bytes = manifest.flatten().map_or(0, |manifest| manifest.bytes());
         let each = bytes.saturating_mul(MEMORY_PER_RECORD_BYTE).saturating_add(MEMORY_PER_CURSOR);
-        ((self.budget.memory_bytes / each) as usize).clamp(1, self.budget.jobs.get())
+        ((self.budget.memory_bytes / each) as usize).max(1)
     }
 }

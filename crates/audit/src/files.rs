@@ -36,6 +36,10 @@ impl Files for FetchedFiles {
         self.known.contains(&name.into())
     }
 
+    fn are_remote(&self) -> bool {
+        true
+    }
+
     fn read(&self, name: Hash, range: Range<usize>) -> Option<Bytes> {
         let (id, mut cache) =
             (name.into(), self.cache.lock().unwrap_or_else(PoisonError::into_inner));

@@ -25,7 +25,14 @@ pub struct Live<'a> {
 impl<'a> Live<'a> {
     /// Asks for the settings.
     pub fn open(origin: &'a dyn Origin) -> Result<Self, Finding> {
-        let mut surveys = (0..origin.kernels().max(1)).map(|id| survey(origin, KernelId(id)));
+        Self::open_at(origin, KernelId(0))
+    }
+
+    /// The same, but it asks about a kernel that will be needed anyway.
+    pub fn open_at(origin: &'a dyn Origin, KernelId(first): KernelId) -> Result<Self, Finding> {
+        let count = origin.kernels().max(1);
+        let ids = (first..count).chain(0..first.min(count));
+        let mut surveys = ids.map(|id| survey(origin, KernelId(id)));
         let first = surveys.next().expect("there is at least one");
         let known = first.or_else(|finding| surveys.find_map(Result::ok).ok_or(finding))?;
         let settings = known.0.settings().clone();

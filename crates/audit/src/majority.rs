@@ -11,6 +11,7 @@ use crank_storage::Inventory;
 use crank_storage::segment::Segment;
 
 use crate::ExportError;
+use crate::sweep::side_by_side;
 
 /// One replica's digests, from its checkpoint to the end of its tail, and the era in which they end.
 struct Account {
@@ -42,7 +43,7 @@ pub(crate) fn without_outvoted(
     if inventories.len() < 2 {
         return Ok(inventories);
     }
-    let mut accounts: Vec<_> = inventories.iter().map(|(_, it)| Account::of(kernel, it)).collect();
+    let mut accounts = side_by_side(&inventories, |(_, it)| Account::of(kernel, it));
     while let Some((era, batch)) = first_dispute(&accounts) {
         let says = |it: &Account| it.digests.get(&batch).copied().filter(|_| it.era == era);
         let said: Vec<_> = accounts.iter().map(says).collect();

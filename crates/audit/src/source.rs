@@ -21,6 +21,7 @@ use crank_storage::{Inventory, SharedStore, Statement, Summary};
 use rayon::prelude::*;
 
 use crate::majority::without_outvoted;
+use crate::sweep::side_by_side;
 use crate::{Endorsement, ExportError};
 
 /// A leader sends its tail every five rounds of a second or more, and it may take as long to replace a leader.
@@ -107,8 +108,8 @@ impl<'a> Source<'a> {
             end,
         };
         let (mut answers, mut reason) = (Vec::new(), "it has none".to_owned());
-        for node in origin.replicas(kernel) {
-            let bytes = origin.inventory(node, kernel);
+        let ask = |node| (node, origin.inventory(node, kernel));
+        for (node, bytes) in side_by_side(origin.replicas(kernel), ask) {
             match bytes.and_then(|bytes| Inventory::decode(&bytes).map_err(io::Error::other)) {
                 Ok(inventory) => answers.push((node, inventory)),
                 Err(error) if node == STORE => {
@@ -150,8 +151,8 @@ impl<'a> Source<'a> {
 
     /// The furthest end that a checkpoint, a tail or the shared store shows, in the latest era.
     fn latest(&self) -> Result<Summary, ExportError> {
-        let mut ends: Vec<_> =
-            self.tails.iter().flat_map(|tail| tail.summary(tail.span().last)).collect();
+        let ends = side_by_side(&self.tails, |tail| tail.summary(tail.span().last));
+        let mut ends = Vec::from_iter(ends.into_iter().flatten());
         for (node, inventory) in &self.inventories {
             if let Some(manifest) = &inventory.manifest {
                 ends.push(manifest.summary.clone());

@@ -213,7 +213,7 @@ impl Reader {
     fn tail(&self, batches: &[Recorded]) -> Result<Option<Segment>, StoreError> {
         let mut summary = self.manifest()?.map(|manifest| manifest.summary).unwrap_or_default();
         let batches = batches_after(&summary, batches)?;
-        Ok(Segment::new(self.kernel, &mut summary, batches))
+        Ok(Segment::interim(self.kernel, &mut summary, batches))
     }
 
     pub(crate) fn segment(&self, span: Span) -> Result<Segment, ReadError> {

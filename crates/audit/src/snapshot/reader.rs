@@ -98,7 +98,7 @@ impl SnapshotReader {
         snapshot: &SnapshotCut,
         id: KernelId,
     ) -> Result<Kernel, AuditError> {
-        let (history, progress) = (&Live::open(origin)?, &Progress::default());
+        let (history, progress) = (&Live::open_at(origin, id)?, &Progress::default());
         let budget = Budget { jobs: NonZeroUsize::MAX, memory_bytes: self.memory_bytes };
         let auditor = Auditor { history, sandbox: &self.sandbox, progress, budget };
         let seats = auditor.seats(id, history.outline(id)?.checkpoint_by(snapshot.batch(id)));

@@ -5,6 +5,7 @@
 //! and a [`Scout`] on the receiving kernel follows each to its delivery, replaying from the last
 //! checkpoint that can come before it.
 
+mod forecast;
 mod key;
 mod lead;
 mod lineage;
@@ -23,7 +24,7 @@ use self::scout::{Found, Scout, Wait};
 use crate::legend::Legend;
 use crate::sweep::side_by_side;
 use crate::view::text;
-use crate::{AuditError, Auditor, DeliveryView, MessageView, OutcomeView};
+use crate::{AuditError, Auditor, DeliveryView, MessageView, OutcomeView, Outline};
 
 /// What to trace.
 #[derive(Debug, Clone, Copy)]
@@ -83,6 +84,16 @@ struct Search<'a> {
     pending: Vec<Pending>,
 }
 
+impl Subject {
+    /// Where it ran.
+    pub fn kernel(self) -> KernelId {
+        match self {
+            Self::Request(id) => id.kernel,
+            Self::Delivery(id) => id.kernel,
+        }
+    }
+}
+
 impl FromStr for Subject {
     type Err = String;
 
@@ -93,7 +104,7 @@ impl FromStr for Subject {
     }
 }
 
-impl Auditor<'_> {
+impl<'a> Auditor<'a> {
     /// Finds up to `limit` of the deliveries that a request caused.
     pub fn trace(&self, subject: Subject, limit: usize) -> Result<Trace, AuditError> {
         let Subject::Delivery(id) = subject else { return self.trace_from(subject, None, limit) };
@@ -129,20 +140,11 @@ impl Auditor<'_> {
             Subject::Delivery(id) => delivery.id == id,
         };
         let outline = self.outline_holding(kernel, batch)?;
-        let seats = self.seats(kernel, outline.checkpoint_by(batch));
+        let seats = self.kernels_that_fit(kernel, outline.checkpoint_by(batch));
         let mut scout = Scout::new(*self, kernel);
-        // With a thread for every kernel, none need wait to hear whether the request comes its way.
-        let mut others = self.kernels(None);
-        let is_roomy = others.len() <= seats;
-        others.retain(|&other| other != kernel && is_roomy);
-        let time = scout.time_of(batch, &outline)?;
-        let ready = |other| {
-            let mut scout = Scout::new(*self, other);
-            scout.await_leads(time);
-            (other, scout)
-        };
         let (first, others) = std::thread::scope(|scope| {
-            let others = scope.spawn(|| side_by_side(others, ready));
+            let most = seats.min(self.budget.jobs.get()) - 1;
+            let others = scope.spawn(move || self.send_ahead(first, &outline, most));
             (scout.find_in(batch, is_first), others.join().unwrap_or_else(|it| resume_unwind(it)))
         });
         let first = first?.ok_or_else(|| {
@@ -150,7 +152,7 @@ impl Auditor<'_> {
         })?;
         let mut search = Search {
             auditor: *self,
-            scouts: others.into_iter().chain([(kernel, scout)]).collect(),
+            scouts: others.into_iter().flatten().chain([(kernel, scout)]).collect(),
             seats,
             leads: first.leads,
             found: vec![first.delivery],
@@ -168,6 +170,24 @@ impl Auditor<'_> {
             legend.add(learned);
         }
         Ok(search.into_trace(request, &legend))
+    }
+
+    /// Brings up to so many of the kernels that a request will probably reach to its time, side by side.
+    fn send_ahead(
+        &self,
+        subject: Subject,
+        outline: &Outline,
+        most: usize,
+    ) -> Option<Vec<(KernelId, Scout<'a>)>> {
+        let (Subject::Request(request), 1..) = (subject, most) else { return None };
+        let batch = Scout::new(*self, request.kernel).batch(request.batch, outline).ok()??;
+        let time = batch.time;
+        let ready = |other| {
+            let mut scout = Scout::new(*self, other);
+            scout.await_leads(time);
+            (other, scout)
+        };
+        Some(side_by_side(self.forecast(request, batch, outline)?.into_iter().take(most), ready))
     }
 }
 
@@ -188,7 +208,7 @@ impl Search<'_> {
         for lead in self.leads.drain(..messages.clamp(1, most)) {
             errands.entry(lead.kernel).or_default().push(lead);
         }
-        while errands.len() > self.seats {
+        while errands.len() > self.seats.min(self.auditor.budget.jobs.get()) {
             self.leads.extend(errands.pop_last().into_iter().flat_map(|(_, leads)| leads));
         }
         for &kernel in errands.keys() {

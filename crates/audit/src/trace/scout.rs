@@ -318,14 +318,19 @@ impl<'a> Scout<'a> {
     }
 
     /// The time that a batch gives, or 0 if it gives none.
-    pub fn time_of(&mut self, batch: BatchIndex, outline: &Outline) -> Result<Time, Finding> {
-        if let (None, Some(span)) = (self.times.get(&batch), outline.span(batch)) {
-            let batches = self.auditor.history.segment(self.kernel, span)?.batches();
-            let recorded = batches.into_iter().flatten().find(|it| it.index == batch);
-            let decoded = recorded.and_then(|it| Batch::decode(&it.batch).ok());
-            self.times.insert(batch, decoded.unwrap_or_default().time);
+    fn time_of(&mut self, batch: BatchIndex, outline: &Outline) -> Result<Time, Finding> {
+        if !self.times.contains_key(&batch) {
+            self.times.insert(batch, self.batch(batch, outline)?.unwrap_or_default().time);
         }
-        Ok(self.times.get(&batch).copied().unwrap_or_default())
+        Ok(self.times[&batch])
+    }
+
+    /// One batch, unless it is absent or cannot be decoded.
+    pub fn batch(&self, index: BatchIndex, outline: &Outline) -> Result<Option<Batch>, Finding> {
+        let Some(span) = outline.span(index) else { return Ok(None) };
+        let batches = self.auditor.history.segment(self.kernel, span)?.batches();
+        let recorded = batches.into_iter().flatten().find(|it| it.index == index);
+        Ok(recorded.and_then(|it| Batch::decode(&it.batch).ok()))
     }
 }
 

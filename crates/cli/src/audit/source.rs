@@ -66,12 +66,23 @@ pub struct Batches {
 impl Source {
     /// Opens the history and puts a question to it, showing progress meanwhile.
     pub fn ask<T>(&self, doing: &str, question: impl FnOnce(Auditor<'_>) -> T) -> Result<T> {
+        self.ask_about(KernelId(0), doing, question)
+    }
+
+    /// The same for a question that begins with the given kernel.
+    pub fn ask_about<T>(
+        &self,
+        first: KernelId,
+        doing: &str,
+        question: impl FnOnce(Auditor<'_>) -> T,
+    ) -> Result<T> {
         let Place::Cluster(url) = &self.source else {
             return self.machine.ask(&self.open()?, doing, question);
         };
         self.machine.yield_if_asked()?;
         let (remote, runtime) = (Remote::at(url.clone(), self.credentials.clone()), runtime()?);
-        self.machine.ask(&Live::open(&Nodes::reachable(&remote, &runtime)?)?, doing, question)
+        let nodes = Nodes::reachable(&remote, &runtime)?;
+        self.machine.ask(&Live::open_at(&nodes, first)?, doing, question)
     }
 
     /// The cluster, if the history is a live one's.

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use crank_audit::{AuditError, Auditor, Branch, Pending, Subject, Trace};
-use crank_kernel::ActorId;
+use crank_kernel::{ActorId, KernelId};
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::earlier_trace::JoinedTrace;
@@ -42,7 +42,8 @@ impl Options {
             Some((call, remote)) => runtime()?.block_on(in_index(&remote, call, principal))?,
             None => self.subject,
         };
-        let (json, words) = self.source.ask("tracing", |auditor| {
+        let first = subject.map(Subject::kernel).unwrap_or(KernelId(0));
+        let (json, words) = self.source.ask_about(first, "tracing", |auditor| {
             let subject = match (subject, call) {
                 (None, Some((actor, key))) => {
                     Subject::Request(auditor.request_with_key(actor, &key.into(), principal)?)

@@ -21,6 +21,11 @@ pub trait Files: Send + Sync {
     /// Part of a file, unless that cannot be read.
     fn read(&self, name: Hash, range: Range<usize>) -> Option<Bytes>;
 
+    /// Whether files are slow to get, so that a restore should read none ahead of need.
+    fn are_remote(&self) -> bool {
+        false
+    }
+
     /// The kernel has found a file missing or damaged.
     fn distrust(&self, _name: Hash) {}
 }

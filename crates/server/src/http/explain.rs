@@ -177,7 +177,9 @@ async fn ask(
     let url = if is_usable { format!("http://{listens}") } else { me.profile.url.clone() };
 
     let mut command = gentle_child(api, question).map_err(|error| cannot(&error))?;
-    command.args(["--json", "--jobs=1"]).args(flags).args(["--", &url]).args(subject);
+    // A trade touches up to three kernels, which a trace replays side by side.
+    let jobs = if question == "trace" { "--jobs=3" } else { "--jobs=1" };
+    command.args(["--json", jobs]).args(flags).args(["--", &url]).args(subject);
     if let Some(trust) = &api.trust {
         let path = api.settings.data_dir.join(CA_FILE);
         let (trust, file) = (trust.clone(), path.clone());

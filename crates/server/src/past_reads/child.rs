@@ -23,13 +23,17 @@ pub fn serve_past_reads(sandbox: Sandbox, memory_bytes: u64) -> io::Result<()> {
     let mut reader = SnapshotReader::new(sandbox, memory_bytes);
     let mut answers = VecDeque::<(Read, Reply)>::new();
     loop {
-        let (read, holders): (Read, _) = receive(&mut io::stdin().lock())?;
+        let (read, holders): (Read, Vec<Vec<NodeId>>) = receive(&mut io::stdin().lock())?;
         let reply = match answers.iter().find(|(earlier, _)| *earlier == read) {
             Some((_, reply)) => Ok(reply.clone()),
             None => {
                 let Read { snapshot, kernel, query } = &read;
-                let reply =
-                    reader.read(&ThroughParent(holders), snapshot, (*kernel, query), indexed);
+                let mut read_from = |holders| {
+                    reader.read(&ThroughParent(holders), snapshot, (*kernel, query), indexed)
+                };
+                // The snapshot's hashes vouch for the result, so one replica of each kernel will usually do.
+                let nearest = holders.iter().map(|all| all.iter().copied().take(1).collect());
+                let reply = read_from(nearest.collect()).or_else(|_| read_from(holders));
                 reply.inspect(|reply| answers.push_front((read, reply.clone())))
             }
         };

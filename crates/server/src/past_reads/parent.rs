@@ -93,7 +93,8 @@ async fn converse(
     let (input, output) = child.stdin.as_mut().zip(child.stdout.as_mut()).expect("both are piped");
     let map = api.control.map();
     let groups = map.groups().take(api.settings.kernel.kernels as usize);
-    let holders = Vec::from_iter(groups.map(|(_, group)| Vec::from_iter(group.holders())));
+    let mut holders = Vec::from_iter(groups.map(|(_, group)| Vec::from_iter(group.holders())));
+    holders.iter_mut().for_each(|nodes| nodes.sort_by_key(|node| *node != api.me));
     input.write_all(&frame(&(&read, holders))).await?;
     loop {
         let mut bytes = vec![0; timeout(STEP_LIMIT, output.read_u32_le()).await?? as usize];

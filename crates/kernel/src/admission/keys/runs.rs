@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use super::directory::Directory;
 use super::items::Items;
@@ -21,6 +21,9 @@ use crate::{Fault, Files, KeyDigest, Time, file_key};
 
 /// A restore holds the indexes of so many runs at once.
 const RUNS_LISTED_TOGETHER: usize = 32;
+
+/// A key is looked for in so many runs without a directory.
+const RUNS_SEARCHED_MAX: usize = 2;
 
 /// A step of listing takes a few microseconds, and a run has at most 256.
 const STEPS_A_BATCH_MAX: usize = 32;
@@ -38,7 +41,10 @@ pub(super) struct Runs {
 
     files: Option<Arc<dyn Files>>,
     directory: Directory,
-    /// No UUIDv7 in the directory was made later.
+    /// That leaves out the runs before this one, since their files are remote. They get their own if a key needs it.
+    first_read: u64,
+    unread_directory: OnceLock<Directory>,
+    /// No UUIDv7 in either was made later.
     newest_made: Option<Time>,
     /// The runs before this one are listed, and the others are drafts.
     first_unlisted: u64,
@@ -73,6 +79,8 @@ impl Runs {
             expired: Vec::new(),
             files: saved.files(),
             directory: Directory::default(),
+            first_read: 0,
+            unread_directory: OnceLock::new(),
             newest_made: runs.values().filter_map(|run| run.packed().newest_made()).max(),
             first_unlisted: *next_number,
             unlisted_keys: None,
@@ -81,12 +89,17 @@ impl Runs {
             runs,
             next_number,
         };
-        restored.list_all().map(|()| restored)
+        if restored.files.as_ref().is_some_and(|files| files.are_remote()) {
+            restored.first_read = restored.first_unlisted;
+        } else {
+            restored.directory = restored.list_before(restored.first_unlisted)?;
+        }
+        Ok(restored)
     }
 
-    fn list_all(&mut self) -> Result<(), Fault> {
-        let mut shards = BTreeMap::<usize, Vec<_>>::new();
-        for some in Vec::from_iter(&self.runs).chunks(RUNS_LISTED_TOGETHER) {
+    fn list_before(&self, end: u64) -> Result<Directory, Fault> {
+        let (mut directory, mut shards) = (Directory::default(), BTreeMap::<usize, Vec<_>>::new());
+        for some in Vec::from_iter(self.runs.range(..end)).chunks(RUNS_LISTED_TOGETHER) {
             for &(&number, run) in some {
                 let keys = keys_of(number, run.packed(), self.files.as_deref())?;
                 for part in keys.chunk_by(|one, other| shard_of(one) == shard_of(other)) {
@@ -94,11 +107,26 @@ impl Runs {
                 }
             }
             for keys in shards.values_mut() {
-                self.directory.add(keys)?;
+                directory.add(keys)?;
                 keys.clear();
             }
         }
-        Ok(())
+        Ok(directory)
+    }
+
+    /// Which of the runs that the restore has left unread may have a key. A recent UUIDv7 rules out nearly all.
+    fn unread_runs(&self, prefix: Prefix, made: Option<Time>) -> Result<Vec<u64>, Fault> {
+        if let Some(directory) = self.unread_directory.get() {
+            return Ok(directory.runs(prefix));
+        }
+        let unread = self.runs.range(..self.first_read);
+        let possible = unread.filter(|(_, run)| made <= run.packed().newest_made());
+        let numbers = Vec::from_iter(possible.map(|(&number, _)| number));
+        if numbers.len() <= RUNS_SEARCHED_MAX {
+            return Ok(numbers);
+        }
+        let directory = self.list_before(self.first_read)?;
+        Ok(self.unread_directory.get_or_init(|| directory).runs(prefix))
     }
 
     pub fn len(&self) -> usize {
@@ -142,7 +170,8 @@ impl Runs {
             return Ok(None);
         }
         let prefix = prefix(digest);
-        for number in self.directory.runs(prefix) {
+        for number in self.unread_runs(prefix, made)?.into_iter().chain(self.directory.runs(prefix))
+        {
             let Some(run) = self.runs.get(&number).map(Run::packed) else { continue };
             let mut entries = run.entries(prefix..=prefix, self.files.as_deref())?;
             entries.dedup();
@@ -287,6 +316,8 @@ impl Part for Runs {
             unsaved_bytes: _,
             expired: _,
             directory: _,
+            first_read: _,
+            unread_directory: _,
             newest_made: _,
             first_unlisted: _,
             unlisted_keys: _,

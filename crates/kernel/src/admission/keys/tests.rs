@@ -122,6 +122,7 @@ fn a_full_page_is_written_once() {
 struct Disk {
     records: Mutex<BTreeMap<Bytes, Bytes>>,
     files: Mutex<BTreeMap<Hash, Bytes>>,
+    is_remote: bool,
 }
 
 impl Disk {
@@ -149,6 +150,10 @@ impl Disk {
 impl Files for Disk {
     fn has(&self, name: Hash) -> bool {
         self.files.lock().unwrap().contains_key(&name)
+    }
+
+    fn are_remote(&self) -> bool {
+        self.is_remote
     }
 
     fn read(&self, name: Hash, range: Range<usize>) -> Option<Bytes> {
@@ -256,6 +261,21 @@ fn a_uuid_that_is_later_than_all_on_disk_is_not_looked_for_there() {
     alike[5] ^= 1;
     let find = |made| keys.find_made_at(KeyDigest(alike), Some(Time(made)), Time(DAY_MS / 2));
     assert!(find(8).is_err() && find(9).unwrap().is_none());
+}
+
+#[test]
+fn a_restore_reads_no_remote_file_and_still_finds_every_key() {
+    let disk = Arc::new(Disk { is_remote: true, ..Disk::default() });
+    assert!(fill(&disk, 300, 100).runs.len() > 2);
+    let files = mem::take(&mut *disk.files.lock().unwrap());
+    let keys = disk.load(DAY_MS).unwrap();
+    *disk.files.lock().unwrap() = files;
+    for batch in (1..=300).rev() {
+        let number = scattered(batch, 100).next().unwrap();
+        let made = Some(Time(batch)).filter(|_| batch > 100);
+        let found = keys.find_made_at(digest(number), made, Time(DAY_MS / 2));
+        assert_eq!(found.unwrap(), Some(known(number, batch)));
+    }
 }
 
 #[test]
