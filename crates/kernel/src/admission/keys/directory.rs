@@ -6,23 +6,30 @@
 //!
 //! It never misses a key that it was given. Among `n` keys it names a wrong run for one look-up in 2³² / `n`.
 
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::run::Prefix;
 use crate::Fault;
-use crate::checkpoint::stored::Stored;
+use crate::checkpoint::stored::mismatch;
 use crate::collections::prefetch::prefetch;
 
 const SHARDS: usize = 256;
 const BUCKETS: usize = 256;
 
+/// A chunk grows by blocks of 2 KiB. In one piece it would pass through every size of the allocator's, and leave memory behind in each.
+const BLOCK_ENTRIES: usize = 2048 / size_of::<Entry>();
 /// To add keys to a chunk is to copy it, and a look-up reads a bucket of each chunk in its shard.
-/// A full one must just fit 48 KiB, or the allocator rounds it up by a sixth.
-const CHUNK_ENTRIES: usize = 16_200;
+const CHUNK_BLOCKS: usize = 24;
+const CHUNK_ENTRIES: usize = CHUNK_BLOCKS * BLOCK_ENTRIES;
 /// An entry counts its run from the chunk's first, in one byte.
 const CHUNK_RUNS: u64 = 256;
 /// A chunk is written anew once this part of its runs has expired.
 const STALE_PART: u64 = 8;
 
-const HEADER_BYTES: usize = 2 * (BUCKETS + 1);
+/// The third and fourth bytes of a digest, and its run.
+type Entry = [u8; 3];
 
 #[derive(Default)]
 pub(super) struct Directory {
@@ -33,8 +40,11 @@ pub(super) struct Directory {
 
 struct Chunk {
     first_run: u64,
-    /// Where each bucket begins and the last one ends, and then the entries.
-    bytes: Stored,
+    /// Where each bucket begins and the last one ends.
+    starts: [[u8; 2]; BUCKETS + 1],
+    /// The entries, bucket after bucket. All blocks before the last entry's are full.
+    blocks: [Box<[Entry]>; CHUNK_BLOCKS],
+    checksum: u64,
 }
 
 impl Directory {
@@ -49,10 +59,10 @@ impl Directory {
         chunks.iter().for_each(|chunk| chunk.prefetch(bucket.into()));
         let (wanted, mut runs) = (u16::from_le_bytes([third, fourth]), Vec::new());
         for chunk in chunks {
-            for &[third, fourth, run] in chunk.bucket(bucket.into()) {
-                if u16::from_le_bytes([third, fourth]) == wanted {
-                    runs.push(chunk.first_run + u64::from(run));
-                }
+            for entries in chunk.entries(chunk.bucket(bucket.into())) {
+                let found =
+                    entries.iter().filter(|it| u16::from_le_bytes([it[0], it[1]]) == wanted);
+                runs.extend(found.map(|&[.., run]| chunk.first_run + u64::from(run)));
             }
         }
         runs.dedup();
@@ -64,13 +74,15 @@ impl Directory {
         while let Some(&(run, prefix)) = keys.first() {
             self.shards.resize_with(SHARDS, Vec::new);
             let chunks = &mut self.shards[Self::shard_of(prefix)];
-            let open = chunks.pop_if(|it| it.len() < CHUNK_ENTRIES && it.can_name(run));
-            let chunk = open.unwrap_or_else(|| Chunk::empty(run));
+            if !chunks.last().is_some_and(|it| it.len() < CHUNK_ENTRIES && it.can_name(run)) {
+                chunks.reserve_exact(1);
+                chunks.push(Chunk::empty(run));
+            }
+            let chunk = chunks.last_mut().expect("there is an open one");
             let named = keys.partition_point(|&(run, _)| chunk.can_name(run));
             let taken;
             (taken, keys) = keys.split_at(named.min(CHUNK_ENTRIES - chunk.len()));
-            chunks.reserve_exact(1);
-            chunks.push(chunk.with(taken)?);
+            chunk.add(taken)?;
         }
         Ok(())
     }
@@ -80,9 +92,10 @@ impl Directory {
         let Some(chunks) = self.shards.get_mut(shard) else { return Ok(()) };
         let stale_max = (next - oldest).min(CHUNK_RUNS) / STALE_PART;
         for chunk in chunks.iter_mut().take_while(|it| it.first_run + stale_max < oldest) {
-            chunk.bytes.check()?;
+            chunk.check()?;
             let kept: Vec<_> = chunk.keys().filter(|&(run, _)| run >= oldest).collect();
-            *chunk = Chunk::empty(oldest).with(&kept)?;
+            *chunk = Chunk::empty(oldest);
+            chunk.add(&kept)?;
         }
         chunks.retain(|chunk| chunk.len() > 0);
         Ok(())
@@ -95,8 +108,8 @@ impl Directory {
                 return Ok(false);
             }
             for chunk in chunks {
-                chunk.bytes.check()?;
-                *budget = budget.saturating_sub(chunk.bytes.len().div_ceil(super::PAGE_BYTES));
+                chunk.check()?;
+                *budget = budget.saturating_sub(chunk.bytes().div_ceil(super::PAGE_BYTES));
             }
             self.next_to_scrub += 1;
         }
@@ -106,13 +119,25 @@ impl Directory {
 
     #[cfg(test)]
     pub fn bytes(&self) -> usize {
-        self.shards.iter().flatten().map(|chunk| chunk.bytes.len()).sum()
+        self.shards.iter().flatten().map(Chunk::bytes).sum()
     }
 }
 
 impl Chunk {
     fn empty(first_run: u64) -> Self {
-        Self { first_run, bytes: Stored::new([0; HEADER_BYTES]) }
+        let chunk =
+            Self { first_run, starts: [[0; 2]; _], blocks: Default::default(), checksum: 0 };
+        Self { checksum: chunk.sum(), ..chunk }
+    }
+
+    fn sum(&self) -> u64 {
+        let parts = self.entries(0..self.len()).map(<[Entry]>::as_flattened);
+        let parts = parts.chain([self.starts.as_flattened()]);
+        parts.fold(self.first_run, |sum, part| xxh3_64_with_seed(part, sum))
+    }
+
+    fn check(&self) -> Result<(), Fault> {
+        if self.sum() == self.checksum { Ok(()) } else { Err(mismatch()) }
     }
 
     fn can_name(&self, run: u64) -> bool {
@@ -120,60 +145,78 @@ impl Chunk {
     }
 
     fn len(&self) -> usize {
-        (self.bytes.len() - HEADER_BYTES) / 3
+        self.bucket(BUCKETS - 1).end
     }
 
-    /// Digests are spread evenly, so where a bucket lies is nearly known before its start has been read.
+    fn bytes(&self) -> usize {
+        size_of_val(&self.starts) + self.blocks.iter().map(|it| size_of_val(&**it)).sum::<usize>()
+    }
+
+    fn bucket(&self, number: usize) -> Range<usize> {
+        let start = |number: usize| usize::from(u16::from_le_bytes(self.starts[number]));
+        start(number)..start(number + 1)
+    }
+
+    /// Those in some places, block by block.
+    fn entries(&self, Range { start, end }: Range<usize>) -> impl Iterator<Item = &[Entry]> {
+        (start / BLOCK_ENTRIES..end.div_ceil(BLOCK_ENTRIES)).filter_map(move |number| {
+            let (block, first) = (self.blocks.get(number)?, number * BLOCK_ENTRIES);
+            Some(&block[start.saturating_sub(first)..BLOCK_ENTRIES.min(end - first)])
+        })
+    }
+
     fn prefetch(&self, bucket: usize) {
-        let (starts, entries) = self.bytes.unchecked().split_at(HEADER_BYTES);
-        let [start, end] = [bucket, bucket + 1].map(|it| it * entries.len() / BUCKETS);
-        prefetch(&starts[2 * bucket..][..4]);
-        prefetch(&entries[start.saturating_sub(128)..entries.len().min(end + 128)]);
-    }
-
-    fn bucket(&self, number: usize) -> &[[u8; 3]] {
-        let (starts, entries) = self.bytes.unchecked().split_at(HEADER_BYTES);
-        let start = |number: usize| usize::from(u16::from_le_bytes(starts.as_chunks().0[number]));
-        &entries.as_chunks().0[start(number)..start(number + 1)]
+        self.entries(self.bucket(bucket)).for_each(prefetch);
     }
 
     /// Their prefixes lack the shard.
     fn keys(&self) -> impl Iterator<Item = (u64, Prefix)> {
         (0..=u8::MAX).flat_map(move |bucket| {
-            self.bucket(bucket.into()).iter().map(move |&[third, fourth, run]| {
+            self.entries(self.bucket(bucket.into())).flatten().map(move |&[third, fourth, run]| {
                 (self.first_run + u64::from(run), Prefix::from_be_bytes([0, bucket, third, fourth]))
             })
         })
     }
 
-    /// A copy with further keys, which are placed by a counting sort.
-    fn with(&self, keys: &[(u64, Prefix)]) -> Result<Self, Fault> {
-        self.bytes.check()?;
-        let mut bytes = vec![0; self.bytes.len() + 3 * keys.len()];
-        let (starts, entries) = bytes.split_at_mut(HEADER_BYTES);
-        let (starts, entries) = (starts.as_chunks_mut().0, entries.as_chunks_mut().0);
+    /// Places further keys, by a counting sort.
+    fn add(&mut self, keys: &[(u64, Prefix)]) -> Result<(), Fault> {
+        self.check()?;
+        let [mut old, mut new] = [(); 2].map(|()| Vec::<Entry>::with_capacity(CHUNK_ENTRIES));
+        self.entries(0..self.len()).for_each(|entries| old.extend_from_slice(entries));
+        new.resize(old.len() + keys.len(), [0; 3]);
         let (mut counts, mut places, mut end) = ([0; BUCKETS], [0; BUCKETS], 0);
         keys.iter().for_each(|(_, prefix)| counts[usize::from(prefix.to_be_bytes()[1])] += 1);
+        let mut starts = self.starts;
         for bucket in 0..BUCKETS {
-            let old = self.bucket(bucket);
+            let old = &old[self.bucket(bucket)];
             places[bucket] = end + old.len();
-            entries[end..places[bucket]].copy_from_slice(old);
+            new[end..places[bucket]].copy_from_slice(old);
             end = places[bucket] + counts[bucket];
             starts[bucket + 1] = (end as u16).to_le_bytes();
         }
         for &(run, prefix) in keys {
             let [_, bucket, third, fourth] = prefix.to_be_bytes();
             let place = &mut places[usize::from(bucket)];
-            entries[*place] = [third, fourth, (run - self.first_run) as u8];
+            new[*place] = [third, fourth, (run - self.first_run) as u8];
             *place += 1;
         }
-        Ok(Self { first_run: self.first_run, bytes: Stored::new(bytes) })
+        for (block, entries) in self.blocks.iter_mut().zip(new.chunks(BLOCK_ENTRIES)) {
+            match block.len() == entries.len() {
+                true => block.copy_from_slice(entries),
+                false => *block = entries.into(),
+            }
+        }
+        self.starts = starts;
+        self.checksum = self.sum();
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const HEADER_BYTES: usize = 2 * (BUCKETS + 1);
 
     /// All are in one shard, and with a small `spread` in one bucket, as a client that searches for such keys could have it.
     fn keys_of(run: u64, count: u64, spread: u64) -> Vec<(u64, Prefix)> {
