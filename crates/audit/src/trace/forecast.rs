@@ -25,7 +25,8 @@ impl Auditor<'_> {
             let is_first = delivery.admitted.is_some_and(|it| it.key == request.key);
             if is_first || causes.contains(&delivery.source) {
                 causes.insert(Source::Delivery(delivery.id));
-                reached.extend(delivery.sends.iter().map(|sent| sent.kernel));
+                reached
+                    .extend(delivery.sends.iter().map(|sent| sent.kernel).chain(delivery.located));
             }
         };
         kernel.run_observed(&batch, &mut note).ok()?;

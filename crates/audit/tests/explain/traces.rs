@@ -76,7 +76,6 @@ fn every_request_of_a_tangle_is_traced_whole_whatever_the_network_and_the_clocks
 
 #[test]
 fn a_trace_replays_only_what_it_needs_and_does_not_wait_for_a_cancelled_timeout() {
-    // With fewer threads than kernels, none is made ready on the off chance.
     let mut cluster = Cluster::new(5, &["probe"], Weather::Calm, 0);
     let [a, b, c] = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
     (0..600).for_each(|_| cluster.step());
@@ -88,8 +87,10 @@ fn a_trace_replays_only_what_it_needs_and_does_not_wait_for_a_cancelled_timeout(
     let subject = Subject::Request(record.deliveries[0].admitted.unwrap());
     let trace = record.auditor(4).trace(subject, 100).unwrap();
     assert_eq!((trace.deliveries.len(), trace.pending.len()), (record.deliveries.len(), 0));
-    assert_eq!(record.restores.load(Relaxed), 3);
+    assert_eq!(record.restores.swap(0, Relaxed), 4, "each kernel once, and one for the forecast");
     assert!(record.progress.done() <= 3 * 3 * SEGMENT as u64, "{}", record.progress.done());
+    record.auditor(1).trace(subject, 100).unwrap();
+    assert_eq!(record.restores.load(Relaxed), 3);
 
     let short = record.auditor(4).trace(subject, 4).unwrap();
     assert_eq!((short.deliveries.len(), short.truncated), (4, true));

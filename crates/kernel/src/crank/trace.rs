@@ -118,6 +118,8 @@ pub struct Delivery {
     pub writes: Vec<Write>,
     /// The messages that were sent, replies and undo calls included.
     pub sends: Vec<Sent>,
+    /// The kernels of the actors that it has looked for, and to which it will probably cause messages.
+    pub located: Vec<KernelId>,
     /// The alarms that were set.
     pub alarms: Vec<Alarm>,
     /// The alarms that were cancelled.
@@ -174,6 +176,7 @@ impl Delivery {
             root: None,
             writes: Vec::new(),
             sends: Vec::new(),
+            located: Vec::new(),
             alarms: Vec::new(),
             cancelled: Vec::new(),
             incidents: Vec::new(),

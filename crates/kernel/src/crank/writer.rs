@@ -517,6 +517,8 @@ impl<'a> Writer<'a, '_> {
         }
         let (location, vat) = self.crank.state.nearest(self.program, actor);
         self.crank.work.effects.located.extend(vat);
+        let slots = self.crank.state.mail.slots;
+        self.crank.observe(|trace| trace.located.extend(vat.map(|vat| slots.owner(vat))));
         // A branch passes on what it cannot decide. While much of that waits, a busy home must hold requests back too.
         if let (Location::Branch(_), Some(vat)) = (location, vat)
             && self.crank.state.tasks.undecided_in(vat) >= ASKS_OF_BUSY_HOME_MAX
