@@ -11,7 +11,8 @@ export interface Snapshot {
 
 /** One thing that a task waits for. A reply names who owes it, if the token may know. */
 export interface Wait {
-  for: "sleep" | "condition" | "escrow" | "reply";
+  for: "sleep" | "condition" | "funds" | "transfer" | "escrow" | "reply";
+  asset: string | null;
   until_ms: Integer | null;
   actor: string | null;
   method: string | null;

@@ -8,8 +8,18 @@ import { count, moment, named, plain, sentence } from "../words";
 
 const PAUSE_MS = 3000;
 
+const AWAITED = {
+  sleep: "A sleep",
+  condition: "A condition on its actor",
+  funds: "Funds",
+  transfer: "The parties to a transfer",
+  escrow: "The other parts of its actor",
+  reply: "A reply",
+};
+
 interface Wait {
-  for: "sleep" | "escrow" | "reply";
+  for: keyof typeof AWAITED;
+  asset: string | null;
   until_ms: number | null;
   actor: string | null;
   method: string | null;
@@ -74,11 +84,14 @@ export function TasksPage() {
   );
 }
 
-function Awaited({ for: what, until_ms, actor, method, stage }: Wait) {
-  const words = { sleep: "A sleep", escrow: "The other parts of its actor", reply: "A reply" };
+function Awaited({ for: what, until_ms, actor, asset, method, stage }: Wait) {
   return (
     <div>
-      {actor ? (
+      {actor && what === "funds" ? (
+        <>
+          Enough {plain(asset!)} at <a href={to.actor(actor)}>{plain(actor)}</a>
+        </>
+      ) : actor ? (
         <>
           <a href={to.actor(actor)}>{plain(actor)}</a> {plain(method!)}{" "}
           <span class={stage === "paused" ? "badge warn" : "badge"}>
@@ -88,7 +101,7 @@ function Awaited({ for: what, until_ms, actor, method, stage }: Wait) {
       ) : stage === "outside" ? (
         "A server outside"
       ) : (
-        words[what]
+        AWAITED[what]
       )}
       {until_ms !== null && <span class="quiet"> until {moment(until_ms)}</span>}
     </div>

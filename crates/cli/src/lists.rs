@@ -145,6 +145,11 @@ fn describe_wait(wait: &Wait) -> String {
         match (&*wait.what, wait.stage.as_deref(), wait.actor.as_ref().zip(wait.method.as_ref())) {
             ("sleep", ..) => "a sleep".into(),
             ("condition", ..) => "a condition on its actor".into(),
+            ("transfer", ..) => "the parties to a transfer".into(),
+            ("funds", ..) => wait.asset.as_ref().zip(wait.actor.as_ref()).map_or_else(
+                || "funds".into(),
+                |(asset, actor)| format!("enough {} at {}", printable(asset), printable(actor)),
+            ),
             ("escrow", ..) => "the other parts of its actor".into(),
             (_, Some("outside"), _) => "a server outside".into(),
             (_, Some(stage), Some((actor, method))) => {

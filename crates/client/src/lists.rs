@@ -53,13 +53,15 @@ pub struct Task {
 /// One thing that a task waits for.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Wait {
-    /// `sleep`, `condition`, `escrow` or `reply`.
+    /// `sleep`, `condition`, `funds`, `transfer`, `escrow` or `reply`.
     #[serde(rename = "for")]
     pub what: String,
-    /// When the sleep ends, or the call times out.
+    /// When the sleep ends, or the wait times out.
     pub until_ms: Option<u64>,
-    /// Who is to reply, if that was found and the token may know.
+    /// Who is to reply or lacks the funds, if that was found and the token may know.
     pub actor: Option<String>,
+    /// Which asset it lacks.
+    pub asset: Option<String>,
     /// In which method.
     pub method: Option<String>,
     /// `in_transit`, `queued`, `paused`, `running` or `outside`, if the call was found.

@@ -15,7 +15,7 @@ class Snapshot:
 
 @dataclass(frozen=True)
 class Task:
-    """A handler that waits. Each of `waits` has `for`, `until_ms`, `actor`, `method`, `stage`."""
+    """A handler that waits. A wait has `for`, `until_ms`, `actor`, `asset`, `method`, `stage`."""
 
     kernel: int
     actor: str
