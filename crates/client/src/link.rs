@@ -440,6 +440,36 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_node_that_leaves_many_requests_unanswered_is_passed_over_though_it_is_healthy() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                thread::spawn(move || serve(&socket, &AtomicBool::new(true)));
+            }
+        });
+        let metronome = Metronome::new(crate::PACKETS_PER_S);
+        let link = Link::new(endpoint, Arc::new(Shared { doubted: Notify::new(), metronome }));
+        let mut probe = Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap();
+        // That gives probes the most time, for a busy machine.
+        probe.latency = TRIAL_PAUSE_MAX;
+        link.accept(probe);
+        let link = Arc::new(link);
+        for (attempts, is_responsive) in [(1, true), (UNHEARD_ATTEMPTS_MAX, false)] {
+            for link in vec![link.clone(); attempts as usize] {
+                let (request, deadline) =
+                    (Request::view("firm", "f1", "cash"), Instant::now() + DEAD_AFTER);
+                tokio::spawn(async move { link.attempt(&request, deadline).await });
+            }
+            sleep(TICK).await;
+            while !link.is_silent() || link.line.suspect.load(Relaxed) {
+                sleep(TICK / 5).await;
+            }
+            assert_eq!(link.is_responsive(), is_responsive);
+        }
+    }
+
+    #[tokio::test]
     async fn a_stream_that_is_dead_is_replaced_though_its_node_is_well() {
         static IS_FIRST: AtomicBool = AtomicBool::new(true);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

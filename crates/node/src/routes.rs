@@ -340,3 +340,22 @@ impl Routes {
         if searching { self.timing.search_pause() } else { self.timing.heartbeat }
     }
 }
+
+#[test]
+fn a_node_that_misses_every_leader_of_a_large_cluster_asks_little_more_than_for_a_few() {
+    let questions = |missed| {
+        let nodes = Vec::from_iter((1..=320).map(NodeId));
+        let (build, timing, limits) = Default::default();
+        let (placement, shard) = (crate::Placement::spread(&nodes, 64, 5), crate::Shard::whole());
+        let config = Config { me: nodes[0], boot: 1, build, placement, shard, timing, limits };
+        let mut routes = Routes::new(&config);
+        let asked = (0..10_000).step_by(5).map(|ms| {
+            let now = Instant(Duration::from_millis(ms));
+            (0..missed).for_each(|kernel| routes.want(KernelId(kernel), now));
+            routes.poll(now).len()
+        });
+        asked.skip(100).sum::<usize>()
+    };
+    let [few, all] = [2, 64].map(questions);
+    assert!((64 * 10..4 * few).contains(&all), "{all} against {few}");
+}

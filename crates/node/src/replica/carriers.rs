@@ -2,7 +2,7 @@
 //!
 //! Among dozens of kernels, nearly every message between two of them has a packet of its own, and then an
 //! acknowledgement. On a small machine those cost a leader more than its kernel does, while its followers have time to
-//! spare. So a leader may name the followers that a majority does not need as its *carriers*. It sends each of them one
+//! spare. So a leader may name as many followers as a majority does not need as its *carriers*. It sends each of them one
 //! packet a batch, and they pass the messages on. It also tells other leaders to send through them.
 //!
 //! That adds up to two links to each message, so a leader does it only if all of these hold:
@@ -86,7 +86,7 @@ impl Carriers {
         let limit = cx.config.limits.packets_a_carrier * most as u64 * batches.max(BATCHES_MIN);
         let (should_change, ticks) = match self.is_on {
             false => (packets > limit && cx.is_contended(), TICKS_TO_BEGIN),
-            true => (packets <= limit * 2 / 3, TICKS_TO_STOP),
+            true => (packets <= limit * 3 / 4, TICKS_TO_STOP),
         };
         self.streak = if should_change { self.streak + 1 } else { 0 };
         if self.streak >= ticks {

@@ -54,3 +54,19 @@ fn the_follower_on_standby_takes_over_at_once_when_the_other_stalls() {
         assert!(!group.replies.is_empty());
     }
 }
+
+#[test]
+fn no_batch_of_a_group_of_five_waits_when_any_one_follower_stalls() {
+    let five = [1, 2, 3, 4, 5].map(NodeId);
+    for &stalled in &five[1..] {
+        let mut group = Group::of(&five, Limits::default());
+        group.write_times = five.into_iter().map(|node| (node, STEP)).collect();
+        keep_busy(&mut group, 100);
+        group.slow = Some(stalled);
+        for _ in 0..20 {
+            group.replies.clear();
+            keep_busy(&mut group, 1);
+            assert_eq!(group.replies.len(), 10, "node {stalled} has stalled");
+        }
+    }
+}

@@ -196,7 +196,8 @@ impl Replica {
             return Some(successor);
         }
 
-        let is_free = |node| cx.config.placement.is_only_for(node, self.id);
+        let placement = &cx.config.placement;
+        let is_free = |node| !placement.is_control(self.id) && placement.is_only_for(node, self.id);
         let spared = ready.clone().filter_map(|(node, follower)| {
             let (ours, its) = speeds(follower)?;
             (ours.is_robbed_much_more_than(its) && !its.is_slower_than(ours) && is_free(node))
