@@ -43,6 +43,7 @@ mod metronome;
 mod paths;
 mod pipeline;
 mod probe;
+mod referrals;
 mod request;
 mod routes;
 mod snapshots;

@@ -36,6 +36,7 @@ use crate::endpoint::drive;
 use crate::metronome::Metronome;
 use crate::pipeline::{Pipeline, Told};
 use crate::probe::Probe;
+use crate::referrals::{self, Referrals};
 use crate::request::read_line;
 use crate::{Endpoint, Request};
 
@@ -104,6 +105,13 @@ pub(crate) struct Shared {
     /// Rung to have the routes refreshed.
     pub doubted: Notify,
     pub metronome: Metronome,
+    pub referrals: Referrals,
+}
+
+impl Shared {
+    pub fn new(metronome: Metronome) -> Self {
+        Self { doubted: Notify::new(), metronome, referrals: Referrals::default() }
+    }
 }
 
 impl Link {
@@ -276,7 +284,7 @@ impl Line {
         lines: B,
         answer: impl Fn(u64, Told),
     ) -> Result<(), Problem> {
-        let head = self.endpoint.head(Method::POST, "/v1/batch");
+        let head = self.endpoint.head(Method::POST, "/v1/batch").header(referrals::HEADER, "1");
         let request = head.header(header::CONTENT_TYPE, "application/x-ndjson").body(lines);
         let response = sender.send_request(request.expect("the head is well formed")).await;
         let (head, mut body) = response.map_err(|error| self.lost(error))?.into_parts();
@@ -295,7 +303,7 @@ impl Line {
             for end in memchr::memchr_iter(b'\n', &data).map(|offset| searched + offset) {
                 let line = unread[start..end].trim_ascii();
                 start = end + 1;
-                if !line.is_empty() {
+                if !line.is_empty() && !self.shared.referrals.hear(line) {
                     let (index, told) = read_line(line).map_err(|error| self.lost(error))?;
                     answer(index, told);
                 }
@@ -449,7 +457,7 @@ mod tests {
             }
         });
         let metronome = Metronome::new(crate::PACKETS_PER_S);
-        let link = Link::new(endpoint, Arc::new(Shared { doubted: Notify::new(), metronome }));
+        let link = Link::new(endpoint, Arc::new(Shared::new(metronome)));
         let mut probe = Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap();
         // That gives probes the most time, for a busy machine.
         probe.latency = TRIAL_PAUSE_MAX;
@@ -480,7 +488,7 @@ mod tests {
             }
         });
         let metronome = Metronome::new(crate::PACKETS_PER_S);
-        let link = Link::new(endpoint, Arc::new(Shared { doubted: Notify::new(), metronome }));
+        let link = Link::new(endpoint, Arc::new(Shared::new(metronome)));
         link.accept(Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap());
         // Each attempt expires long before the stream is given up.
         let answered = async {

@@ -1,7 +1,8 @@
 //! Which node to ask.
 //!
 //! Any node answers for any actor, so these routes only save a hop: they may be stale or missing
-//! without harm. They are refreshed in the background, and no request ever waits for that.
+//! without harm. They are refreshed in the background, and no request ever waits for that. A node that has had to
+//! forward a request also [names the leader](crate::referrals).
 //!
 //! An address is used only once it has answered for this cluster. From behind a tunnel or a proxy, the
 //! advertised ones may lead nowhere, or to another cluster.
@@ -16,7 +17,6 @@ use parking_lot::RwLock;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
-use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -51,6 +51,8 @@ pub(crate) struct Routes {
 struct Table {
     /// The nodes that we were given, then those that they told us of.
     links: Vec<Arc<Link>>,
+    /// Those whose ids are known. One that was down may be back before the next refresh.
+    nodes: HashMap<u64, Arc<Link>>,
     /// Where each kernel is, by its number.
     kernels: Vec<Hosts>,
     /// The names are the cluster's own, so the hash need not resist a chosen one.
@@ -71,7 +73,7 @@ impl Routes {
         packets_per_s: NonZeroU32,
     ) -> Self {
         assert!(!answering.is_empty(), "a client needs a node to start from");
-        let shared = Shared { doubted: Notify::new(), metronome: Metronome::new(packets_per_s) };
+        let shared = Shared::new(Metronome::new(packets_per_s));
         let (mut table, shared) = (Table::default(), Arc::new(shared));
         for (endpoint, probe) in answering {
             table.link_to(endpoint.clone(), &shared).accept(probe.clone());
@@ -104,6 +106,9 @@ impl Routes {
     /// After every third failure the leader is passed over. A node that is cut off from its peers but not from
     /// us would otherwise hold a request for as long as our routes name it.
     pub fn choose(&self, actor: Address<'_>, failures: u32) -> Arc<Link> {
+        if let Some(leaders) = self.shared.referrals.take() {
+            self.table.write().follow(leaders);
+        }
         let table = self.table.read();
         let hosts = table.kernel_of(actor).map(|kernel| &table.kernels[kernel as usize]);
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
@@ -182,7 +187,7 @@ impl Routes {
         if !sees_most && !table.kernels.is_empty() {
             return self.doubt();
         }
-        let mut nodes = HashMap::new();
+        let (mut nodes, mut known) = (HashMap::new(), HashMap::new());
         for node in cluster.nodes {
             let Some(Ok(endpoint)) = node.url.map(|url| from.sibling(&url)) else { continue };
             let link = if node.up {
@@ -191,6 +196,7 @@ impl Routes {
                 table.links.iter().find(|link| *link.endpoint() == endpoint)
             };
             link.inspect(|link| link.set_stranded(sees_most && !node.up));
+            known.extend(link.map(|link| (node.id, link.clone())));
         }
         let link = |node: u64| nodes.get(&node).cloned();
         let hosts = cluster.kernels.iter().map(|kernel| Hosts {
@@ -198,10 +204,21 @@ impl Routes {
             replicas: kernel.replicas.iter().filter_map(|replica| link(replica.node)).collect(),
         });
         table.kernels = hosts.collect();
+        table.nodes = known;
     }
 }
 
 impl Table {
+    fn follow(&mut self, leaders: impl IntoIterator<Item = (u32, u64)>) {
+        for (kernel, leader) in leaders {
+            if let Some(hosts) = self.kernels.get_mut(kernel as usize)
+                && let Some(link) = self.nodes.get(&leader)
+            {
+                hosts.leader = Some(link.clone());
+            }
+        }
+    }
+
     fn kernel_of(&self, actor: Address<'_>) -> Option<u32> {
         let vats = self.types.get(actor.actor_type).filter(|_| !self.kernels.is_empty())?;
         Some(vats.kernel_of(actor.id, self.kernels.len() as u32))

@@ -42,6 +42,11 @@ impl Shards {
         Self { count, by_kernel: by_kernel.into() }
     }
 
+    /// How many kernels there are.
+    pub fn kernels(&self) -> usize {
+        self.by_kernel.len()
+    }
+
     /// Every shard.
     pub fn iter(&self) -> impl Iterator<Item = Shard> {
         (0..self.count).map(|index| Shard { shards: self.clone(), index })

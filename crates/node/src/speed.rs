@@ -11,8 +11,8 @@
 //!
 //! The same windows tell whether threads *contend* for cores, which is when a node spends time to save packets.
 //!
-//! Time that a virtual machine's host takes delays every wake-up. It comes in bursts, which no lead should follow, but some hosts
-//! take much for minutes. So it is averaged over seconds, and moves a lead only between machines that have no other kernel.
+//! Time that a virtual machine's host takes delays every wake-up. Small bursts are not worth following, but some hosts
+//! take much for minutes. So it is averaged over seconds, rises at once only for a great loss, and moves a lead only between machines that have no other kernel.
 //!
 //! All are taken over several short windows, so one stall changes nothing. `journal/slow-leaders.md` has the other designs.
 
@@ -31,6 +31,8 @@ const SYNC_MARGIN_US: u64 = 3_000;
 const STOLEN_MARGIN_PPM: u32 = 50_000;
 /// That is averaged over about so many windows.
 const STOLEN_WINDOWS: u32 = 20;
+/// But it is at least this part of what each of the last two has lost.
+const SUDDEN_LOSS_DIVISOR: u32 = 3;
 /// Threads contend for cores once they wait for this part of the time, and until it is under half of that.
 const CONTENDED_PERMILLE: u32 = 100;
 
@@ -81,8 +83,9 @@ pub struct Speedometer {
 struct Window {
     millicores: u32,
     is_short_of_cpu: bool,
-    /// The part of the time that it waited for a core, here or at the host.
+    /// The part of the time that it waited for a core, here or at the host, and the latter alone.
     waited_permille: u32,
+    stolen_ppm: u32,
     sync_us: Option<u32>,
 }
 
@@ -186,6 +189,7 @@ impl Speedometer {
             millicores: permille(cpu),
             is_short_of_cpu: cpu_wait > span / 2,
             waited_permille: permille(cpu_wait + stolen),
+            stolen_ppm: permille(stolen.min(span)) * 1000,
             sync_us: (syncs > 0).then(|| saturated(sync_squares / syncing.as_micros().max(1))),
         };
 
@@ -198,8 +202,9 @@ impl Speedometer {
         };
         let (sync_us, millicores) = (self.median(|it| it.sync_us), self.millicores);
         let windows = (self.stolen_windows + 1).min(STOLEN_WINDOWS);
-        let stolen_ppm =
-            (self.stolen_ppm * (windows - 1) + permille(stolen.min(span)) * 1000) / windows;
+        let [last, before] = [0, 1].map(|age| self.windows[age].stolen_ppm);
+        let mean = (self.stolen_ppm * (windows - 1) + last) / windows;
+        let stolen_ppm = mean.max(last.min(before) / SUDDEN_LOSS_DIVISOR);
         (self.stolen_ppm, self.stolen_windows) = (stolen_ppm, windows);
         self.speed =
             sync_us.map(|sync_us| Speed { sync_us, millicores, is_short_of_cpu, stolen_ppm });
@@ -276,19 +281,22 @@ mod tests {
     }
 
     #[test]
-    fn a_host_that_takes_time_for_seconds_counts_and_one_burst_does_not() {
-        let robbed_for = |windows: u32| {
+    fn a_host_that_takes_time_for_seconds_or_takes_much_counts_and_one_burst_does_not() {
+        let robbed_for = |percent: u32, windows: u32| {
             let mut meter = Speedometer::default();
             for window in 1..=50 {
-                let stolen = Usage::WINDOW / 4 * u32::from(window > 50 - windows);
+                let stolen = Usage::WINDOW * percent / 100 * u32::from(window > 50 - windows);
                 let usage = Usage { stolen, ..Usage::of_sync(Duration::from_millis(1)) };
                 meter.note(usage, Instant(Usage::WINDOW * window));
             }
             meter.read(Instant(Usage::WINDOW * 50)).unwrap()
         };
-        let moves = |(ours, its)| robbed_for(ours).is_robbed_much_more_than(robbed_for(its));
-        assert_eq!([(10, 0), (3, 0), (50, 20)].map(moves), [true, false, false]);
-        assert!(robbed_for(3).is_robbed_more_than(robbed_for(0)));
+        let moves = |(percent, windows)| {
+            robbed_for(percent, windows).is_robbed_much_more_than(robbed_for(0, 0))
+        };
+        assert_eq!([(10, 20), (10, 5), (25, 2), (50, 1)].map(moves), [true, false, true, false]);
+        assert!(!robbed_for(25, 50).is_robbed_much_more_than(robbed_for(15, 50)));
+        assert!(robbed_for(10, 5).is_robbed_more_than(robbed_for(0, 0)));
     }
 
     /// After 2 s of syncs that take 1 ms, with a stall of 30 ms after every so many.

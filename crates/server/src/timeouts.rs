@@ -254,6 +254,14 @@ pub mod http_explain {
     pub const PATIENCE: Duration = Duration::from_secs(30);
 }
 
+/// For `http/referrals.rs`.
+pub mod http_referrals {
+    use super::Duration;
+
+    /// Between two lines that name one kernel's leader. A client that can follow the first has done so by then.
+    pub const PAUSE: Duration = Duration::from_millis(200);
+}
+
 /// For `http/gathering.rs`.
 pub mod http_gathering {
     use super::Duration;

@@ -36,6 +36,7 @@ mod pipeline;
 mod portraits;
 mod probes;
 mod receipt;
+mod referrals;
 mod relay;
 mod route;
 mod snapshots;

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use crank_kernel::ActorId;
@@ -39,6 +39,7 @@ use super::gathering::{ENOUGH_BYTES, Gathering};
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
 use super::lines::{Lines, TooLong};
+use super::referrals::Referrals;
 use super::route::{Route, number, object, shared};
 use super::wake::when_woken;
 use super::{ApiState, Pass, Shared};
@@ -103,6 +104,7 @@ struct Stream {
     /// What the large answers among those hold.
     unread_places: Places,
     gathering: Gathering,
+    referrals: Referrals,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -122,6 +124,7 @@ async fn open(
     State(api): Shared,
     pass: Pass,
     Extension(visit): Extension<Arc<Visit>>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     let mut places = Places::default();
@@ -144,6 +147,7 @@ async fn open(
         unread: Vec::new(),
         unread_places: Places::default(),
         gathering: Gathering::default(),
+        referrals: Referrals::asked_for_in(&headers),
     };
     tokio::spawn(stream.run(body, replies, chunks));
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
@@ -232,6 +236,7 @@ impl Stream {
             self.api.metrics.reply(&reply, now - came);
             self.pass.allowance().charge_for_refusal(&reply);
             self.full.note((kernel, type_hash), &reply, now);
+            self.referrals.write(&mut self.unread, kernel, self.api.inbox.leaders(), now);
             self.answer(index, &interpret(kernel, reply));
         }
     }

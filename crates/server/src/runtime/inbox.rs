@@ -14,6 +14,7 @@ use crank_node::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
 use crate::absence::Arrival;
+use crate::runtime::leaders::Leaders;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::packed::Packed;
 use crate::timeouts::inbox::STOP_POLL;
@@ -30,6 +31,7 @@ pub struct Inbox {
     mail: Arc<[Arc<Mailbox<Mail>>]>,
     peers: Arc<Semaphore>,
     clients: Arc<Semaphore>,
+    leaders: Arc<Leaders>,
 }
 
 /// Something for the node's thread.
@@ -82,7 +84,14 @@ impl Inbox {
     pub fn new(shards: Shards) -> (Self, Vec<Arc<Mailbox<Mail>>>) {
         let mail: Vec<_> = shards.iter().map(|_| Arc::default()).collect();
         let allowance = || Arc::new(Semaphore::new(ALLOWANCE_BYTES));
-        (Self { shards, mail: mail.clone().into(), peers: allowance(), clients: allowance() }, mail)
+        let (peers, clients) = (allowance(), allowance());
+        let leaders = Arc::new(Leaders::new(shards.kernels()));
+        (Self { shards, mail: mail.clone().into(), peers, clients, leaders }, mail)
+    }
+
+    /// Whence the last replies have come.
+    pub fn leaders(&self) -> &Leaders {
+        &self.leaders
     }
 
     /// Tells the node of an event that concerns one kernel.

@@ -3,6 +3,7 @@
 pub mod archives;
 pub mod driver;
 pub mod inbox;
+pub mod leaders;
 pub mod log_writer;
 pub mod mailbox;
 pub mod pacer;

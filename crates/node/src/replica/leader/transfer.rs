@@ -204,7 +204,10 @@ impl Replica {
                 .then_some((its.stolen_ppm(), node))
         });
         if let Some((_, successor)) = spared.min() {
-            self.reluctance.begin(cx);
+            // No other would be given the lead back without a reason.
+            if members.wanted[0] == me {
+                self.reluctance.begin(cx);
+            }
             cx.remark(self.id, Remark::TooSlow);
             return Some(successor);
         }
