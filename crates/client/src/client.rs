@@ -13,17 +13,20 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
-use crate::hot_actors::HotActors;
 use crate::pipeline::Told;
 use crate::probe::{Probe, watched};
+use crate::rations::{Rations, Target};
 use crate::routes::Routes;
-use crate::throttle::Throttle;
+use crate::throttle::{Throttle, Throttles};
 use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, TransportError};
 
 /// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 /// Pauses shrink to this as a request's time runs out.
 const LAST_PAUSE: Duration = Duration::from_millis(600);
+/// A retry that must wait for a full kernel is given up with this long left. Later it would often be run, and yet not be answered in time.
+const RETRY_NEEDS: Duration = Duration::from_millis(400);
+const KERNEL_IS_FULL: &str = "this actor's kernel has too much waiting; retry after a pause";
 /// Describing the cluster takes a node no durable step, so it is soon worth asking another.
 const GET_LIMIT: Duration = Duration::from_secs(3);
 
@@ -56,8 +59,8 @@ pub struct Config {
 #[derive(Debug, Clone)]
 pub struct Client {
     routes: Arc<Routes>,
-    throttle: Arc<Throttle>,
-    hot_actors: Arc<HotActors>,
+    throttles: Arc<Throttles>,
+    rations: Arc<Rations>,
     timeout: Duration,
     /// They end with the last clone.
     _tasks: Arc<JoinSet<()>>,
@@ -102,9 +105,9 @@ impl Client {
         tasks.spawn(routes.clone().keep_fresh());
         tasks.spawn(routes.clone().keep_warm());
         tasks.spawn(routes.clone().await_stragglers(stragglers));
-        let throttle = Arc::new(Throttle::new(Instant::now()));
-        let hot_actors = Arc::new(HotActors::new());
-        Ok(Self { routes, throttle, hot_actors, timeout: config.timeout, _tasks: Arc::new(tasks) })
+        let throttles = Arc::new(Throttles::new());
+        let rations = Arc::new(Rations::new());
+        Ok(Self { routes, throttles, rations, timeout: config.timeout, _tasks: Arc::new(tasks) })
     }
 
     /// The same client and connections, with another limit on how long it keeps trying.
@@ -117,8 +120,10 @@ impl Client {
     /// If this ends [unknown](Outcome::Unknown), or is dropped, send the same request
     /// again to learn what became of it.
     pub async fn send(&self, request: &Request) -> Result<Answer, Error> {
-        let attempt = |failures, deadline| self.attempt_unless_hot(request, failures, deadline);
-        match self.retry(ATTEMPT_LIMIT, attempt).await {
+        let kernel = self.known_kernel(request.actor());
+        let attempt =
+            |failures, deadline| self.attempt_within_rations(request, kernel, failures, deadline);
+        match self.retry_under(self.throttles.of(kernel), ATTEMPT_LIMIT, attempt).await {
             Ok((answer, attempts)) => Ok(Answer { attempts, ..answer }),
             Err(error) => Err(Error { may_have_others: request.may_be_saved(), ..error }),
         }
@@ -130,26 +135,37 @@ impl Client {
         self.attempt(request, 0, deadline).await
     }
 
-    async fn attempt_unless_hot(
+    async fn attempt_within_rations(
         &self,
         request: &Request,
+        kernel: Option<u32>,
         failures: u32,
         deadline: Instant,
     ) -> Told {
-        // While nothing is being refused, no actor is looked up.
-        let lately = || Some(Instant::now()).filter(|&now| self.throttle.has_debt(now));
-        if lately().is_some_and(|now| !self.hot_actors.admit(request.actor(), now)) {
-            return Err(Problem::held_back("this actor is sent far more than it can do"));
+        let actor = Target::Actor(request.actor());
+        let all_alike = kernel
+            .filter(|_| request.needs_leader())
+            .map(|kernel| Target::Kernel(kernel, request.actor().actor_type));
+        let targets = || [actor].into_iter().chain(all_alike);
+        // While nothing is being refused, no ration is looked up.
+        let lately = || self.throttles.of(kernel).has_debt().then(Instant::now);
+        if lately().is_some_and(|now| !targets().all(|it| self.rations.admit(it, now))) {
+            return Err(Problem::held_back(
+                "this actor or its kernel is sent far more than it can do",
+            ));
         }
         let told = self.attempt(request, failures, deadline).await;
         match &told {
             Err(problem) if problem.status == 429 => {
-                self.hot_actors.note_refusal(request.actor(), Instant::now())
+                let target =
+                    all_alike.filter(|_| problem.detail == KERNEL_IS_FULL).unwrap_or(actor);
+                self.rations.note_refusal(target, Instant::now())
             }
             Err(problem) if problem.outcome != Outcome::Failed => {}
-            _ => lately()
-                .into_iter()
-                .for_each(|now| self.hot_actors.note_answer(request.actor(), now)),
+            _ if let Some(now) = lately() => {
+                targets().for_each(|it| self.rations.note_answer(it, now))
+            }
+            _ => {}
         }
         told
     }
@@ -266,13 +282,22 @@ impl Client {
         attempt_limit: Duration,
         attempt: impl Fn(u32, Instant) -> F,
     ) -> Result<(T, Attempts), Error> {
+        self.retry_under(self.throttles.of(None), attempt_limit, attempt).await
+    }
+
+    async fn retry_under<T, F: Future<Output = Result<T, Problem>>>(
+        &self,
+        throttle: &Throttle,
+        attempt_limit: Duration,
+        attempt: impl Fn(u32, Instant) -> F,
+    ) -> Result<(T, Attempts), Error> {
         let mut now = Instant::now();
         let (deadline, mut attempts, mut failures) = (now + self.timeout, Attempts::default(), 0);
         let mut was_throttled = false;
         loop {
             let problem = match attempt(failures, deadline.min(now + attempt_limit)).await {
                 Ok(value) => {
-                    self.throttle.note_answer(now, was_throttled);
+                    throttle.note_answer(was_throttled);
                     return Ok((value, attempts));
                 }
                 Err(problem) => problem,
@@ -281,30 +306,33 @@ impl Client {
             was_throttled = problem.is_overload();
             failures += u32::from(problem.status != 429);
             // Boxed, since thousands of these futures are in flight and few ever pause.
-            Box::pin(self.pause(problem, attempts, deadline)).await?;
+            Box::pin(self.pause(throttle, problem, attempts, deadline)).await?;
             now = Instant::now();
         }
     }
 
     /// Waits until the next attempt is due, or fails if there is to be none.
-    async fn pause(&self, problem: Problem, attempts: Attempts, end: Instant) -> Result<(), Error> {
-        let mut now = Instant::now();
+    async fn pause(
+        &self,
+        throttle: &Throttle,
+        problem: Problem,
+        attempts: Attempts,
+        end: Instant,
+    ) -> Result<(), Error> {
+        let now = Instant::now();
         if problem.is_overload() {
-            self.throttle.note_overload(now);
+            throttle.note_overload(now);
         }
-        for pauses in attempts.total().. {
-            // Or a request would be given up with seconds left, in which the trouble may pass.
-            let longest = backoff(&problem, pauses).min(((end - now) / 2).max(LAST_PAUSE));
-            let due = now + longest.mul_f64(rand::random_range(0.5..1.0));
-            if !problem.is_transient() || due >= end {
-                break;
-            }
-            if problem.status != 429 && pauses == attempts.total() {
+        // Or a request would be given up with seconds left, in which the trouble may pass.
+        let longest = backoff(&problem, attempts.total()).min(((end - now) / 2).max(LAST_PAUSE));
+        let due = now + longest.mul_f64(rand::random_range(0.5..1.0));
+        if problem.is_transient() && due < end {
+            if problem.status != 429 {
                 self.routes.doubt();
             }
             sleep_until(due).await;
-            now = Instant::now();
-            if !problem.is_overload() || self.throttle.take_retry(now) {
+            let latest = end.checked_sub(RETRY_NEEDS).unwrap_or(due);
+            if !problem.is_overload() || throttle.take_retry(latest).await {
                 return Ok(());
             }
         }

@@ -22,7 +22,7 @@
 //!
 //! For a cluster with TLS and tokens, give the [`Config`] its [`Credentials`].
 //!
-//! From the top down: `client` retries, as far as `throttle` and `hot_actors` let it; `routes` knows which node leads which kernel; `link` keeps
+//! From the top down: `client` retries, as far as `throttle` and `rations` let it; `routes` knows which node leads which kernel; `link` keeps
 //! one `/v1/batch` stream to one node and decides when that node is gone; `pipeline` matches that
 //! stream's answers to its requests; `endpoint` opens connections. `probe` finds out which addresses
 //! answer, `events` reads what actors emit, and `gateway` sends operators' requests.
@@ -35,7 +35,6 @@ mod endpoint;
 mod error;
 mod events;
 mod gateway;
-mod hot_actors;
 mod link;
 mod lists;
 mod lookup;
@@ -43,6 +42,7 @@ mod metronome;
 mod paths;
 mod pipeline;
 mod probe;
+mod rations;
 mod referrals;
 mod request;
 mod routes;

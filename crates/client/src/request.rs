@@ -162,6 +162,11 @@ impl Request {
         self.unrefused.as_ref().map_or(self.key.is_some(), |count| count.load(SeqCst) > 0)
     }
 
+    /// Whether no follower may answer it.
+    pub(crate) fn needs_leader(&self) -> bool {
+        self.min_batch.is_none()
+    }
+
     /// Counts an attempt from before it leaves, so that one that is dropped stays counted.
     pub(crate) fn begin_attempt(&self) {
         self.unrefused.iter().for_each(|count| _ = count.fetch_add(1, SeqCst));
