@@ -16,8 +16,8 @@ const INFALLIBLE: &str = "compressing to memory cannot fail";
 pub(crate) enum Effort {
     /// For what will soon be written again.
     Least = 1,
-    /// For what is kept for ever. It finds more of the names that it has seen.
-    Some = 3,
+    /// For what is kept for ever. It finds more of the names that it has seen. Level 3 takes twice as long, to save another 2%.
+    Some = 2,
 }
 
 /// Compresses bytes as they come, [with pauses](pace). They are copied at once, and only once.
