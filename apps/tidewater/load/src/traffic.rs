@@ -17,9 +17,8 @@ use crate::copies::Share;
 use crate::market::{Market, TRADE_MAX, Terms};
 use crate::skew::TURN_S;
 
-/// The shortest sleep between bursts. It adds up to this much to a wait, and at 150,000 orders a
-/// second it lets each write carry ten or more.
-const BURST_GAP: Duration = Duration::from_micros(150);
+/// The shortest sleep between bursts. It adds up to this much to a wait. Each burst wakes two threads, which costs as much as five orders.
+const BURST_GAP: Duration = Duration::from_micros(500);
 /// After so many orders the next worker takes over. Otherwise all that is overdue would go to one, which could never catch up.
 const BURST_ORDERS_MAX: usize = 256;
 
