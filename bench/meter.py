@@ -1,6 +1,7 @@
 """What a process uses, read from /proc."""
 
 import bisect
+import collections
 import contextlib
 import os
 import threading
@@ -39,6 +40,15 @@ class Meter:
             return self.cpu_s[-1 if after else 0]
         (t0, t1), (c0, c1) = self.times[after - 1 : after + 1], self.cpu_s[after - 1 : after + 1]
         return c0 + (c1 - c0) * (moment - t0) / (t1 - t0)
+
+    def cpu_ns_by_thread(self) -> collections.Counter[str]:
+        """What its living threads have used so far. Those of a pool are added up."""
+        used: collections.Counter[str] = collections.Counter()
+        for thread in self.proc.glob("task/*"):
+            with contextlib.suppress(OSError):
+                name = (thread / "comm").read_text().rstrip("\n-0123456789")
+                used[name] += int((thread / "schedstat").read_text().split()[0])
+        return used
 
     def memory_mib_between(self, start, end):
         """The most that was resident."""

@@ -245,8 +245,8 @@ class Job:
 
         return wait_for(f"the generator's `{beginning}`", look, patience_s=patience_s)
 
-    def start_of_measuring(self):
-        moment, rest = self.when_it_says("trading: measuring begins in")
+    def start_of_measuring(self, patience_s=PATIENCE_S):
+        moment, rest = self.when_it_says("trading: measuring begins in", patience_s)
         return moment + float(rest.split()[0])
 
     def cue(self):

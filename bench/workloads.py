@@ -1,11 +1,13 @@
 """The named workloads. Each is a function from a rig and its settings to figures."""
 
+from collections import Counter
+
 import audits
 import endurance
 import faults
 import floods
 from floor import RELAY_HOPS, SINGLE_HOPS, with_floor
-from rig import flags
+from rig import flags, sleep_until
 from trading import CLUSTER, MARKET, PEAK, WIDE, Span, Workload, load_options
 
 LOAD_FIGURES = (
@@ -14,6 +16,7 @@ LOAD_FIGURES = (
 ).split()
 KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settlement generator_us_per_request node_mib".split()
 SATURATING_S = 15
+OPENING_LIMIT_S = 3_600
 
 
 def load(rig, settings):
@@ -23,7 +26,16 @@ def load(rig, settings):
 
 
 def load_on(cluster, settings):
-    report, generator = cluster.tidewater(*load_options(settings))
+    def cpu_ns_at(moment: float) -> Counter[str]:
+        sleep_until(moment)
+        return sum((meter.cpu_ns_by_thread() for meter in cluster.meters), Counter())
+
+    job = cluster.begin(*load_options(settings))
+    begins = job.start_of_measuring(OPENING_LIMIT_S)
+    before, after = cpu_ns_at(begins), cpu_ns_at(begins + settings["seconds"])
+    report, generator = job.report(), job.meter
+    settled = max(report["settled_per_s"], 1) * settings["seconds"]
+    by_thread = {name: round(used_ns / settled / 1000, 1) for name, used_ns in (after - before).most_common()}
     peak_mib = [meter.peak_memory_mib() for meter in cluster.meters]
     start, seconds = report["started_at_ms"] / 1000, settings["seconds"]
 
@@ -35,6 +47,7 @@ def load_on(cluster, settings):
         "cpu_us_per_settlement": round(1e6 * sum(node_cores) / max(report["settled_per_s"], 1), 1),
         "cores_used": round(sum(node_cores), 2),
         "node_cores": [round(used, 2) for used in node_cores],
+        "cpu_us_by_thread": {name: used_us for name, used_us in by_thread.items() if used_us},
         "generator_cores": round(cores(generator), 2),
         "generator_us_per_request": round(1e6 * cores(generator) / max(report["offered_per_s"], 1), 1),
         "node_mib": max(peak_mib),
