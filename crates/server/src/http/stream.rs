@@ -44,7 +44,8 @@ use super::route::{Route, number, object, shared};
 use super::wake::when_woken;
 use super::{ApiState, Pass, Shared};
 use crate::absence::Arrival;
-use crate::runtime::inbox::{Errand, LineReply, LineTag, ReplyTo};
+use crate::runtime::inbox::{Errand, ReplyTo};
+use crate::runtime::outlets::{LineReply, LineTag, Outlet};
 use crate::runtime::packed::Packed;
 use crate::timeouts::http_stream::{LAPSE_NOTICE, PENALTY};
 use crank_json::Argument;
@@ -58,8 +59,10 @@ const UNANSWERED_MAX: usize = 32 << 10;
 const UNREAD_BYTES_MAX: usize = 32 << 20;
 /// The same for a principal with an allowance, which holds places for that much.
 const LIMITED_UNREAD_BYTES_MAX: usize = JSON_BYTES_MAX;
-/// Lines or replies handled at a go, so that the first of a large chunk do not wait for the last.
+/// Lines handled at a go, so that the first of a large chunk do not wait for the last.
 const STRIDE: usize = 512;
+/// The same for replies, which come by the node's round.
+const ROUNDS_AT_A_GO: usize = 16;
 
 /// One line of a request.
 #[derive(Deserialize)]
@@ -99,7 +102,7 @@ struct Stream {
     places: Places,
     /// The places of those lines that hold more than one, by index.
     heavy: BTreeMap<u64, u32>,
-    reply_to: mpsc::UnboundedSender<LineReply>,
+    outlet: Outlet,
     unread: Vec<u8>,
     /// What the large answers among those hold.
     unread_places: Places,
@@ -129,7 +132,7 @@ async fn open(
 ) -> Result<Response, ApiError> {
     let mut places = Places::default();
     pass.allowance().charge(0, weight(LIMITED_UNREAD_BYTES_MAX), &mut places)?;
-    let (reply_to, replies) = mpsc::unbounded_channel();
+    let (outlet, replies) = Outlet::new();
     let (chunks, mut written) = mpsc::channel(1);
     let stream = Stream {
         api,
@@ -143,7 +146,7 @@ async fn open(
         unanswered: 0,
         places,
         heavy: BTreeMap::new(),
-        reply_to,
+        outlet,
         unread: Vec::new(),
         unread_places: Places::default(),
         gathering: Gathering::default(),
@@ -158,7 +161,7 @@ impl Stream {
     async fn run(
         mut self,
         mut body: Body,
-        mut replies: mpsc::UnboundedReceiver<LineReply>,
+        mut replies: mpsc::UnboundedReceiver<Vec<LineReply>>,
         chunks: mpsc::Sender<Result<Bytes, Infallible>>,
     ) {
         let (api, pass, visit) =
@@ -192,7 +195,9 @@ impl Stream {
                     let chunk = std::mem::take(&mut self.unread).into();
                     slot.send(Ok(chunk_holding(chunk, std::mem::take(&mut self.unread_places))));
                 }
-                _ = replies.recv_many(&mut ready, STRIDE) => self.answer_all(&mut ready),
+                _ = replies.recv_many(&mut ready, ROUNDS_AT_A_GO) => {
+                    ready.drain(..).for_each(|round| self.answer_all(round));
+                }
                 Some(()) = OptionFuture::from(gathers_until.map(sleep_until)) => {}
                 () = chunks.closed() => break,
                 () = tokio::task::consume_budget(), if has_room && !self.lines.is_hungry() => {
@@ -214,26 +219,25 @@ impl Stream {
         }
         // Hanging up must not free the places of lines that are still in the node's queues.
         while is_limited && self.unanswered > 0 {
-            replies.recv_many(&mut ready, STRIDE).await;
-            self.settle(&std::mem::take(&mut ready));
+            self.settle(&replies.recv().await.unwrap_or_default());
         }
     }
 
     /// Writes the answers to these replies.
-    fn answer_all(&mut self, replies: &mut Vec<LineReply>) {
-        self.settle(replies);
+    fn answer_all(&mut self, replies: Vec<LineReply>) {
+        self.settle(&replies);
         self.unread.reserve(replies.len() * 256);
         // Other threads wrote the results. Touched in a row, they are all on their way at once.
-        for reply in &*replies {
+        for reply in &replies {
             std::hint::black_box(result_of(&reply.reply).and_then(|it| it.first().copied()));
         }
         let (now, gathers) = (Instant::now(), self.api.metrics.is_contended.load(Relaxed));
-        for LineReply { line, kernel, reply } in replies.drain(..) {
+        self.api.metrics.replies(replies.iter().map(|it| (&it.reply, now - it.line.came)));
+        for LineReply { line, kernel, reply } in replies {
             let LineTag { index, came, type_hash } = line;
             if gathers {
                 self.gathering.note_answer(came, now);
             }
-            self.api.metrics.reply(&reply, now - came);
             self.pass.allowance().charge_for_refusal(&reply);
             self.full.note((kernel, type_hash), &reply, now);
             self.referrals.write(&mut self.unread, kernel, self.api.inbox.leaders(), now);
@@ -301,7 +305,7 @@ impl Stream {
                     arrival: self.arrival,
                     patience: self.api.settings.request_timeout,
                     reply_to: ReplyTo::Line(
-                        self.reply_to.clone(),
+                        self.outlet.id(),
                         LineTag { index, came: self.came, type_hash },
                     ),
                 }),
@@ -320,7 +324,7 @@ impl Stream {
         }
         if !errands.is_empty() {
             self.unanswered += errands.len();
-            self.api.inbox.submit(errands).await;
+            self.api.inbox.submit(errands, Some(&self.outlet)).await;
         }
         if is_penalised {
             sleep(PENALTY).await;

@@ -93,11 +93,21 @@ impl Counter {
     }
 }
 
+fn add_each<'a>(counters: impl IntoIterator<Item = &'a Counter>, counts: &[u64]) {
+    let changed = counters.into_iter().zip(counts).filter(|(_, count)| **count > 0);
+    changed.for_each(|(counter, &count)| counter.add(count));
+}
+
 impl Timer {
     /// Counts so many waits of this length.
     pub fn count(&self, wait: Duration, times: u64) {
         self.counts[Histogram::bucket_of(wait)].add(times);
         self.sum_us.add(wait.as_micros() as u64 * times);
+    }
+
+    fn add(&self, waits: &Histogram) {
+        add_each(&self.counts, &waits.counts);
+        add_each([&self.sum_us], &[waits.sum.as_micros() as u64]);
     }
 
     fn get(&self) -> Histogram {
@@ -109,28 +119,38 @@ impl Timer {
 impl Metrics {
     /// Counts the reply to a call or a read that reached this node so long ago.
     pub fn reply(&self, reply: &Reply, waited: Duration) {
-        self.pulse.count(reply, waited);
-        let (ending, timer) = match reply {
-            Reply::Finished(finished) => match finished.outcome {
-                Outcome::Returned(_) => (Ending::Ok, Some(&self.calls)),
-                Outcome::Failed(_) => (Ending::Failed, Some(&self.calls)),
-                Outcome::Stalled(_) => (Ending::Stalled, Some(&self.calls)),
-            },
-            Reply::Refused(_) | Reply::Read(Answer::Refused(_), _) => (Ending::Refused, None),
-            Reply::Read(Answer::View(Err(_)), _)
-            | Reply::Combined(crank_node::Combined { result: Err(_), .. }) => {
-                (Ending::Failed, Some(&self.reads))
-            }
-            Reply::Read(..) | Reply::Combined(_) => (Ending::Ok, Some(&self.reads)),
-            // These are the longest waits of all, and leaving them out would flatter.
-            Reply::Unknown(_) => (Ending::Unknown, Some(&self.calls)),
-            // A call that is only saved has yet to end.
-            _ => (Ending::Ok, None),
-        };
-        self.endings[ending as usize].add(1);
-        if let Some(timer) = timer {
-            timer.count(waited, 1);
+        self.replies([(reply, waited)]);
+    }
+
+    /// The same for many. They are added up first, since all threads share the counters.
+    pub fn replies<'a>(&self, replies: impl IntoIterator<Item = (&'a Reply, Duration)>) {
+        let (mut endings, mut calls, mut reads) =
+            ([0; Ending::COUNT], Histogram::default(), Histogram::default());
+        for (reply, waited) in replies {
+            self.pulse.count(reply, waited);
+            let (ending, waits) = match reply {
+                Reply::Finished(finished) => match finished.outcome {
+                    Outcome::Returned(_) => (Ending::Ok, Some(&mut calls)),
+                    Outcome::Failed(_) => (Ending::Failed, Some(&mut calls)),
+                    Outcome::Stalled(_) => (Ending::Stalled, Some(&mut calls)),
+                },
+                Reply::Refused(_) | Reply::Read(Answer::Refused(_), _) => (Ending::Refused, None),
+                Reply::Read(Answer::View(Err(_)), _)
+                | Reply::Combined(crank_node::Combined { result: Err(_), .. }) => {
+                    (Ending::Failed, Some(&mut reads))
+                }
+                Reply::Read(..) | Reply::Combined(_) => (Ending::Ok, Some(&mut reads)),
+                // These are the longest waits of all, and leaving them out would flatter.
+                Reply::Unknown(_) => (Ending::Unknown, Some(&mut calls)),
+                // A call that is only saved has yet to end.
+                _ => (Ending::Ok, None),
+            };
+            endings[ending as usize] += 1;
+            waits.into_iter().for_each(|waits| waits.count(waited, 1));
         }
+        add_each(&self.endings, &endings);
+        self.calls.add(&calls);
+        self.reads.add(&reads);
     }
 
     /// Counts an HTTP response, or one line of a stream.

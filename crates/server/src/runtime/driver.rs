@@ -24,6 +24,7 @@ use crate::runtime::archives::Archives;
 use crate::runtime::inbox::{Allowance, Errand, Inbox, Mail, ReplyTo};
 use crate::runtime::log_writer::LogWriter;
 use crate::runtime::mailbox::Mailbox;
+use crate::runtime::outlets::{LineReply, Outlets};
 use crate::runtime::pool::PATIENCE;
 use crate::runtime::runs::Runs;
 use crate::runtime::usage::UsageMeter;
@@ -61,6 +62,7 @@ pub struct Driver {
     waiting: FxHashMap<Ticket, Waiting>,
     waiting_bytes: usize,
     next_ticket: u64,
+    outlets: Outlets,
     /// The runs that were handed out and have not come back.
     runs_out: usize,
     /// Empty between rounds, and kept for their capacity.
@@ -94,6 +96,7 @@ impl Driver {
                 waiting: FxHashMap::default(),
                 waiting_bytes: 0,
                 next_ticket: 0,
+                outlets: Outlets::default(),
                 runs_out: 0,
                 unflushed: Vec::new(),
                 replies: Vec::new(),
@@ -143,7 +146,8 @@ impl Driver {
                     self.node.handle(now, Event::Message(from, message));
                 }
             }
-            Mail::Errands(errands, came, allowance) => {
+            Mail::Errands(errands, outlet, came, allowance) => {
+                outlet.into_iter().for_each(|outlet| self.outlets.owe(outlet, errands.len()));
                 self.errands.push_back((errands, came, allowance))
             }
             Mail::Inspect(look, _allowance) => {
@@ -168,7 +172,8 @@ impl Driver {
         let Errand { kernel, operation, arrival, patience, reply_to } = errand;
         if self.waiting_bytes + bytes > OPERATION_BYTES_MAX {
             let detail = "this node has too many requests in progress; try again shortly";
-            return reply_to.send(kernel, Reply::Refused(Problem::new(Code::Overloaded, detail)));
+            let refusal = Reply::Refused(Problem::new(Code::Overloaded, detail));
+            return self.reply(reply_to, kernel, refusal);
         }
         let ticket = Ticket(self.next_ticket);
         self.next_ticket += 1;
@@ -190,7 +195,16 @@ impl Driver {
             Reply::Unknown(problem) if waiting.is_read => Reply::Refused(problem),
             reply => reply,
         };
-        waiting.reply_to.send(waiting.kernel, reply);
+        self.reply(waiting.reply_to, waiting.kernel, reply);
+    }
+
+    fn reply(&mut self, to: ReplyTo, kernel: KernelId, reply: Reply) {
+        match to {
+            ReplyTo::Caller(caller) => drop(caller.send(reply)),
+            ReplyTo::Line(outlet, line) => {
+                self.outlets.add(outlet, LineReply { line, kernel, reply })
+            }
+        }
     }
 
     /// What takes longest is set going first: the sync, the network, the kernels, and replies last.
@@ -234,6 +248,7 @@ impl Driver {
         let mut replies = std::mem::take(&mut self.replies);
         replies.drain(..).for_each(|(ticket, reply)| self.end(ticket, reply));
         self.replies = replies;
+        self.outlets.flush();
     }
 }
 

@@ -11,11 +11,12 @@ use crank_kernel::KernelId;
 use crank_node::{
     Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Stop, Tally, Write,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::absence::Arrival;
 use crate::runtime::leaders::Leaders;
 use crate::runtime::mailbox::Mailbox;
+use crate::runtime::outlets::{LineTag, Outlet, OutletId};
 use crate::runtime::packed::Packed;
 use crate::timeouts::inbox::STOP_POLL;
 
@@ -39,8 +40,8 @@ pub struct Inbox {
 pub enum Mail {
     Event(Event),
     Messages(NodeId, Vec<Message>, Allowance),
-    /// With the moment at which they were submitted.
-    Errands(Vec<Errand>, Instant, Allowance),
+    /// With the outlet of their stream, if they are its lines, and the moment at which they were submitted.
+    Errands(Vec<Errand>, Option<Outlet>, Instant, Allowance),
     Inspect(Box<dyn FnOnce(&Node) + Send>, Allowance),
 }
 
@@ -60,23 +61,8 @@ pub struct Errand {
 pub enum ReplyTo {
     /// One request.
     Caller(oneshot::Sender<Reply>),
-    /// A line of a `/v1/batch` stream, whose window bounds the channel.
-    Line(UnboundedSender<LineReply>, LineTag),
-}
-
-/// What a stream must know of a line when its reply comes.
-pub struct LineTag {
-    pub index: u64,
-    /// When the line was read.
-    pub came: tokio::time::Instant,
-    pub type_hash: u64,
-}
-
-/// The reply to one line of a stream.
-pub struct LineReply {
-    pub line: LineTag,
-    pub kernel: KernelId,
-    pub reply: Reply,
+    /// A line of a `/v1/batch` stream.
+    Line(OutletId, LineTag),
 }
 
 impl Inbox {
@@ -136,13 +122,15 @@ impl Inbox {
     }
 
     /// Starts operations. Each gets exactly one reply.
-    pub async fn submit(&self, errands: Vec<Errand>) {
+    pub async fn submit(&self, errands: Vec<Errand>, outlet: Option<&Outlet>) {
         let came = Instant::now();
         let allowance = reserve(&self.clients, errands.iter().map(Errand::bytes).sum()).await;
         let sort = |errand: Errand, piles: &mut [Vec<_>]| {
             piles[self.shards.of_kernel(errand.kernel)].push(errand)
         };
-        self.deal(errands, sort, |pile| Mail::Errands(pile, came, allowance.clone()));
+        self.deal(errands, sort, |pile| {
+            Mail::Errands(pile, outlet.cloned(), came, allowance.clone())
+        });
     }
 
     /// Starts one operation of this node's own, and waits for its reply.
@@ -165,7 +153,7 @@ impl Inbox {
     ) -> Reply {
         let (caller, reply) = oneshot::channel();
         let (operation, reply_to) = (Packed::new(operation), ReplyTo::Caller(caller));
-        self.submit(vec![Errand { kernel, operation, arrival, patience, reply_to }]).await;
+        self.submit(vec![Errand { kernel, operation, arrival, patience, reply_to }], None).await;
         reply.await.expect("the node answers every operation")
     }
 
@@ -234,7 +222,8 @@ impl Inbox {
         if self.mail.len() == 1 {
             return self.post(0, wrap(things));
         }
-        let mut piles: Vec<_> = self.mail.iter().map(|_| Vec::new()).collect();
+        let share = things.len().div_ceil(self.mail.len());
+        let mut piles: Vec<_> = self.mail.iter().map(|_| Vec::with_capacity(2 * share)).collect();
         things.into_iter().for_each(|thing| sort(thing, &mut piles));
         for (shard, pile) in piles.into_iter().enumerate().filter(|(_, pile)| !pile.is_empty()) {
             self.post(shard, wrap(pile));
@@ -256,16 +245,6 @@ impl Errand {
     /// Roughly how much memory it holds until it is answered.
     pub fn bytes(&self) -> usize {
         OVERHEAD_BYTES + self.operation.bytes()
-    }
-}
-
-impl ReplyTo {
-    /// Delivers the reply, unless its client has gone.
-    pub fn send(self, kernel: KernelId, reply: Reply) {
-        match self {
-            Self::Caller(caller) => drop(caller.send(reply)),
-            Self::Line(stream, line) => drop(stream.send(LineReply { line, kernel, reply })),
-        }
     }
 }
 

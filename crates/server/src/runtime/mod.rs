@@ -6,6 +6,7 @@ pub mod inbox;
 pub mod leaders;
 pub mod log_writer;
 pub mod mailbox;
+pub mod outlets;
 pub mod pacer;
 pub mod packed;
 pub mod pool;
