@@ -60,3 +60,6 @@ pub const EXPORT_MEMORY: &str = "memory";
 pub const DONE: i32 = 0;
 /// Returned by `crank_run`: the handler awaits a reply, and its memory becomes a task.
 pub const WAITING: i32 = 1;
+
+/// The detail of a refusal that holds for all actors of one type on a kernel. The Rust client then sends that kernel less.
+pub const KERNEL_IS_FULL: &str = "this actor's kernel has too much waiting; retry after a pause";

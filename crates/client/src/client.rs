@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_abi::Address;
+use crank_abi::{Address, KERNEL_IS_FULL};
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
@@ -26,7 +26,6 @@ pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 const LAST_PAUSE: Duration = Duration::from_millis(600);
 /// A retry that must wait for a full kernel is given up with this long left. Later it would often be run, and yet not be answered in time.
 const RETRY_NEEDS: Duration = Duration::from_millis(400);
-const KERNEL_IS_FULL: &str = "this actor's kernel has too much waiting; retry after a pause";
 /// Describing the cluster takes a node no durable step, so it is soon worth asking another.
 const GET_LIMIT: Duration = Duration::from_secs(3);
 

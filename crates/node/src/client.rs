@@ -147,7 +147,7 @@ impl Overload {
     fn detail(self) -> &'static str {
         match self {
             Self::Sender => "too many requests like this one are waiting; retry after a pause",
-            Self::Kernel => "this actor's kernel has too much waiting; retry after a pause",
+            Self::Kernel => crank_abi::KERNEL_IS_FULL,
         }
     }
 
