@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crank_kernel::{ActorId, Code, Key};
+use crank_kernel::{ActorId, Code, Key, Outcome};
 use crank_node::{Limits, Operation, Remark, Reply};
 
 use crate::group::{Group, NODES, call};
@@ -86,6 +86,26 @@ fn a_neighbours_calls_do_not_wait_behind_those_to_a_hot_actor() {
     );
     group.pass(STEP * 5);
     assert!(group.replies.iter().any(|it| format!("{it:?}").contains("client")));
+}
+
+#[test]
+fn a_costly_actor_rests_while_its_neighbours_calls_wait_for_credits() {
+    let mut group = with_puppets(Limits::default());
+    group.write_times = NODES.into_iter().zip([STEP * 2; 3]).collect();
+    group.replies.clear();
+    for key in 0..502 {
+        let (id, script) = if key < 2 { (0, &b"\x81\x64Spin"[..]) } else { (key, NOTHING) };
+        let perform = call(|it| {
+            (it.actor, it.method) = (ActorId::new("puppet", id.to_string()), "perform".into());
+            (it.key, it.argument) = (Key::Text(key.to_string()), script.into());
+        });
+        group.ask(NODES[0], perform);
+    }
+    group.wait_until("all have ended", |group| group.replies.len() == 502);
+    let has_spun =
+        |it: &Reply| matches!(it, Reply::Finished(it) if matches!(it.outcome, Outcome::Failed(_)));
+    let before = group.replies.iter().rposition(has_spun).unwrap();
+    assert!(before > 400, "only {before} ended before the second costly crank");
 }
 
 #[test]

@@ -89,6 +89,11 @@ impl Intake {
         self.packets.is_empty() && (self.room.len() == 0 || self.credits.free() == 0)
     }
 
+    /// Whether any wait for a batch, with a credit or without.
+    pub fn has_clients_waiting(&self) -> bool {
+        self.room.len() > 0
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.packet_bytes + self.room.bytes()
     }

@@ -320,7 +320,10 @@ impl Replica {
             let due = pressure.next_due.is_some_and(|due| due <= time) && unrun == 0;
             let in_flight = last.0.saturating_sub(self.gate.released().0);
             let has_room = unrun < BATCHES_AHEAD && in_flight < limits.batches_in_flight;
-            if !has_room || (lead.intake.is_empty() && !due && !pressure.runnable && !is_owed) {
+            // An empty batch tells a costly vat that nobody else wants the kernel, and cuts its rest short.
+            let goes_on = pressure.runnable
+                && (pressure.vats_in_line > 0 || !lead.intake.has_clients_waiting());
+            if !has_room || (lead.intake.is_empty() && !due && !goes_on && !is_owed) {
                 break;
             }
             let allowed =
