@@ -82,6 +82,8 @@ struct Sent {
     term: Option<u64>,
     /// When to ask about a call, or to repeat anything else.
     retry_at: Instant,
+    /// If it was refused for load, no copy follows before then.
+    rests_until: Instant,
 }
 
 impl Door {
@@ -256,6 +258,9 @@ impl Door {
             ) => pending.end(cx, reply),
             // The earlier try may still answer, or a later one get through.
             Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {
+                if problem.code == Code::Overloaded {
+                    pending.rest(cx);
+                }
                 matches!(
                     problem.code,
                     Code::Overloaded | Code::Unavailable | Code::Paused | Code::MigrationFailed
@@ -420,7 +425,14 @@ impl Pending {
             Operation::Call(..) if to == cx.config.me && way == Way::Direct => self.deadline,
             _ => cx.now.steady + cx.config.timing.election * self.elections_to_wait(),
         };
-        self.sent = Some(Sent { number: *numbers, first_hop, edition, term, retry_at });
+        self.sent = Some(Sent {
+            number: *numbers,
+            first_hop,
+            edition,
+            term,
+            retry_at,
+            rests_until: cx.now.steady,
+        });
         let slip = slip(cx, id, *numbers);
         if self.date.is_none() && self.is_call() {
             self.date = cx.kernel_times.date(cx, kernel, self.arrival);
@@ -447,8 +459,15 @@ impl Pending {
         let Some(sent) = self.call_in_flight().filter(|it| it.number < inquiry) else { return };
         match held.binary_search(&sent.number) {
             Ok(_) => sent.retry_at = cx.now.steady + cx.config.timing.held_call_trusted_for(),
+            Err(_) if cx.now.steady < sent.rests_until => sent.retry_at = sent.rests_until,
             Err(_) => self.abandon_try(),
         }
+    }
+
+    /// Or each inquiry would bring a leader that is full all that it has refused once more.
+    fn rest(&mut self, cx: &Context) {
+        let until = cx.now.steady + cx.config.timing.election * self.elections_to_wait();
+        self.sent.iter_mut().for_each(|sent| sent.rests_until = until);
     }
 
     /// A copy of a module would only wait behind the first on a slow link, and then hold up everything else.
