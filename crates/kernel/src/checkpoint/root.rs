@@ -4,12 +4,31 @@
 //! lane (the lattice hash of Bellare and Micciancio, at the size known as LtHash16). Sums commute
 //! and can be undone, so the root costs what changed and does not depend on when, or how often,
 //! checkpoints were taken.
+//!
+//! The numbers are AES-256 in counter mode, under the record's BLAKE3 hash as the key. BLAKE3's own long output
+//! takes four times as long on a processor without AVX-512.
 
 use std::fmt;
+
+use aes::Aes256Enc;
+use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 
 use crate::{Hash, file_name};
 
 const LANES: usize = 1024;
+
+/// The blocks to encrypt: their numbers, low byte first.
+const COUNTERS: [[u8; 16]; LANES / 8] = {
+    let (mut blocks, mut number) = ([[0; 16]; _], 0);
+    while number < LANES / 8 {
+        blocks[number] = (number as u128).to_le_bytes();
+        number += 1;
+    }
+    blocks
+};
+
+/// Up to this size, copying a record into one piece costs less than a hasher's bookkeeping.
+const SHORT_BYTES: usize = 256;
 
 /// A hash of a set of records that can be updated one record at a time, in any order.
 #[derive(Clone, PartialEq, Eq)]
@@ -40,15 +59,30 @@ impl RootSum {
         if file_name(key).is_some() {
             return;
         }
-        let mut hasher = blake3::Hasher::new();
-        // BLAKE3 hashes chunks side by side only if it is given them at once, so the long part comes first.
-        hasher.update(value).update(key).update(&(key.len() as u64).to_le_bytes());
-        let mut stretched = [[0; 2]; LANES];
-        hasher.finalize_xof().fill(stretched.as_flattened_mut());
-        for (lane, bytes) in self.0.iter_mut().zip(&stretched) {
+        let mut blocks = COUNTERS;
+        let cipher = Aes256Enc::new(hash(key, value).as_bytes().into());
+        cipher.encrypt_blocks(Array::cast_slice_from_core_mut(&mut blocks));
+        for (lane, bytes) in self.0.iter_mut().zip(blocks.as_flattened().as_chunks().0) {
             *lane = operation(*lane, u16::from_le_bytes(*bytes));
         }
     }
+}
+
+fn hash(key: &[u8], value: &[u8]) -> blake3::Hash {
+    // BLAKE3 hashes chunks side by side only if it is given them at once, so the long part comes first.
+    let parts = [value, key, &(key.len() as u64).to_le_bytes()];
+    let (mut whole, mut end) = ([0; SHORT_BYTES], 0);
+    for part in parts {
+        let Some(room) = whole.get_mut(end..end + part.len()) else {
+            return parts
+                .into_iter()
+                .fold(&mut blake3::Hasher::new(), blake3::Hasher::update)
+                .finalize();
+        };
+        room.copy_from_slice(part);
+        end += part.len();
+    }
+    blake3::hash(&whole[..end])
 }
 
 impl Default for RootSum {
@@ -60,5 +94,13 @@ impl Default for RootSum {
 impl fmt::Debug for RootSum {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "RootSum({})", self.root())
+    }
+}
+
+#[test]
+fn short_and_long_records_are_hashed_alike() {
+    for value in (SHORT_BYTES - 20..SHORT_BYTES + 2).map(|bytes| vec![7; bytes]) {
+        let whole = [&value[..], b"key", &3_u64.to_le_bytes()].concat();
+        assert_eq!(hash(b"key", &value), blake3::hash(&whole));
     }
 }
