@@ -10,5 +10,6 @@ pub mod outlets;
 pub mod pacer;
 pub mod packed;
 pub mod pool;
+pub mod priority;
 pub mod runs;
 mod usage;
