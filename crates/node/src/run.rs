@@ -27,8 +27,6 @@ pub struct Run {
     pub(crate) has_leftover: bool,
     /// Whether replies and packets are wanted. Only the replica that led when a batch was lent out ever sends them.
     pub(crate) is_leaders: bool,
-    /// Whether it is that of a follower on standby.
-    pub(crate) is_standby: bool,
     /// Whether to make an excerpt of each batch.
     pub(crate) is_indexed: bool,
     /// How many stored values to check while we are at it.
@@ -84,11 +82,6 @@ impl Run {
     /// Whose run it is.
     pub fn kernel(&self) -> KernelId {
         self.id
-    }
-
-    /// Whether no release waits for it, so that other runs had better go first.
-    pub fn is_standby(&self) -> bool {
-        self.is_standby
     }
 
     /// A guess at how long it will take, from the size of its batches and the work that was left over.

@@ -7,8 +7,6 @@ use std::io;
 
 use tokio::runtime::{Builder, Runtime};
 
-use crate::runtime::priority::Priority;
-
 /// One runtime for each kind of caller.
 pub struct Runtimes {
     /// For peers' connections, and for all of the node's own work.
@@ -26,7 +24,6 @@ impl Runtimes {
             Builder::new_multi_thread()
                 .worker_threads(threads)
                 .thread_name(name)
-                .on_thread_start(|| Priority::Relay.adopt())
                 .enable_all()
                 .build()
         };

@@ -228,7 +228,6 @@ impl Executor {
             queries,
             has_leftover,
             is_leaders,
-            is_standby: false,
             is_indexed,
             scrub,
             diverge,

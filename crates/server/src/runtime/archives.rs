@@ -24,7 +24,6 @@ use crate::metrics::Metrics;
 use crate::runtime::inbox::Inbox;
 use crate::runtime::pacer::{Budget, cpu_time};
 use crate::runtime::pool::Pool;
-use crate::runtime::priority::Priority;
 use crate::{Settings, StartError};
 
 /// With this many orders waiting, those that may be lost are dropped. The replica sends the others
@@ -102,7 +101,7 @@ impl Archives {
         let work = move |turn: Turn, pool: &_| turn.take(pool, &shared, &inbox, &metrics);
         // At a start the kernels have nothing to run until they are loaded, so loads may take their cores.
         let threads = settings.threads.archives.max(settings.threads.runs).min(seats.len());
-        let pool = Pool::start("archive", threads, Priority::Background, work)?;
+        let pool = Pool::start("archive", threads, work)?;
         let histories = Histories(Arc::new(readers));
         Ok((Self { histories: histories.clone(), seats, pool, queue }, histories))
     }
@@ -263,7 +262,7 @@ mod tests {
         let config = ArchiveConfig { kernel, settings, sandbox, tuning: Tuning::default() };
         let idle = Some(Box::new(Archive::new(config, Arc::new(PanicsOnce::default()))));
         let seat = Arc::new(Mutex::new(Seat { idle, ..Seat::default() }));
-        let pool = Pool::start("archive", 0, Priority::Background, |_: Turn, _: &_| {}).unwrap();
+        let pool = Pool::start("archive", 0, |_: Turn, _: &_| {}).unwrap();
         let queue = Arc::new(Mutex::new(CheckpointQueue::new(1)));
         let load = || {
             let archive = seat.lock().idle.take().expect("the archive came back");

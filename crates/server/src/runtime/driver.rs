@@ -26,7 +26,6 @@ use crate::runtime::log_writer::LogWriter;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::outlets::{LineReply, Outlets};
 use crate::runtime::pool::PATIENCE;
-use crate::runtime::priority::Priority;
 use crate::runtime::runs::Runs;
 use crate::runtime::usage::UsageMeter;
 
@@ -88,7 +87,6 @@ impl Driver {
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
         let live = move || {
-            Priority::Relay.adopt();
             let driver = Self {
                 me: config.me,
                 node: Node::new(config, logs, now()),

@@ -20,7 +20,6 @@ use tokio::sync::{oneshot, watch};
 use crate::crash::fail;
 use crate::metrics::Metrics;
 use crate::runtime::inbox::Inbox;
-use crate::runtime::priority::Priority;
 use crate::runtime::usage::time_sync;
 use crate::timeouts::log_writer::{FREEING_PAUSE, SEAL_AFTER, SPACE_PAUSE};
 
@@ -86,7 +85,6 @@ impl LogWriter {
 
 impl Writer {
     fn run(mut self, jobs: &mpsc::Receiver<Job>, runtime: &Handle) {
-        Priority::Relay.adopt();
         let mut freed = Instant::now();
         let (mut short, mut looked) = (self.space.is_short(), Instant::now());
         loop {

@@ -10,6 +10,5 @@ pub mod outlets;
 pub mod pacer;
 pub mod packed;
 pub mod pool;
-pub mod priority;
 pub mod runs;
 mod usage;

@@ -11,8 +11,11 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::runtime::priority::Priority;
 pub use crate::timeouts::pool::PATIENCE;
+
+/// How far these threads' priority is below that of the node's own, the log's and the sockets'. Those do little
+/// at a time, and every request waits for them, so they should not have to wait for a core.
+const NICENESS: i32 = 5;
 
 /// Starts jobs in the order that they came. Whoever submits them bounds the queue.
 pub struct Pool<J> {
@@ -32,7 +35,6 @@ impl<J: Send + 'static> Pool<J> {
     pub fn start(
         name: &str,
         threads: usize,
-        priority: Priority,
         work: impl Fn(J, &Self) + Clone + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let queue = Mutex::new(Queue { jobs: VecDeque::new(), sleepers: Vec::new() });
@@ -41,7 +43,7 @@ impl<J: Send + 'static> Pool<J> {
             let (pool, work) = (Arc::clone(&pool), work.clone());
             let thread = std::thread::Builder::new().name(format!("{name}-{number}"));
             thread.spawn(move || {
-                priority.adopt();
+                lower_priority();
                 loop {
                     work(pool.next(number), &pool);
                 }
@@ -87,12 +89,19 @@ impl<J: Send + 'static> Pool<J> {
     }
 }
 
+/// Only on Linux does a thread have a priority of its own. If it cannot be changed, that costs only speed.
+fn lower_priority() {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(NICENESS);
+    }
+}
+
 #[test]
 fn a_job_behind_a_slow_one_gets_a_thread_although_no_further_jobs_come() {
     use std::sync::mpsc::channel;
 
     type Job = Box<dyn FnOnce() + Send>;
-    let pool = Pool::start("test", 2, Priority::Awaited, |job: Job, _: &_| job()).unwrap();
+    let pool = Pool::start("test", 2, |job: Job, _: &_| job()).unwrap();
     while pool.queue.lock().sleepers.len() < 2 {
         std::thread::yield_now();
     }

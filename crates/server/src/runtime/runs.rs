@@ -19,7 +19,6 @@ use crank_node::{Event, Ran, Run};
 use crate::crash::catch_panic;
 use crate::runtime::inbox::Inbox;
 use crate::runtime::pool::Pool;
-use crate::runtime::priority::Priority;
 
 /// About as long as a sync of the log, which a batch must wait for anyway.
 const SLICE: Duration = Duration::from_micros(500);
@@ -27,38 +26,26 @@ const SLICE: Duration = Duration::from_micros(500);
 /// Holds at most one run for each replica, since a run owns its kernel.
 pub struct Runs {
     shared: Arc<Pool<Run>>,
-    standby: Arc<Pool<Run>>,
     control: (KernelId, Arc<Pool<Run>>),
 }
 
 impl Runs {
     /// Starts the threads.
     pub fn start(threads: usize, control: KernelId, inbox: &Inbox) -> io::Result<Self> {
-        let start = |name, threads, priority| {
+        let start = |name, threads| {
             let inbox = inbox.clone();
-            Pool::start(name, threads, priority, move |run, pool: &_| {
-                perform_slice(run, pool, &inbox)
-            })
+            Pool::start(name, threads, move |run, pool: &_| perform_slice(run, pool, &inbox))
         };
-        Ok(Self {
-            shared: start("run", threads, Priority::Awaited)?,
-            standby: start("standby", threads.div_ceil(2), Priority::Background)?,
-            control: (control, start("control", 1, Priority::Awaited)?),
-        })
+        Ok(Self { shared: start("run", threads)?, control: (control, start("control", 1)?) })
     }
 
     /// Has runs performed, and the node told. Even a call with no runs wakes threads for those that have waited long.
     pub fn submit(&self, mut runs: Vec<Run>) {
         let (control, pool) = &self.control;
         runs.extract_if(.., |run| run.kernel() == *control).for_each(|run| pool.submit(run));
-        submit_to(&self.standby, runs.extract_if(.., |run| run.is_standby()).collect());
-        submit_to(&self.shared, runs);
+        let work: Duration = runs.iter().map(|run| run.estimate().min(SLICE)).sum();
+        self.shared.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
     }
-}
-
-fn submit_to(pool: &Pool<Run>, runs: Vec<Run>) {
-    let work: Duration = runs.iter().map(|run| run.estimate().min(SLICE)).sum();
-    pool.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
 }
 
 fn perform_slice(first: Run, pool: &Pool<Run>, inbox: &Inbox) {
