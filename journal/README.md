@@ -55,6 +55,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Upgrading a cluster](upgrading-a-cluster.md): the old program on isolated copies, and old segments wrapped in new ones.
 - [Running ahead](running-ahead.md): whether to run a batch before it is committed.
 - [One rule of admission](admission.md): credits, fair turns and the time that a queue takes to drain.
+- [After a surge](after-a-surge.md): four ways in which load outlasted its cause.
 - [Overload](overload.md): refusing before the log, and finishing before starting.
 - [A flood's neighbours](floods-and-neighbours.md): why fair turns were not enough.
 - [Failover](failover.md): failed nodes, restarts and idleness, as measured.
@@ -73,6 +74,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Slow archives](slow-archives.md): bounding segments and logs when one archive stands still.
 - [Slow seconds](slow-seconds.md): checkpoints and merges that fell together, and how they are spread.
 - [Housekeeping](housekeeping.md): the roofline of checkpoints and history, the log's rewriting, and spreading work over time.
+- [The peak on one machine](the-peak-on-one-machine.md): where its CPU goes, the state root, and priorities that lost.
 - [When memory runs out](memory-limits.md): measuring the process, and three levels in the log.
 - [Exports](export.md): what one holds, where it is cut, and how many bytes a settlement takes.
 - [Explaining](explaining.md): parallel replay, the proof of streams, traces without an index, and what-if.

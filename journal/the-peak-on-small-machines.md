@@ -27,7 +27,7 @@ At `9e75bb10`, in single runs of 10 to 25 s. [The designs for packets](packets.m
 **Load does not make the tail.** At 400 requests a second the p99 was already 44 ms, against 45 to 53 at 18,750. We had guessed that fewer packets would bring it under 35. They only saved CPU.
 A bare UDP round trip had a p99 of 3 to 5 ms between good machines, and 11 to 18 where hosts took 0.5 to 0.9 of the two cores. A settlement makes several in a row, so what is left to cut is the number of hops.
 
-In a closed loop it saturated at 65,000 settlements a second, but fell from 94,000 to 43,000 within the run, and about 5,000 requests were given up. That is not explained.
+In a closed loop it saturated at 65,000 settlements a second, but fell from 94,000 to 43,000 within the run, and about 5,000 requests were given up. [One kernel sets such a loop's pace](after-a-surge.md#a-closed-loop-that-sinks).
 
 ## The second rehearsal
 
@@ -52,5 +52,5 @@ The history of all runs, 886,801 batches in 1.28 GB, was exported in 28 s and re
 
 ## The peak on one large machine
 
-It [is not held](../docs/performance.md#one-large-machine). A settlement took 214 µs there, so the peak needs the whole machine, and it was not profiled. The p99 was 119 ms in the first 10 s, and about 30 s from then until 180 s.
+It [is not held](../docs/performance.md#one-large-machine). A settlement took 214 µs there, so the peak needs the whole machine, and it was [profiled only later](the-peak-on-one-machine.md). The p99 was 119 ms in the first 10 s, and about 30 s from then until 180 s.
 The idle CPU that `bench/crowd.py` reports cannot be trusted: it adds up living threads only, and came out below zero.
