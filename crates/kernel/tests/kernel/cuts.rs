@@ -274,3 +274,73 @@ fn a_message_whose_sender_moved_no_amount_opens_no_trade_by_waiting_or_failing()
     assert_eq!(cluster.all_incidents().len(), 1);
     assert_eq!(CutEnd::open_trades(&cluster.cut(1)).next(), None);
 }
+
+/// A ledger with 100 on each kernel. The last is split.
+fn ledgers(cluster: &mut Cluster) -> [String; 3] {
+    let ids = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
+    ids.iter().for_each(|id| _ = cluster.call(&format!("ledger/{id}"), "fund", &100).bytes());
+    cluster.call(&format!("ledger/{}", ids[2]), "split", &()).bytes();
+    cluster.drain();
+    ids
+}
+
+#[test]
+fn what_waits_for_funds_or_for_a_condition_opens_no_trade() {
+    let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+    let [a, b, c] = ledgers(&mut cluster);
+    let at_branch = Target { id: c.clone(), is_nearest: true };
+    let waits = [
+        Op::Until(1, 600_000),
+        Op::Await(-500, true, 600_000),
+        Op::Transfer(b.clone(), c.clone(), 500, Some(600_000)),
+        Op::Transfer(c.clone(), a.clone(), 500, Some(600_000)),
+        Op::Call(at_branch, 600_000, vec![Op::Await(-500, false, 600_000)]),
+    ];
+    let tickets = waits.map(|op| cluster.start(&format!("ledger/{a}"), "run", &[op]));
+    for id in [a, b, c] {
+        cluster.drain();
+        cluster.call(&format!("ledger/{id}"), "fund", &1).bytes();
+        cluster.pass_time(5_000);
+        assert_eq!(cluster.open_trades(), []);
+    }
+    assert!(tickets.iter().all(|ticket| cluster.fate(*ticket).is_open()));
+}
+
+#[test]
+fn the_books_balance_at_every_close_among_transfers_that_wait_fail_and_are_cancelled() {
+    let (mut closed, mut unbalanced) = (0, 0);
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(3, &["bank"], Stormy, seed);
+        let ids = ledgers(&mut cluster);
+        for number in 1..=25 {
+            let [by, from, to] = [(); 3].map(|()| ids[cluster.random.random_range(0..3)].clone());
+            let amount = cluster.random.random_range(1..60);
+            let credit = vec![Op::Apply(amount, true)];
+            let credit = Op::Call(Target { id: to.clone(), is_nearest: true }, 600_000, credit);
+            let transfer = Op::Transfer(from, to, amount as u64, Some(300));
+            let ops = match cluster.random.random_range(0..4) {
+                0 => vec![transfer],
+                1 => vec![transfer, Op::Refuse],
+                2 => vec![Op::Until(1, 20), transfer, Op::Until(1, 20)],
+                _ => vec![Op::Await(-amount, seed % 2 == 0, 300), Op::Sleep(20), credit],
+            };
+            let ticket = cluster.start(&format!("ledger/{by}"), "run", &ops);
+            (0..cluster.random.random_range(0..60)).for_each(|_| cluster.step());
+            if number % 3 == 0 {
+                cluster.begin_cancel(ticket);
+            }
+            let steps = cluster.random.random_range(0..[10, 600][number as usize % 2]);
+            (0..steps).for_each(|_| cluster.step());
+            let ends = cluster.cut(number);
+            let past = cluster.at(&ends);
+            let books = |id| past.combined::<([i64; 3], u64)>(&format!("ledger/{id}"), "books");
+            let cash: i64 = ids.iter().map(|id| books(id).0[2]).sum();
+            if CutEnd::open_trades(&ends).next().is_none() {
+                assert_eq!(cash, 300, "seed {seed}, cut {number}");
+                closed += 1;
+            }
+            unbalanced += u32::from(cash != 300);
+        }
+    }
+    assert!(closed >= 30 && unbalanced >= 10, "{closed} closed, and {unbalanced} did not balance");
+}
