@@ -33,6 +33,7 @@ interface Task {
   began_ms: number;
   waiting_since_ms: number;
   failing: boolean;
+  cancelling: boolean;
   waits: Wait[];
   wait_count: number;
 }
@@ -63,6 +64,7 @@ export function TasksPage() {
                   <a href={to.actor(task.actor)}>{plain(task.actor)}</a>,
                   <>
                     {plain(task.method)} {task.failing && <span class="badge warn">undoing</span>}
+                    {task.cancelling && <span class="badge warn">cancelling</span>}
                   </>,
                   moment(task.began_ms),
                   moment(task.waiting_since_ms),
