@@ -49,6 +49,29 @@ Restoring only the actors that a leg touches would attack that, but a root over 
 Timeouts were the trap. Following every alarm to its due time would replay 30 seconds of history for each call that was answered in one
 millisecond. Alarms are followed last, by when the kernel that is in hand has already cancelled them.
 
+## Traces on a running cluster
+
+The target is under a second, and **it is missed**. In a profile, most of a trace is the replay from the last checkpoint. That is up to 12 MiB of batches, or 80,000 settlements and 1.3 s, on each kernel. No trace can be quicker than the longest of those.
+
+| Change | What it saves |
+|---|---|
+| A thread keeps as many kernels as fit in memory | With one thread, the first kernel was replayed again for the reply: 2.6 s of CPU against 1.8 with eight |
+| A *forecast* runs the request alone on the checkpoint, and the kernels that it reaches are replayed meanwhile. A node's child has three threads for that | One replay's time in two or three. It replaces replaying all kernels on the off chance |
+| Replicas are asked together, kernel 0 is not asked for its settings, and tails are packed with less effort | Each such answer took up to 0.11 s, and there were nine in a row |
+| A checkpoint's keys are fetched only if a key needs them | Nothing in these short runs. After a record day it would have been 320 MB for each kernel. Text keys still need 47 MB |
+
+Single runs of `bench/run closes --kernels 16 --contracts 500000 --firms 7500 --rate 19000`, which gives each kernel its load at 75,000 requests a second. They had the quick build and about half of eight cores.
+Most of the twelve trades touch three kernels. Times are the median and the worst, in seconds.
+
+| | Over HTTP, as the console does | `crank trace` |
+|---|---|---|
+| Before | 2.6; 3.5 | 1.8; 2.7 |
+| After | 1.4; 2.6 | 1.1; 2.3 |
+| After, with `--checkpoint-bytes 2097152` | 0.8; 1.4 | 0.6; 0.7 |
+| After, on one node with 64 kernels, while the machine was busier | 2.2; 3.2 | 1.3; 2.4 |
+
+So four times as many checkpoints nearly meet it. That is not the default, since archives already take a sixth of a node's CPU at the peak. What it would add was not measured.
+
 ## What-if
 
 The obvious way is to swap the module and replay. It cannot work: other fuel means other turns, other turns mean other random draws, and the replies

@@ -40,9 +40,20 @@ Memory is the growth of the resident size over the last nine tenths of the keys.
 | 100,000,000 | 12 | 4.5; 41 | 17.5; 17.5 µs | 16.4; 13.7 µs | 35 µs | 1.3 s |
 | 100,000,000 | 64 | 4.7; 41 | 15.5; 15.6 µs | 14.2; 13.4 µs | 33 µs | 1.8 s |
 
-Only the third row has that last change. **The targets for throughput are met, and the one for memory is missed** by up to 0.7 bytes. The table has 3.0 bytes a key, and the runs' records 0.1. The rest seems to be the allocator's:
+Only the third row has that last change. **The targets for throughput are met, and the one for memory was missed** by up to 0.7 bytes. The table has 3.0 bytes a key, and the runs' records 0.1. The rest seems to be the allocator's:
 without huge pages a run of 25,000,000 keys fell from 5.0 to 4.4, and its size classes round the table up by about a tenth. Each kernel also holds the keys since its last checkpoint, which is about 2 MB and is not in these figures.
 Entries of two bytes, with the buckets' sizes in unary, would save 0.7 bytes and send four times as many new keys to the disk. That was not built.
+
+**It was the allocator's.** On one kernel, memory grew by about 3.2 bytes a key, and by 10 MB besides. As the table's chunks grew they passed through every size class, and it seems that each thread kept pages of each. Now a chunk grows by blocks of 2 KiB:
+
+| Keys | Kernels, threads | Memory, in bytes a key | A new UUIDv7, against no keys | A new text key |
+|---|---|---|---|---|
+| 100,000,000 | 64, 32 | **3.8**, from 4.7 | 15.1; 15.0 µs | 16.1; 14.9 µs |
+| 100,000,000 | 12, 12 | 4.5, as before | 11.6; 11.6 µs | 12.6; 11.0 µs |
+| 100,000,000 | 12, 3 | 3.4 | 15.2; 15.0 µs | 16.7; 15.0 µs |
+| 10,000,000 | 64, 32 | 23 | 10.3; 10.4 µs | 15.2; 14.6 µs |
+
+So the target is met on 64 kernels, narrowly, and as growth: the first tenth is not counted. What is left above 3.1 bytes is 2 to 10 MB for each thread that seals checkpoints, whatever the number of keys.
 
 **A record day** puts 7,800,000 keys on each of 64 kernels, about as many as 100,000,000 put on each of 12. By that row a replica takes 35 MB of memory and 320 MB of disk, and loads its keys in 0.1 s.
 One copy of all kernels takes 2.2 GB and 21 GB. A repeat takes 35 µs and two reads, and one new text key in 550 takes as much in vain. Keys that each end in a batch of their own take about 75 bytes of disk.

@@ -21,8 +21,8 @@ Only replies and forwards said that their request had changed an escrow. A one-w
 A task that has changed an escrow says so in each later call, and in each message to another actor. The receiver's task and a dead letter inherit that. The flag's bit was
 in every letter already. `in_flight` now lists dead letters too.
 
-So a close now also waits for a mere notice from such a task. A timer or a message to the same actor breaks the chain, or a loop would prevent every close.
-A call that fails after its caller has ended leaves a dead letter that does not know what it was, and does not hold a close up.
+So a close now also waits for a mere notice from such a task. Timers, messages to the same actor, retries and calls that fail after their caller has ended
+were left out at first, and [now count too](../closing-the-day.md#knowing-that-a-trade-is-open).
 
 ## Test
 
