@@ -274,6 +274,25 @@ fn a_typescript_call_to_its_own_actor_meets_no_conflict_if_it_only_reads() {
     }
 }
 
+#[test]
+fn a_typescript_view_that_sorts_in_place_meets_no_conflict_and_causes_none() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let overtaken = cluster.start("tally/a", "asksForOrder", &());
+    let reader = cluster.start("tally/b", "asksForOrder", &());
+    cluster.drain();
+    cluster.call("tally/a", "change", &()).bytes();
+    cluster.pass_time(500_000);
+    let writer = cluster.start("tally/b", "alone", &"number");
+    cluster.drain();
+    cluster.pass_time(500_000);
+    cluster.wait(overtaken).bytes();
+    cluster.wait(reader).bytes();
+    assert!(cluster.fate(writer).is_open(), "the view must run while the writer waits");
+    cluster.pass_time(500_000);
+    cluster.wait(writer).bytes();
+}
+
 /// The ways are in `crates/typescript/tests/probe/src/tally.ts`.
 #[test]
 fn the_same_holds_in_typescript() {

@@ -124,6 +124,17 @@ export class Tally {
     return isOfDial ? this.dials[0].level : this.count;
   }
 
+  @method @isolated async asksForOrder(): Promise<number> {
+    const { count } = this;
+    await pause();
+    return count + (await ctx.me(Tally).lowestLevel());
+  }
+
+  @view lowestLevel(): number {
+    this.dials.push({ level: -1 });
+    return this.dials.sort((one, other) => one.level - other.level)[0].level;
+  }
+
   @method earn(): void {
     ctx.escrow.deposit({ cash: this.count + 1 });
   }
