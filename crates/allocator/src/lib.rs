@@ -30,19 +30,23 @@ const KEPT_BYTES: usize = 32 << 10;
 /// Name this as a program's `#[global_allocator]`.
 pub struct Allocator;
 
-/// Freed blocks of one size, in a ring, so that the oldest makes room for the newest.
+/// Freed blocks of one size, the newest first.
 ///
-/// Invariant: the `count` places before `top` hold blocks of the class, which nobody else has.
-struct Recent {
-    top: Cell<usize>,
-    count: Cell<usize>,
-    blocks: [Cell<*mut u8>; DEPTH],
+/// Invariant: each is a block of the class, which nobody else has, and begins with the address of the next or with null.
+struct Shelf {
+    newest: Cell<*mut u8>,
+    /// How many more it takes. It is zero until the thread has a [`Sweeper`], and once that has run.
+    room: Cell<usize>,
 }
 
-struct Shelves([Recent; CLASSES]);
+/// Empties the shelves of a thread that ends.
+struct Sweeper;
 
 thread_local! {
-    static SHELVES: Shelves = const { Shelves([const { Recent::new() }; CLASSES]) };
+    // It has nothing to drop, so no use of it needs to ask whether the thread is ending.
+    static SHELVES: [Shelf; CLASSES] = const { [const { Shelf::new() }; CLASSES] };
+    static SWEEPER: Sweeper = const { Sweeper };
+    static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Sizes are rounded up to the grain, and from 128 bytes on to four steps a doubling, as mimalloc's are.
@@ -65,42 +69,77 @@ fn class_for(layout: Layout) -> Option<usize> {
     (layout.size() <= LARGEST_BYTES && layout.align() <= GRAIN).then(|| class_of(layout.size()))
 }
 
-impl Recent {
+impl Shelf {
     const fn new() -> Self {
-        Self {
-            top: Cell::new(0),
-            count: Cell::new(0),
-            blocks: [const { Cell::new(null_mut()) }; _],
-        }
+        Self { newest: Cell::new(null_mut()), room: Cell::new(0) }
     }
 
     #[inline(always)]
-    fn take_newest(&self) -> Option<*mut u8> {
-        self.count.set(self.count.get().checked_sub(1)?);
-        self.top.set(self.top.get().wrapping_sub(1));
-        Some(self.blocks[self.top.get() % DEPTH].get())
+    fn take(&self) -> Option<*mut u8> {
+        let block = Some(self.newest.get()).filter(|block| !block.is_null())?;
+        // SAFETY: by the invariant.
+        self.newest.set(unsafe { block.cast::<*mut u8>().read() });
+        self.room.set(self.room.get().wrapping_add(1));
+        Some(block)
     }
 
-    /// Returns the oldest block, if that had to make room.
+    /// Says whether there was room.
+    ///
+    /// # Safety
+    ///
+    /// The block is of this shelf's class, and its owner is done with it.
     #[inline(always)]
-    fn keep(&self, block: *mut u8, size: usize) -> Option<*mut u8> {
-        let (top, count) = (self.top.get(), self.count.get());
-        let is_full = count == DEPTH || (count >= 2 && count.wrapping_mul(size) >= KEPT_BYTES);
-        let oldest = is_full.then(|| self.blocks[top.wrapping_sub(count) % DEPTH].get());
-        self.blocks[top % DEPTH].set(block);
-        self.top.set(top.wrapping_add(1));
-        self.count.set(count + usize::from(!is_full));
-        oldest
+    unsafe fn keep(&self, block: *mut u8) -> bool {
+        let Some(room) = self.room.get().checked_sub(1) else { return false };
+        self.room.set(room);
+        // SAFETY: a block is aligned, and at least a grain long.
+        unsafe { block.cast::<*mut u8>().write(self.newest.replace(block)) };
+        true
     }
 }
 
-impl Drop for Shelves {
+impl Drop for Sweeper {
     fn drop(&mut self) {
-        for (class, recent) in self.0.iter().enumerate() {
-            while let Some(block) = recent.take_newest() {
-                // SAFETY: by the invariant on `Recent`.
-                unsafe { MiMalloc.dealloc(block, layout_of(class)) }
+        SHELVES.with(|shelves| {
+            for (class, shelf) in shelves.iter().enumerate() {
+                while let Some(block) = shelf.take() {
+                    // SAFETY: by the invariant on `Shelf`.
+                    unsafe { MiMalloc.dealloc(block, layout_of(class)) }
+                }
+                shelf.room.set(0);
             }
+        });
+    }
+}
+
+/// What mimalloc is asked for.
+#[inline(always)]
+fn rounded(layout: Layout) -> Layout {
+    class_for(layout).map_or(layout, layout_of)
+}
+
+/// # Safety
+///
+/// The layout is not empty.
+#[inline(never)]
+unsafe fn allocate_anew(layout: Layout) -> *mut u8 {
+    // SAFETY: nor is it once rounded up.
+    note(unsafe { MiMalloc.alloc(rounded(layout)) })
+}
+
+/// Frees a block that no shelf has room for. A thread's first also opens its shelves.
+///
+/// # Safety
+///
+/// As for [`GlobalAlloc::dealloc`].
+#[inline(never)]
+unsafe fn give_back(block: *mut u8, layout: Layout) {
+    // SAFETY: mimalloc gave it out for this layout.
+    unsafe { MiMalloc.dealloc(block, rounded(layout)) };
+    if !HAS_BEGUN.replace(true) && SWEEPER.try_with(|_| {}).is_ok() {
+        for class in 0..CLASSES {
+            let room = (KEPT_BYTES / layout_of(class).size()).clamp(2, DEPTH);
+            SHELVES.with(|shelves| shelves[class].room.set(room));
         }
     }
 }
@@ -110,26 +149,23 @@ impl Drop for Shelves {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let class = class_for(layout);
-        // A thread that is ending has no shelves.
-        let kept = class.and_then(|class| SHELVES.try_with(|it| it.0[class].take_newest()).ok()?);
-        // SAFETY: neither layout is empty.
-        kept.unwrap_or_else(|| note(unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) }))
+        let kept = class_for(layout).and_then(|class| SHELVES.with(|it| it[class].take()));
+        // SAFETY: by this trait's contract.
+        kept.unwrap_or_else(|| unsafe { allocate_anew(layout) })
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: neither layout is empty.
-        note(unsafe { MiMalloc.alloc_zeroed(class_for(layout).map_or(layout, layout_of)) })
+        note(unsafe { MiMalloc.alloc_zeroed(rounded(layout)) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let class = class_for(layout);
-        let keep =
-            |class: usize| SHELVES.try_with(|it| it.0[class].keep(block, layout.size())).ok();
-        if let Some(spare) = class.and_then(keep).unwrap_or(Some(block)) {
-            // SAFETY: mimalloc gave it out for this layout.
-            unsafe { MiMalloc.dealloc(spare, class.map_or(layout, layout_of)) }
+        // SAFETY: by this trait's contract.
+        unsafe {
+            if !class_for(layout).is_some_and(|class| SHELVES.with(|it| it[class].keep(block))) {
+                give_back(block, layout);
+            }
         }
     }
 
