@@ -8,47 +8,60 @@ const WORD_CARDS: usize = u64::BITS as usize;
 
 /// A set of marked cards, one bit each. Like a mark, each stands for the [`REACH_BYTES`] from its start.
 #[derive(Default)]
-pub struct Cards(Vec<u64>);
+pub struct Cards {
+    words: Vec<u64>,
+    /// Invariant: the words outside this range are zero. Most runs mark a few cards where the stack, the data and the heap meet.
+    used: Range<usize>,
+}
 
 impl Cards {
     /// Makes room for all the cards of a memory, which never shrinks.
     pub fn cover(&mut self, memory_bytes: usize) {
-        self.0.resize(memory_bytes / CARD_BYTES / WORD_CARDS, 0);
+        self.words.resize(memory_bytes / CARD_BYTES / WORD_CARDS, 0);
     }
 
     /// Adds the card of an address, and says whether it is new.
     #[inline(always)]
     pub fn insert(&mut self, address: usize) -> bool {
         let card = address / CARD_BYTES;
-        let (word, bit) = (&mut self.0[card / WORD_CARDS], 1 << (card % WORD_CARDS));
-        std::mem::replace(word, *word | bit) & bit == 0
+        let (word, bit) = (card / WORD_CARDS, 1 << (card % WORD_CARDS));
+        let is_new = self.words[word] & bit == 0;
+        if is_new {
+            self.insert_word(word, bit);
+        }
+        is_new
     }
 
     /// Adds some of the 64 cards that follow `64 * word` others.
     #[inline(always)]
     pub fn insert_word(&mut self, word: usize, bits: u64) {
-        self.0[word] |= bits;
+        self.words[word] |= bits;
+        let Range { start, end } = self.used;
+        self.used = if end == 0 { word } else { start.min(word) }..end.max(word + 1);
     }
 
     /// Removes the cards that reach no further than this address.
     #[inline(always)]
     pub fn remove_below(&mut self, address: usize) {
         let count = (address + CARD_BYTES).saturating_sub(REACH_BYTES) / CARD_BYTES;
-        self.0[..count / WORD_CARDS].fill(0);
-        if let Some(word) = self.0.get_mut(count / WORD_CARDS) {
+        let whole = count / WORD_CARDS;
+        if self.used.start < whole {
+            self.words[self.used.start..whole].fill(0);
+        }
+        if let Some(word) = self.words.get_mut(whole) {
             *word &= u64::MAX << (count % WORD_CARDS);
         }
     }
 
     pub fn clear(&mut self) {
-        self.0.fill(0);
+        self.words[std::mem::take(&mut self.used)].fill(0);
     }
 
     /// At least as many bytes as the [`parts`](Self::parts) have, in a time that depends only on the size of memory.
     #[inline(always)]
     pub fn bytes_max(&self) -> usize {
         let (mut cards, mut runs) = (0, 0);
-        for &word in &self.0 {
+        for &word in &self.words[self.used.clone()] {
             if word != 0 {
                 cards += word.count_ones() as usize;
                 runs += (word & !(word >> 1)).count_ones() as usize;
@@ -60,7 +73,9 @@ impl Cards {
     /// The parts of memory that the cards stand for: in order, apart from each other, and in whole lines.
     #[inline(always)]
     pub fn parts(&self) -> Parts<'_> {
-        Parts { words: &self.0, next_word: 0, bits: 0 }
+        let (Range { start, end }, bytes) =
+            (self.used.clone(), self.words.len() * WORD_CARDS * CARD_BYTES);
+        Parts { words: &self.words[..end], next_word: start, bits: 0, memory_bytes: bytes }
     }
 }
 
@@ -69,6 +84,7 @@ pub struct Parts<'a> {
     next_word: usize,
     /// What is left of the word before that.
     bits: u64,
+    memory_bytes: usize,
 }
 
 impl Parts<'_> {
@@ -79,8 +95,9 @@ impl Parts<'_> {
             self.bits = *self.words.get(self.next_word)?;
             self.next_word += 1;
         }
-        let card = (self.next_word - 1) * WORD_CARDS + self.bits.trailing_zeros() as usize;
-        Some(card * CARD_BYTES)
+        // The narrow type shows the compiler that nothing here can overflow.
+        let word = self.next_word.wrapping_sub(1) as u32 as usize;
+        Some((word * WORD_CARDS + self.bits.trailing_zeros() as usize) * CARD_BYTES)
     }
 }
 
@@ -95,7 +112,7 @@ impl Iterator for Parts<'_> {
             end = card + REACH_BYTES;
             self.bits &= self.bits - 1;
         }
-        Some(start..end.min(self.words.len() * WORD_CARDS * CARD_BYTES))
+        Some(start..end.min(self.memory_bytes))
     }
 }
 

@@ -158,9 +158,11 @@ impl Ledger<'_> {
             }
             for (half, marks) in marks.as_chunks_mut().0.iter_mut().enumerate() {
                 let bits = simd.bits_of(marks);
-                dirty.insert_word(2 * page + half, bits);
-                count += u64::from(bits.count_ones());
-                marks.fill(0);
+                if bits != 0 {
+                    dirty.insert_word(2 * page + half, bits);
+                    count += u64::from(bits.count_ones());
+                    marks.fill(0);
+                }
             }
         }
         count

@@ -2,7 +2,8 @@
 //!
 //! Most stores go through a few locals, above all the pointer to the function's frame. Marks are
 //! only cleared between runs, so once a store through a local has marked its card, later ones can
-//! leave that out for as long as the local keeps its value.
+//! leave that out for as long as the local keeps its value. Statics have a constant for their address, which counts as a
+//! local that is never set.
 //!
 //! A mistake here would let one actor's bytes reach the next. So whatever is in doubt is forgotten,
 //! and [`Optimize::None`](crate::Optimize) leaves out nothing, which lets tests compare the two.
@@ -12,6 +13,8 @@ use std::collections::VecDeque;
 use wasmparser::{
     BlockType, ContType, FrameKind, FuncType, ModuleArity, Operator, RefType, SubType,
 };
+
+use crate::ledger::CARD_BYTES;
 
 /// How many operands and marks are remembered. It bounds the work for each instruction.
 const REMEMBERED: usize = 16;
@@ -49,6 +52,11 @@ impl Marked {
         use Operator::*;
         match *operator {
             LocalGet { local_index } => return remember(&mut self.operands, Some(local_index)),
+            // No function has that many locals.
+            I32Const { value } => {
+                let card = value.cast_unsigned() / CARD_BYTES as u32;
+                return remember(&mut self.operands, Some(u32::MAX - card));
+            }
             LocalSet { local_index } => return self.set(local_index),
             LocalTee { local_index } => {
                 self.set(local_index);
