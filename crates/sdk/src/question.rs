@@ -189,7 +189,7 @@ impl Question {
     }
 }
 
-#[inline(never)]
+#[inline(always)]
 fn new_buffer() -> Vec<u8> {
     Vec::with_capacity(USUAL_BYTES)
 }

@@ -110,14 +110,16 @@ impl<'a> Told<'a> {
 
     #[inline(always)]
     fn number(&mut self) -> u64 {
-        let mut byte = self.byte();
-        let (mut number, mut shift) = (u64::from(byte), 0_u32);
-        while byte >= 0x80 {
-            (byte, shift) = (self.byte(), shift.wrapping_add(7));
-            // The one takes back the top bit of the byte before.
-            number = number.wrapping_add(u64::from(byte).wrapping_sub(1).wrapping_shl(shift));
+        let start = self.0.as_ptr();
+        match self.byte() {
+            short @ ..0x80 => short.into(),
+            // SAFETY: the host's words are whole.
+            _ => unsafe {
+                let length = long_number_bytes(start);
+                self.take(length.wrapping_sub(1));
+                long_number(std::slice::from_raw_parts(start, length))
+            },
         }
-        number
     }
 
     /// The same for a number that has six bytes, as every time from 1971 to 2109 does.
@@ -145,6 +147,26 @@ impl<'a> Told<'a> {
         (taken, self.0) = unsafe { self.0.split_at_unchecked(length) };
         taken
     }
+}
+
+/// A loop in every caller would make the sandbox pass the place in the entry through memory after each field.
+///
+/// # Safety
+///
+/// A whole number of several bytes begins there.
+#[inline(never)]
+unsafe fn long_number_bytes(start: *const u8) -> usize {
+    let mut last = 1_usize;
+    // SAFETY: the byte before says that another follows.
+    while unsafe { start.add(last).read() } >= 0x80 {
+        last = last.wrapping_add(1);
+    }
+    last.wrapping_add(1)
+}
+
+#[inline(never)]
+fn long_number(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f))
 }
 
 #[cold]
