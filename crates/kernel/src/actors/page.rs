@@ -44,6 +44,13 @@ pub(super) struct Entry<'a> {
     pub value: Option<Value<'a>>,
 }
 
+/// Where an entry lies in its page, until something there is added, removed or changes its length.
+#[derive(Clone, Copy)]
+pub(super) struct Extent {
+    start: u16,
+    end: u16,
+}
+
 /// A page to read.
 #[derive(Clone, Copy)]
 pub(super) struct Page<'a> {
@@ -100,10 +107,10 @@ impl<'a> Page<'a> {
         self.entries_at() + self.start(self.len())
     }
 
-    /// Where an entry lies, for [`overwrite`].
     #[inline(always)]
-    pub fn bounds(self, at: usize) -> Range<usize> {
-        self.entries_at() + self.start(at)..self.entries_at() + number(&self.table[at])
+    pub fn extent(self, at: usize) -> Extent {
+        let [start, end] = [self.start(at), number(&self.table[at])];
+        Extent { start: (self.entries_at() + start) as u16, end: (self.entries_at() + end) as u16 }
     }
 
     #[inline(always)]
@@ -114,15 +121,7 @@ impl<'a> Page<'a> {
     #[inline(always)]
     pub fn entry(self, at: usize) -> Entry<'a> {
         let entry = &self.entries[self.start(at)..number(&self.table[at])];
-        let ([low, high, checksum @ ..], rest) =
-            entry.split_first_chunk::<ENTRY_HEAD_BYTES>().expect("an entry has a head");
-        let (head, checksum) = (number(&[*low, *high]), u32::from_le_bytes(*checksum));
-        let (name, bytes) = rest.split_at(head & SPELLING_BYTES_MAX);
-        Entry {
-            path: Path { kind: (head >> (LENGTH_BITS + 1)) as u8, name },
-            hash: number(&self.table[at][2..]) as u16,
-            value: (head & ELSEWHERE == 0).then_some(Value { checksum, bytes }),
-        }
+        Entry::read(entry, number(&self.table[at][2..]) as u16)
     }
 
     pub fn entries(self) -> impl Iterator<Item = Entry<'a>> {
@@ -131,17 +130,23 @@ impl<'a> Page<'a> {
 
     /// Where a place with this hash is. It reads no other entry, unless two hashes are the same.
     #[inline(always)]
-    pub fn get(self, sought: &Sought<'_>, hash: u16) -> Option<usize> {
-        // The root comes first, if it is there.
-        let table = if sought.kind == 0 { self.table.get(..1)? } else { self.table };
+    pub fn get(self, sought: &Sought<'_>, hash: u16) -> Option<(usize, Entry<'a>)> {
         let mut at = 0;
         loop {
-            at = next_with_hash(table, at, hash)?;
-            if sought.is(self.entry(at).path) {
-                return Some(at);
+            at = next_with_hash(self.table, at, hash)?;
+            let entry = self.entry(at);
+            if sought.is(entry.path) {
+                return Some((at, entry));
             }
             at += 1;
         }
+    }
+
+    /// The root value's entry, which comes first.
+    #[inline(always)]
+    pub fn root(self) -> Option<Entry<'a>> {
+        self.table.first()?;
+        Some(self.entry(0)).filter(|entry| entry.path.kind == 0)
     }
 
     /// Where a path is, or else where it would go.
@@ -166,11 +171,12 @@ impl<'a> Page<'a> {
 
 #[inline(always)]
 fn next_with_hash(table: &[[u8; TABLE_ITEM_BYTES]], from: usize, hash: u16) -> Option<usize> {
-    let matches = |item: &[u8; TABLE_ITEM_BYTES]| item[2..] == hash.to_le_bytes();
+    let matches =
+        |item: &[u8; TABLE_ITEM_BYTES]| u32::from_le_bytes(*item) >> 16 == u32::from(hash);
     let mut rest = table.get(from..)?;
-    // Eight at a time need no check for the end between them.
+    // With no branch between them, eight are compared by two vector instructions.
     while let Some((eight, later)) = rest.split_first_chunk::<8>()
-        && !eight.iter().any(matches)
+        && !eight.iter().fold(false, |any, item| any | matches(item))
     {
         rest = later;
     }
@@ -276,12 +282,27 @@ fn resize(page: &mut Box<[u8]>, bytes: usize) {
     *page = resized.into();
 }
 
-/// Replaces the value of an entry by one of the same length.
-#[inline(always)]
-pub(super) fn overwrite(entry: &mut [u8], Value { checksum, bytes }: Value<'_>) {
-    let (head, value) = entry.split_at_mut(entry.len() - bytes.len());
-    head[2..ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
-    value.copy_from_slice(bytes);
+impl Extent {
+    pub const NONE: Self = Self { start: 0, end: 0 };
+
+    #[inline(always)]
+    pub fn entry(self, page: &[u8]) -> Entry<'_> {
+        Entry::read(&page[self.range()], 0)
+    }
+
+    /// Replaces the entry's value by one of the same length.
+    #[inline(always)]
+    pub fn overwrite(self, page: &mut [u8], Value { checksum, bytes }: Value<'_>) {
+        let entry = &mut page[self.range()];
+        let (head, value) = entry.split_at_mut(entry.len() - bytes.len());
+        head[2..ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        value.copy_from_slice(bytes);
+    }
+
+    #[inline(always)]
+    fn range(self) -> Range<usize> {
+        self.start.into()..self.end.into()
+    }
 }
 
 /// Takes the upper half, by size, out of a page of two entries or more.
@@ -295,7 +316,17 @@ pub(super) fn split(page: &mut Box<[u8]>) -> Box<[u8]> {
     upper
 }
 
-impl Entry<'_> {
+impl<'a> Entry<'a> {
+    #[inline(always)]
+    fn read(entry: &'a [u8], hash: u16) -> Self {
+        let ([low, high, checksum @ ..], rest) =
+            entry.split_first_chunk::<ENTRY_HEAD_BYTES>().expect("an entry has a head");
+        let (head, checksum) = (number(&[*low, *high]), u32::from_le_bytes(*checksum));
+        let (name, bytes) = rest.split_at(head & SPELLING_BYTES_MAX);
+        let path = Path { kind: (head >> (LENGTH_BITS + 1)) as u8, name };
+        Self { path, hash, value: (head & ELSEWHERE == 0).then_some(Value { checksum, bytes }) }
+    }
+
     fn bytes(self) -> usize {
         ENTRY_HEAD_BYTES + self.path.name.len() + self.value.map_or(0, |value| value.bytes.len())
     }

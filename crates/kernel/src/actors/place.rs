@@ -107,12 +107,8 @@ impl ActorName {
 
 impl RowName {
     pub fn new(map: &str, key: &[u8]) -> Self {
-        Self::of(map.as_bytes(), key)
-    }
-
-    fn of(map: &[u8], key: &[u8]) -> Self {
         let length = u8::try_from(map.len()).expect("names are checked before they are used");
-        Self(Name::of([&[length], map, key]))
+        Self(Name::of([&[length], map.as_bytes(), key]))
     }
 
     /// The first name after all of a map's rows.
@@ -160,22 +156,12 @@ impl<'a> Sought<'a> {
         Self { kind: 1, map, key }
     }
 
-    pub fn place(self) -> Place {
-        match self.kind {
-            1 => Place::Row(RowName::of(self.map, self.key)),
-            kind => Path { kind, name: self.key }.place(),
-        }
-    }
-
     #[inline(always)]
     pub fn is(&self, path: Path<'_>) -> bool {
-        self.kind == path.kind && (self.kind == 0 || self.has_name(path.name))
-    }
-
-    #[inline(never)]
-    fn has_name(&self, name: &[u8]) -> bool {
-        let other = Path { kind: self.kind, name }.sought();
-        are_equal_inline(self.key, other.key) && are_equal_inline(self.map, other.map)
+        self.kind == path.kind && {
+            let other = Path { kind: self.kind, ..path }.sought();
+            are_equal_inline(self.key, other.key) && are_equal_inline(self.map, other.map)
+        }
     }
 }
 

@@ -9,8 +9,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::mem;
 
-use super::page::{Entry, Page};
-use super::place::{ActorName, Place, Sought};
+use super::page::{Entry, Extent, Page};
+use super::place::{ActorName, Place};
 use super::record::RecordKey;
 use crate::checkpoint::{Delta, Listing, Sealer, Section};
 use crate::collections::lookup::Lookup;
@@ -56,10 +56,6 @@ pub(super) struct Shelf {
 struct Copies(Vec<Vec<u8>>);
 
 impl Slot {
-    pub fn is_vacant(&self) -> bool {
-        self.page.is_empty()
-    }
-
     pub fn has_others(&self) -> bool {
         self.has_others
     }
@@ -69,9 +65,9 @@ impl Slot {
         Page::open(&self.page)
     }
 
-    #[inline(never)]
-    pub fn position(&self, sought: &Sought<'_>, hash: u16) -> Option<usize> {
-        self.page().get(sought, hash)
+    #[inline(always)]
+    pub fn entry(&self, extent: Extent) -> Entry<'_> {
+        extent.entry(&self.page)
     }
 
     pub fn prefetch_page(&self) {
@@ -88,12 +84,6 @@ impl Shelf {
     #[inline(always)]
     pub fn slot_mut(&mut self, number: u32) -> &mut Slot {
         &mut self.chunks[number as usize / CHUNK_SLOTS][number as usize % CHUNK_SLOTS]
-    }
-
-    /// The same for a number that may never have been given out.
-    #[inline(always)]
-    pub fn find_slot(&self, number: u32) -> Option<&Slot> {
-        self.chunks.get(number as usize / CHUNK_SLOTS)?.get(number as usize % CHUNK_SLOTS)
     }
 
     /// An actor's further pages, given its first.
@@ -233,17 +223,19 @@ impl Copies {
             while let Some((length, more)) = rest.split_first_chunk() {
                 let page;
                 (page, rest) = more.split_at(u32::from_le_bytes(*length) as usize);
-                pages.push(Page::open(page));
+                let page = Page::open(page);
+                // A name begins with its vat, so most comparisons need not go to the pages.
+                pages.push((page.actor.first_chunk().copied().map(u64::from_be_bytes), page));
             }
         }
-        pages.sort_unstable_by(|one, other| {
-            one.actor.cmp(other.actor).then_with(|| {
+        pages.sort_unstable_by(|(vat, one), (other_vat, other)| {
+            vat.cmp(other_vat).then_with(|| one.actor.cmp(other.actor)).then_with(|| {
                 let [one, other] = [one, other].map(|page| page.entries().next().map(|it| it.path));
                 one.cmp(&other)
             })
         });
         let entries =
-            pages.into_iter().flat_map(|page| page.entries().map(move |it| (page.actor, it)));
+            pages.into_iter().flat_map(|(_, page)| page.entries().map(move |it| (page.actor, it)));
         entries.filter(|(_, entry)| entry.value.is_some())
     }
 }

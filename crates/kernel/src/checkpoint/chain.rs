@@ -8,7 +8,7 @@ use crate::collections::prefetch::prefetch_lines;
 use crate::{Batch, BatchIndex, Hash, Input, KernelId, Transcript};
 
 /// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
-const BYTES_AN_INPUT: usize = 1024;
+const BYTES_AN_INPUT: usize = 2048;
 
 /// Writes one batch's [`Transcript`], starting from the hash of the one before.
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Chain {
             |input: &Input| if let Input::Packet(it) = input { it.count as usize } else { 1 };
         let messages: usize = batch.inputs.iter().map(messages).sum();
         let mut chain =
-            Self(Vec::with_capacity(BYTES_AN_INPUT * (messages + 1).next_multiple_of(4).min(128)));
+            Self(Vec::with_capacity(BYTES_AN_INPUT * (messages + 1).next_multiple_of(2).min(64)));
         chain.prefetch();
         let Batch { members, time, fuel, seed, memory, inputs, checkpoint: _ } = batch;
         chain.add(

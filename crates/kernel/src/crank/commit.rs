@@ -243,7 +243,9 @@ impl Crank<'_> {
         if before + after > 1 {
             effects.messages.reverse();
         }
-        (0..before).try_for_each(|_| self.post_last())?;
+        if before > 0 {
+            self.post_last(before)?;
+        }
         if !self.work.effects.answer.is_empty() {
             let answer = mem::take(&mut self.work.effects.answer);
             match read_result(&answer) {
@@ -252,17 +254,22 @@ impl Crank<'_> {
             }
             self.work.effects.answer = answer;
         }
-        (0..after).try_for_each(|_| self.post_last())?;
+        if after > 0 {
+            self.post_last(after)?;
+        }
         if !self.work.effects.fetches.is_empty() {
             self.open_fetches(task)?;
         }
         Ok(())
     }
 
-    #[inline(always)]
-    fn post_last(&mut self) -> Result<(), Fault> {
-        let message = self.work.effects.messages.pop().expect("they were counted");
-        self.post(message)
+    #[inline(never)]
+    fn post_last(&mut self, count: usize) -> Result<(), Fault> {
+        for _ in 0..count {
+            let message = self.work.effects.messages.pop().expect("they were counted");
+            self.post(message)?;
+        }
+        Ok(())
     }
 
     #[cold]
@@ -443,24 +450,26 @@ impl Writer<'_, '_> {
         {
             return halt.into_failure().map(Err);
         }
-        Ok(end.and_then(|image| check_end(self.task, &self.crank.work.effects, image)))
+        if let Ok(image) = &end
+            && let Some(why) =
+                objection_to_end(self.task, &self.crank.work.effects, image.is_some())
+        {
+            cold_path();
+            return Ok(Err(Failure::new(FailureKind::Violation, why)));
+        }
+        Ok(end)
     }
 }
 
 /// Refuses the two ends that would leave a caller waiting for ever, and one that would belie its `failed`.
-fn check_end(
-    task: &Task,
-    effects: &Effects,
-    image: Option<Paused>,
-) -> Result<Option<Paused>, Failure> {
+fn objection_to_end(task: &Task, effects: &Effects, waits: bool) -> Option<&'static str> {
     let awaited = task.calls.iter().chain(&effects.calls).any(|call| call.wait.is_awaited());
     let answered = task.answered || !effects.answer.is_empty();
-    let goes_on = || image.is_some() || effects.calls.iter().any(|call| call.wait != Wait::Sleep);
-    let message = match image {
+    let goes_on = || waits || effects.calls.iter().any(|call| call.wait != Wait::Sleep);
+    Some(match waits {
         _ if effects.is_undone && goes_on() => "the handler says that all is undone, but goes on",
-        Some(_) if !awaited => "the handler waits, but for no call or sleep",
-        None if !answered => "the handler ended without answering",
-        _ => return Ok(image),
-    };
-    Err(Failure::new(FailureKind::Violation, message))
+        true if !awaited => "the handler waits, but for no call or sleep",
+        false if !answered => "the handler ended without answering",
+        _ => return None,
+    })
 }

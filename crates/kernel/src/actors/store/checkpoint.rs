@@ -17,7 +17,7 @@ impl Part for Store {
             hasher: _,
             recent_name: _,
             recent_page: _,
-            hints: _,
+            found: _,
             busy: _,
             shelf,
             large,
