@@ -13,6 +13,7 @@ pub fn is_running() -> bool {
 
 /// Ends the set-up, of which nothing is counted.
 pub fn start() {
+    crate::trial::start();
     request(START_INSTRUMENTATION);
 }
 
