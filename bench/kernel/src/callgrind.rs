@@ -13,7 +13,6 @@ pub fn is_running() -> bool {
 
 /// Ends the set-up, of which nothing is counted.
 pub fn start() {
-    crate::trial::start();
     request(START_INSTRUMENTATION);
 }
 

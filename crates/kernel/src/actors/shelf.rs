@@ -70,10 +70,6 @@ impl Slot {
         extent.entry(&self.page)
     }
 
-    pub fn prefetch_head(&self) {
-        prefetch(&self.page[..self.page.len().min(256)]);
-    }
-
     pub fn prefetch_page(&self) {
         prefetch(&self.page[..]);
     }

@@ -217,9 +217,6 @@ impl Mail {
 
     /// Begins a turn, and gives its first message. [`Self::delivered`] or [`Self::hold_back`] must follow.
     pub fn next(&mut self) -> Option<Message> {
-        if crate::trial(0) {
-            self.gather_wave();
-        }
         self.forget_sends();
         let message = self.run_queue.front()?.clone();
         self.run_queue.begin_turn();

@@ -108,9 +108,6 @@ impl Recent {
 
     /// Keeps the next parcel of a stream, in place of the oldest. Those are spared if they are about to be searched.
     pub fn keep(&mut self, peer: KernelId, way: Way, parcel: Parcel, tells_of_loss: bool) {
-        if crate::trial(5) {
-            return;
-        }
         let room = if tells_of_loss { u64::MAX } else { self.room() };
         let tail = Tail::of(&mut self.tails, peer, way);
         tail.bytes += weight(&parcel);

@@ -16,7 +16,7 @@ use crate::tasks::Tasks;
 use crate::tasks::task::Task;
 
 /// An instance reserves gigabytes of addresses.
-const LIVE_MAX: usize = 28;
+const LIVE_MAX: usize = 8;
 /// How many of them may outlast their turn, and how many open calls that takes.
 const FANNED_OUT_MAX: usize = 4;
 const FAN_OUT_CALLS: usize = 16;

@@ -173,16 +173,6 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         let recovery = match self.branch {
             Some(number) => {
                 self.store.writer().crank.work.effects.claims.note_change();
-                if crate::trial(3) {
-                    let Writer { crank, name, .. } = self.store.writer();
-                    for (asset, _) in changes.iter().skip(1) {
-                        crank.state.actors.prefetch_row(
-                            name,
-                            crate::parts::rows::ACCOUNTS,
-                            &key_of(&[], asset),
-                        );
-                    }
-                }
                 let branch = Branch::load(&mut self.store, number);
                 let recovery = branch.recovery();
                 if let Err(AskHome { wants }) = branch.attempt(action, &changes) {

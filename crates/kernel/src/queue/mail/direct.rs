@@ -11,6 +11,8 @@
 //!
 //! Once a message must wait, all that the turn has sent are queued, in the order in which they were sent.
 
+use smallvec::SmallVec;
+
 use super::Mail;
 use crate::TURN_FUEL;
 use crate::api::rules::DIRECT_FUEL;
@@ -23,13 +25,11 @@ const MESSAGES_MAX: usize = 4;
 #[derive(Debug, Default)]
 pub(super) struct Direct {
     /// Oldest first. Whatever is queued in their lanes was sent before them.
-    messages: std::collections::VecDeque<Message>,
+    messages: SmallVec<[Message; MESSAGES_MAX]>,
     /// Whether a turn is under way that has queued nothing yet.
     is_open: bool,
     /// Whether a costly delivery has ended direct delivery for this batch.
     is_barred: bool,
-    /// How many other turns go along with the one under way.
-    wave: usize,
 }
 
 impl Direct {
@@ -43,31 +43,11 @@ impl Direct {
 }
 
 impl Mail {
-    /// Has the turns of several vats run in stages: the first crank of each, then the second of each, and so on. Each
-    /// stage mostly runs one method, whose code and branches are then warm.
-    ///
-    /// Only a vat with one message joins, since it has no later turn that would have to be charged.
-    pub(super) fn gather_wave(&mut self) {
-        let most = if crate::trial(7) { 3 } else { 11 };
-        while self.direct.wave < most
-            && !self.direct.is_barred
-            && self.run_queue.vats_in_line() > 1
-            && self.run_queue.front_backlog() == 1
-            && self.run_queue.front().is_some_and(|it| !it.is_urgent)
-        {
-            let (message, _) = self.run_queue.pop(0);
-            self.settle(&message);
-            self.direct.messages.push_back(message);
-            self.direct.wave += 1;
-        }
-    }
-
     /// Sends a message to one of this kernel's vats.
     #[inline]
     pub(super) fn post_here(&mut self, message: Message) {
-        if self.direct.is_open && self.direct.messages.len() < MESSAGES_MAX * (1 + self.direct.wave)
-        {
-            return self.direct.messages.push_back(message);
+        if self.direct.is_open && self.direct.messages.len() < MESSAGES_MAX {
+            return self.direct.messages.push(message);
         }
         self.end_direct();
         self.enqueue(self.id, message);
@@ -81,12 +61,12 @@ impl Mail {
     /// The next message to deliver in a turn that has spent so much, if there is one.
     #[inline]
     pub fn next_direct(&mut self, spent: u64) -> Option<Message> {
-        let lane = self.direct.messages.front()?.lane;
-        let may_go = spent < DIRECT_FUEL * (1 + self.direct.wave as u64)
+        let lane = self.direct.messages.first()?.lane;
+        let may_go = spent < DIRECT_FUEL
             && self.direct.is_open
             && self.run_queue.would_overtake_nobody(lane)
             && !self.suspects.do_any_rest(self.run_queue.batches());
-        may_go.then(|| self.direct.messages.pop_front())?
+        may_go.then(|| self.direct.messages.remove(0))
     }
 
     /// Takes note of what a direct delivery has cost.
@@ -106,7 +86,7 @@ impl Mail {
     /// Queues what the turn has not delivered, and all that it sends from now on.
     #[inline]
     pub fn end_direct(&mut self) {
-        (self.direct.is_open, self.direct.wave) = (false, 0);
+        self.direct.is_open = false;
         if !self.direct.messages.is_empty() {
             for message in std::mem::take(&mut self.direct.messages) {
                 self.enqueue(self.id, message);
