@@ -127,21 +127,26 @@ unsafe fn allocate_anew(layout: Layout) -> *mut u8 {
     note(unsafe { MiMalloc.alloc(rounded(layout)) })
 }
 
-/// Frees a block that no shelf has room for. A thread's first also opens its shelves.
+/// Frees a block that no shelf has room for. It takes the place of the newest, since it is warmer. A thread's first opens its shelves.
 ///
 /// # Safety
 ///
 /// As for [`GlobalAlloc::dealloc`].
 #[inline(never)]
 unsafe fn give_back(block: *mut u8, layout: Layout) {
-    // SAFETY: mimalloc gave it out for this layout.
-    unsafe { MiMalloc.dealloc(block, rounded(layout)) };
     if !HAS_BEGUN.replace(true) && SWEEPER.try_with(|_| {}).is_ok() {
         for class in 0..CLASSES {
             let room = (KEPT_BYTES / layout_of(class).size()).clamp(2, DEPTH);
             SHELVES.with(|shelves| shelves[class].room.set(room));
         }
     }
+    let exchange = |shelf: &Shelf| {
+        // SAFETY: by this function's contract. To take one block has made room for another.
+        shelf.take().inspect(|_| _ = unsafe { shelf.keep(block) })
+    };
+    let spare = class_for(layout).and_then(|class| SHELVES.with(|it| exchange(&it[class])));
+    // SAFETY: mimalloc gave it out for this layout.
+    unsafe { MiMalloc.dealloc(spare.unwrap_or(block), rounded(layout)) }
 }
 
 // SAFETY: a layout with a class always gets a block of that class's whole layout, which is at least as large
