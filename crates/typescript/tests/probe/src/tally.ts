@@ -1,6 +1,6 @@
 // Handlers that read their actor, wait while another delivery runs, and then act.
 
-import { actor, ctx, isolated, method, overlapping, Table, view } from "crankworks";
+import { actor, ctx, type Forward, isolated, method, overlapping, Table, view } from "crankworks";
 
 const pause = () => ctx.sleep(1_000_000);
 
@@ -126,8 +126,12 @@ export class Tally {
 
   @method @isolated async asksForOrder(): Promise<number> {
     const { count } = this;
+    return count + (await ctx.actor(Tally, "relay").forwardsBack(ctx.id));
+  }
+
+  @method @overlapping async forwardsBack(id: string): Promise<Forward<number>> {
     await pause();
-    return count + (await ctx.me(Tally).lowestLevel());
+    return ctx.actor(Tally, id).lowestLevel().forward();
   }
 
   @view lowestLevel(): number {
