@@ -130,13 +130,12 @@ impl<'a> Page<'a> {
 
     /// Where a place with this hash is. It reads no other entry, unless two hashes are the same.
     #[inline(always)]
-    pub fn get(self, sought: &Sought<'_>, hash: u16) -> Option<(usize, Entry<'a>)> {
+    pub fn get(self, sought: &Sought<'_>, hash: u16) -> Option<usize> {
         let mut at = 0;
         loop {
             at = next_with_hash(self.table, at, hash)?;
-            let entry = self.entry(at);
-            if sought.is(entry.path) {
-                return Some((at, entry));
+            if sought.is(self.entry(at).path) {
+                return Some(at);
             }
             at += 1;
         }

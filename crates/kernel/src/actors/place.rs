@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::id::{from_slot_first, slot_first};
 use crate::collections::encoding::{Pen, text};
-use crate::collections::name::{Name, Padded, are_equal_inline};
+use crate::collections::name::{Name, are_equal_inline};
 
 /// An actor's vat, with the slot first; its type after its length; its id.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,11 +84,6 @@ impl ActorName {
 
     pub(super) fn of(bytes: &[u8]) -> Self {
         Self(Name::of([bytes]))
-    }
-
-    #[inline(always)]
-    pub(super) fn padded(&self) -> Option<&Padded> {
-        if let Name::Short(padded) = &self.0 { Some(padded) } else { None }
     }
 
     pub fn vat(&self) -> VatId {

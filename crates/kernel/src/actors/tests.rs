@@ -226,7 +226,7 @@ fn an_actor_may_have_a_branch_for_as_long_as_that_has_anything_stored() {
     assert!(actors.may_have_branch(home));
 }
 
-/// Two actors have rows of the same names and lengths, which come and go, so most hints lead to some other value.
+/// Two actors have rows of the same names and lengths, which come and go, so most remembered positions lead to some other value.
 #[test]
 fn a_write_after_a_read_reaches_its_own_row_whatever_was_read_or_moved_between() {
     let (mut random, mut actors) = (SmallRng::seed_from_u64(2), Actors::default());

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 const SHORT_BYTES: usize = 46;
 
 /// The bytes, zeros, and last the length. So padded, names keep their order.
-pub(crate) type Padded = [u8; SHORT_BYTES + 1];
+type Padded = [u8; SHORT_BYTES + 1];
 
 /// Bytes, in their usual order.
 ///
@@ -61,19 +61,19 @@ pub(crate) fn are_equal(left: &[u8], right: &[u8]) -> bool {
 /// Compares the first few bytes and the last, which may overlap.
 #[inline(always)]
 pub(crate) fn are_equal_inline(left: &[u8], right: &[u8]) -> bool {
+    // As arrays, the compiler would merge all these cases into one call of `memcmp`.
     #[inline(always)]
-    fn ends<const N: usize>(left: &[u8], right: &[u8]) -> bool {
-        left.first_chunk::<N>() == right.first_chunk()
-            && left.last_chunk::<N>() == right.last_chunk()
+    fn ends<const N: usize, T: Eq>(left: &[u8], right: &[u8], join: fn([u8; N]) -> T) -> bool {
+        let both = |bytes: &[u8]| Some((join(*bytes.first_chunk()?), join(*bytes.last_chunk()?)));
+        both(left) == both(right)
     }
     left.len() == right.len()
         && match left.len() {
             0..2 => left.first() == right.first(),
-            2..4 => ends::<2>(left, right),
-            4..8 => ends::<4>(left, right),
-            8..16 => ends::<8>(left, right),
-            16..32 => ends::<16>(left, right),
-            32..=64 => ends::<32>(left, right),
+            2..4 => ends(left, right, u16::from_ne_bytes),
+            4..8 => ends(left, right, u32::from_ne_bytes),
+            8..16 => ends(left, right, u64::from_ne_bytes),
+            16..=32 => ends(left, right, u128::from_ne_bytes),
             _ => left == right,
         }
 }
@@ -97,11 +97,16 @@ impl Ord for Name {
 }
 
 impl PartialEq for Name {
-    #[inline]
+    #[inline(always)]
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Short(left), Self::Short(right)) => left == right,
-            _ => self.bytes() == other.bytes(),
+            // Halves are compared in place, where the whole would be a call.
+            (Self::Short(left), Self::Short(right)) => {
+                left.first_chunk::<32>() == right.first_chunk()
+                    && left.last_chunk::<16>() == right.last_chunk()
+            }
+            (Self::Long(left), Self::Long(right)) => are_equal(left, right),
+            _ => false,
         }
     }
 }
