@@ -14,8 +14,6 @@
 //! A [`Drill`] makes traffic of known shapes, to test the kernels with.
 
 mod amount;
-#[cfg(target_arch = "wasm32")]
-mod by_hand;
 mod contract;
 mod drill;
 mod firm;
@@ -27,21 +25,4 @@ pub use contract::{Contract, Outcome, Summary, Terms, Trade};
 pub use drill::{Drill, Flood, Flooded, Hops, Nap, Napped, Rally, Relay};
 pub use firm::{Balance, Firm, Opening};
 
-#[cfg(target_arch = "wasm32")]
-#[allow(unsafe_code, reason = "a trial")]
-#[unsafe(no_mangle)]
-extern "C" fn crank_run(entry_length: usize) -> i32 {
-    unsafe { by_hand::run(entry_length) }.unwrap_or_else(|| run_with_sdk(entry_length))
-}
-
-#[cfg(target_arch = "wasm32")]
-#[inline(never)]
-fn run_with_sdk(entry_length: usize) -> i32 {
-    use crankworks::__private::{Registered, describe, run};
-    use crankworks::Actor;
-
-    const TYPES: &[Registered] =
-        &[Registered::of::<Firm>(), Registered::of::<Contract>(), Registered::of::<Drill>()];
-    let types = || vec![Firm::describe(), Contract::describe(), Drill::describe()];
-    run("tidewater", TYPES, || describe("tidewater", "0.1.0", types()), entry_length)
-}
+crankworks::app!("tidewater": Firm, Contract, Drill);
