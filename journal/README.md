@@ -13,6 +13,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [TypeScript](typescript.md): QuickJS as just another module, types as schemas, and `this` across an await.
 - [What a settlement costs in TypeScript](typescript-costs.md): a native codec for plain values, and many calls at once.
 - [Awaits](awaits.md): a mark on each method and a counter in the kernel, in place of a flow analysis.
+- [Conditions](conditions.md): a wait is a sleep that a write ends early.
+- [Cancelling](cancelling.md): a vote down the calls, in which the last to be asked decides.
 - [Projects](projects.md): carrying the SDKs, reproducible builds, and reload.
 - [The sandbox's accounts](sandbox-accounts.md): where fuel, depth and the marks of writes are kept.
 - [The depth limit](depth-limit.md): tripping before the native stack does, for any module.

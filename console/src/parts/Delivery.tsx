@@ -22,9 +22,10 @@ export function Headline({ of }: { of: Delivery }) {
     wake: "on waking",
     cancel: "on a cancel",
   }[of.message.kind];
+  const nobody = of.message.kind === "cancel" ? "the kernel" : "nobody";
   return (
     <span class="headline">
-      <bdi class="name">{of.handler ? plain(of.handler.actor) : "nobody"}</bdi>{" "}
+      <bdi class="name">{of.handler ? plain(of.handler.actor) : nobody}</bdi>{" "}
       <b class="name">{plain(of.handler?.method ?? "")}</b> <span class="quiet">{resumed}</span>
       {of.failure && <span class="badge bad">rolled back</span>}
     </span>
