@@ -36,7 +36,7 @@ The aim was no cost to a settlement, and it is 0.7%. The promise could be a flag
 
 ## Tests
 
-`undo_property` cancels each generated handler at each of its points. 1,660 seeds of `--sagas --cancels` passed.
+`undo_property` cancels each generated handler at each of its points. 1,660 seeds of `--sagas --cancels` passed. Its first seed finds the planted bug `wake-up-lost`, and its third `voter-runs-on`.
 On three real nodes, 3,000 TypeScript requests waited through an upgrade. Their cancels then raced with the writes that they waited for, while a node was killed six times.
 1,218 were cancelled, 257 too late and 1,525 already ended. Every answer agreed with its request's outcome and with both actors' state.
 
