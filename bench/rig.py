@@ -212,7 +212,8 @@ class Node:
             status, answer = self.ask(path, body, headers)
             if status not in (0, 200, 202, 429, 503, 504):
                 raise RigError(f"{path}: {answer}")
-            return answer if status in (200, 202) else None
+            is_running = status == 202 and "/actors/" in path and "prefer" not in map(str.lower, headers)
+            return answer if status in (200, 202) and not is_running else None
 
         return wait_for(f"an answer to {path}", attempt)
 

@@ -14,7 +14,7 @@ from timing import ORDERS, TRADE, Run
 BODY = json.dumps(TRADE)
 ADDRESSES = [url.removeprefix("http://") for url in ORDERS["urls"].split(",")]
 #: A trade that meets one of these is sent again under its key.
-PASSING = (429, 503, 504)
+PASSING = (202, 429, 503, 504)
 PAUSE_S = 0.2
 run = Run()
 
@@ -35,7 +35,7 @@ async def requests(address: str) -> None:
         while True:
             writer.write(request.encode())
             answer = json.loads((await reader.readuntil(b"}\n")).partition(b"\r\n\r\n")[2])
-            if answer.get("status") not in PASSING:
+            if answer.get("status", 200 if "result" in answer else 202) not in PASSING:
                 break
             await asyncio.sleep(PAUSE_S)
         run.note(sent, [answer.get("result", answer)])

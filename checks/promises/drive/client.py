@@ -12,6 +12,11 @@ FINAL = (200, 422, 500)
 PASSING = (None, 429, 503, 504)
 
 
+def will_pass(seen, passing=PASSING):
+    """A call that wanted its result, and was told only that it is saved, is sent again too."""
+    return seen["status"] in passing or seen["status"] == 202 and seen["wants_result"]
+
+
 class Client:
     def __init__(self, cluster):
         self.cluster, self.record = cluster, cluster.record
@@ -29,6 +34,7 @@ class Client:
     def exchange(self, node, method, path, body=None, headers=None):
         """`broken` says why there is no status: `unsent`, `lost` or `silent`."""
         seen = {"node": node, "start": time.monotonic(), "status": None, "body": {}, "broken": "unsent"}
+        seen["wants_result"] = path.startswith("/v1/actors/") and "Prefer" not in (headers or {})
         connection = self.connection(node)
         try:
             connection.connect()
@@ -78,7 +84,7 @@ class Client:
             body = answers.get(index, {})
             broken = None if body else seen["broken"] or "lost"
             own = {"node": node, "start": seen["start"], "end": seen["end"], "status": body.get("status"), "body": body}
-            attempts.append(self._note(**operation, **own, broken=broken, batched=True))
+            attempts.append(self._note(**operation, **own, broken=broken, batched=True, wants_result=not operation.get("async")))
         return attempts
 
     def _note(self, **attempt):
@@ -89,7 +95,7 @@ class Client:
     def insist(self, attempt, passing=PASSING):
         """Gives `attempt` one node after another until the answer is not one that will pass."""
         deadline = time.monotonic() + 3 * PATIENCE_S
-        while (seen := attempt(random.choice(self.cluster.ids)))["status"] in passing:
+        while will_pass(seen := attempt(random.choice(self.cluster.ids)), passing):
             if time.monotonic() > deadline:
                 raise Stuck(f"no node gives a lasting answer: {seen}")
             time.sleep(0.1)

@@ -6,7 +6,7 @@ import random
 import subprocess
 import threading
 
-from .client import FINAL, PASSING, call, poll, read
+from .client import FINAL, call, poll, read, will_pass
 from .market import Market, fresh_key, id_of
 from .record import PATIENCE_S, Stuck
 from .world import World
@@ -92,6 +92,8 @@ class Traffic:
                 self.answered.append(plain)
             elif seen["status"] == 202:
                 self.saved.append(seen)
+                if seen["wants_result"]:
+                    self.doubtful.append(plain)
             elif seen["status"] == 504 or seen["broken"] in ("lost", "silent"):
                 self.doubtful.append(plain)
         return seen
@@ -117,7 +119,7 @@ class Traffic:
         if style == "twice at once":
             self.spawn(lambda: self.submit(random.choice(self.cluster.ids), trade))
         seen = self.submit(node, trade | {"async": style == "async"})
-        if style == "retry" and seen["status"] in PASSING:
+        if style == "retry" and will_pass(seen):
             self.submit(random.choice(self.cluster.ids), trade)
         if seen["status"] == 202:
             self.client.send(node, poll(seen))

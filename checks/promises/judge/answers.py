@@ -5,6 +5,8 @@ import re
 OUTCOMES = dict.fromkeys((400, 401, 403, 404, 405, 409, 413, 429, 503), "refused") | {422: "failed", 500: "stalled", 504: "unknown"}
 # A batch's time may trail the truth by a pause or an outage. A jumped clock is hours out.
 CLOCK_SLACK_MS = 30 * 60 * 1000
+# The nodes' limit is 3 s, and none is ever full.
+WAIT_S = 2.9
 
 
 def _flaw(history, attempt):
@@ -14,8 +16,8 @@ def _flaw(history, attempt):
             return "`result` belongs to a 200 alone"
         if status == 202 and attempt["op"] == "poll":
             return None
-        if status == 202 and not attempt.get("async"):
-            return "202 was not asked for"
+        if status == 202 and not attempt.get("async") and (is_read or attempt["end"] - attempt["start"] < WAIT_S):
+            return "202 was not asked for, and came before the time limit"
         if body.get("kernel") != history.kernel_of[attempt["actor"]] or "batch" not in body:
             return "it does not name the actor's kernel and a batch"
         return None if is_read or body.get("request") and re.fullmatch("[0-9a-f]+", body.get("hash", "")) else "it is no receipt"

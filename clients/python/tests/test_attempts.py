@@ -210,6 +210,28 @@ class Attempts(unittest.TestCase):
         is_long = [call.args[0] >= 0.2 for call in sleep.call_args_list]
         self.assertEqual(is_long, [True, True, False])
 
+    def test_a_call_that_still_runs_is_sent_again_under_its_key_and_errors_name_it(self) -> None:
+        saved = 202, '{"request": "r", "kernel": 0, "batch": 1}'
+        client = self.serve(saved, HANG_UP, problem(503), (200, line(0)))
+        self.assertEqual(client.send(CALL).result, 1)
+        self.assertEqual([headers["idempotency-key"] for headers, _ in self.got], [CALL.key] * 4)
+        saved_line = 200, '{"index": 0, "status": 202, ' + saved[1][1:] + "\n"
+        self.assertIsInstance(self.serve(saved_line, (200, line(0))).batch([CALL])[0], Answer)
+        with self.assertRaises(Error) as caught:
+            self.serve(saved, problem(401)).call("t", "i", "m")
+        self.assertEqual((caught.exception.outcome, caught.exception.request), ("unknown", "r"))
+
+    def test_only_a_timeout_of_the_callers_own_ends_the_wait_for_a_running_call(self) -> None:
+        replies = [(202, '{"request": "r", "kernel": 0, "batch": 1}')] * 100 + [(200, line(0))]
+        slept: list[float] = []
+        clock = mock.Mock(monotonic=lambda: sum(slept))
+        with mock.patch("crankworks._effort.time", clock), mock.patch("time.sleep", slept.append):
+            with Client(self.serve(*replies).node) as client:
+                self.assertEqual(client.send(CALL).result, 1)
+            with self.assertRaises(Error) as caught:
+                self.serve(*replies).send(CALL)
+        self.assertEqual((caught.exception.code, caught.exception.request), ("running", "r"))
+
     def test_a_refused_poll_says_nothing_of_the_call(self) -> None:
         with self.assertRaises(Error) as caught:
             self.serve(problem(404)).wait("r")

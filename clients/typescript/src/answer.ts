@@ -41,6 +41,8 @@ export class CrankError extends Error {
   override readonly name = "CrankError";
   /** The problem's. */
   readonly code: string;
+  /** A call's name, if it is known to be saved. */
+  readonly request?: string;
 
   constructor(
     /** Decide by this, which counts all of its attempts. */
@@ -52,6 +54,7 @@ export class CrankError extends Error {
   ) {
     super(`${outcome} (${problem.code}): ${problem.detail}`);
     this.code = problem.code;
+    this.request = problem.request;
   }
 }
 
@@ -68,6 +71,10 @@ export function unsent(detail: string): Problem {
 
 export function unanswered(detail: string): Problem {
   return { status: 0, code: "unanswered", outcome: "unknown", detail };
+}
+
+export function running(request?: string): Problem {
+  return { status: 202, code: "running", outcome: "unknown", detail: `request ${request} is saved, and has not ended`, request };
 }
 
 /** Whether another attempt may fare better. */

@@ -2,8 +2,8 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Answer, CrankError, objectIn, type Problem } from "./answer.js";
-import { problemIn, problemOf, Setback, unanswered } from "./answer.js";
-import { Effort } from "./effort.js";
+import { problemIn, problemOf, running, Setback, unanswered } from "./answer.js";
+import type { Effort } from "./effort.js";
 import type { Nodes } from "./nodes.js";
 import { asLine, type Keyed } from "./request.js";
 
@@ -16,13 +16,13 @@ interface Line<T> {
   end?: Answer<T> | CrankError;
 }
 
-export async function sendAll<T>(nodes: Nodes, requests: Keyed[], timeoutMs: number) {
+export async function sendAll<T>(nodes: Nodes, requests: Keyed[], effortFor: (request: Keyed) => Effort) {
   // All are written first, so that an argument that is not JSON throws before any has been sent.
   const written = requests.map((request) => ({ text: asLine(request), request }));
   const ends: (Answer<T> | CrankError)[] = [];
   for (let start = 0; start < written.length; start += LINES_MAX) {
     const group = written.slice(start, start + LINES_MAX);
-    const lines: Line<T>[] = group.map((it) => ({ ...it, effort: new Effort(timeoutMs, it.request) }));
+    const lines: Line<T>[] = group.map((it) => ({ ...it, effort: effortFor(it.request) }));
     for (let unsettled = lines; unsettled.length > 0;) {
       const pauseMs = await attempt(nodes, unsettled);
       unsettled = unsettled.filter((line) => !line.end);
@@ -66,7 +66,7 @@ export async function exchange<T>(
     for await (const text of nodes.attempt(message, silenceMs, "\n")) {
       type Numbered = Answer<T> & { index: number; status: number };
       const { index, status, ...answer } = objectIn<Numbered>(text, "index");
-      if (status !== 200) fail([index], problemIn(text));
+      if (status !== 200) fail([index], status === 202 ? running(answer.request) : problemIn(text));
       else if (untold.delete(index)) tell(index, answer);
     }
     if (untold.size > 0) fail(untold, unanswered(`${url} ended the stream before it answered`));

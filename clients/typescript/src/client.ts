@@ -1,6 +1,6 @@
 // Sends a request until it has an answer that is final, or time is up.
 
-import { type Answer, CrankError, isOverload, objectIn, problemOf, type Receipt } from "./answer.js";
+import { type Answer, CrankError, isOverload, objectIn, problemOf, type Receipt, running, Setback } from "./answer.js";
 import { sendAll } from "./batch.js";
 import { Effort } from "./effort.js";
 import { type EventOptions, Events, type FeedOptions } from "./events.js";
@@ -12,12 +12,7 @@ import { CONNECTIONS_MAX, type Message, Nodes } from "./nodes.js";
 import { asLine, asMessage, type Call, keyed, newKey, path, query, type Read, type Sent } from "./request.js";
 import { Throttle } from "./throttle.js";
 
-const STILL_RUNNING = {
-  status: 202,
-  code: "running",
-  outcome: "unknown",
-  detail: "it has not ended",
-} as const;
+const TIMEOUT_MS = 30_000;
 
 /** How to reach a cluster. */
 export interface ClientOptions {
@@ -27,7 +22,7 @@ export interface ClientOptions {
   token?: string;
   /** The path of the authority's certificate. By default, `CRANK_CA_CERT`. */
   caCert?: string;
-  /** How long to keep trying one request: 30 seconds by default. */
+  /** How long a request may take. By default 30 seconds, which begin again whenever a node says that a call still runs. */
   timeoutMs?: number;
 }
 
@@ -37,6 +32,7 @@ export class Client {
   readonly #gatherer: Gatherer;
   readonly #throttle = new Throttle();
   readonly #timeoutMs: number;
+  readonly #isPatient: boolean;
   /** The calls and reads that are under way. */
   #sending = 0;
 
@@ -44,8 +40,10 @@ export class Client {
     urls = process.env.CRANK_URL ?? "",
     token = process.env.CRANK_TOKEN,
     caCert = process.env.CRANK_CA_CERT,
-    timeoutMs = 30_000,
+    timeoutMs,
   }: ClientOptions = {}) {
+    this.#isPatient = timeoutMs === undefined;
+    timeoutMs ??= TIMEOUT_MS;
     const ca = caCert ? readText(caCert) : undefined;
     // Given nothing, Node would trust the system's authorities instead.
     if (ca?.includes("CERTIFICATE-----") === false) throw new TypeError(`${caCert} has no certificate`);
@@ -96,7 +94,7 @@ export class Client {
       // Only first attempts share a request, since they all have about as much time.
       const isCrowded = isFirst && this.#sending > CONNECTIONS_MAX;
       const answer = isCrowded ? await this.#gatherer.attempt(asLine(settled, args), effort.attemptLimitMs()) : undefined;
-      return answer ?? this.#attempt<Answer>(asMessage(settled, args), "result", effort);
+      return answer ?? this.#attemptResult(asMessage(settled, args), effort);
     };
     this.#sending++;
     try {
@@ -113,14 +111,14 @@ export class Client {
     return this.#retry<Receipt>(message, "request", this.#effort(settled));
   }
 
-  /** Polls until a saved call has ended. If it runs on, the error is `unknown` (`running`). */
+  /** Polls until a saved call has ended. At a timeout, the error is `unknown` (`running`). */
   async wait<T = unknown>(
     request: Receipt | string,
-    { timeoutMs = this.#timeoutMs } = {},
+    { timeoutMs }: { timeoutMs?: number } = {},
   ): Promise<Answer<T>> {
     const name = typeof request === "string" ? request : request.request;
     if (name === undefined) throw new TypeError("only a call can be waited for");
-    return this.#poll<T>(get("requests", name), timeoutMs);
+    return this.#poll<T>(get("requests", name), timeoutMs ?? this.#timeoutMs, timeoutMs === undefined && this.#isPatient);
   }
 
   /**
@@ -158,7 +156,7 @@ export class Client {
 
   /** Sends many, which run in no set order. Lists how each ended, in the order given. */
   async batch<T = unknown>(requests: Iterable<Call | Read>): Promise<(Answer<T> | CrankError)[]> {
-    return sendAll<T>(this.#nodes, Array.from(requests, keyed), this.#timeoutMs);
+    return sendAll<T>(this.#nodes, Array.from(requests, keyed), (it) => this.#effort(it));
   }
 
   /** What a kernel's actors emit, each once and in order. */
@@ -225,17 +223,19 @@ export class Client {
     return [...Array(kernels).keys()];
   }
 
-  async #poll<T>(message: Message, timeoutMs: number): Promise<Answer<T>> {
-    const effort = new Effort(timeoutMs, undefined, true);
-    for (;;) {
-      const state = await this.#retry<Receipt | Answer<T>>(message, "request", effort);
-      if ("result" in state) return state;
-      await effort.pause(STILL_RUNNING);
-    }
+  #poll<T>(message: Message, timeoutMs: number, isPatient = false): Promise<Answer<T>> {
+    const effort = new Effort(timeoutMs, undefined, true, isPatient);
+    return this.#repeat(() => this.#attemptResult<T>(message, effort), effort);
+  }
+
+  async #attemptResult<T>(message: Message, effort: Effort): Promise<Answer<T>> {
+    const state = await this.#attempt<Receipt | Answer<T>>(message, "batch", effort);
+    if ("result" in state) return state;
+    throw new Setback(running(state.request));
   }
 
   #effort(sent?: Sent): Effort {
-    return new Effort(this.#timeoutMs, sent);
+    return new Effort(this.#timeoutMs, sent, false, this.#isPatient);
   }
 
   #retry<T>(message: Message, member: keyof T & string, effort = this.#effort()): Promise<T> {

@@ -6,6 +6,8 @@ import type { Sent } from "./request.js";
 
 /** Nodes answer everything within ten seconds by default, so an attempt this old has been lost. */
 const ATTEMPT_LIMIT_MS = 15_000;
+/** A node that says sooner than this that a call still runs is taken to be full. */
+const FULL_WAIT_MS = 2000;
 /**
  * The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up
  * before it reads the argument, so a request that it had saved would have got its first answer.
@@ -15,14 +17,20 @@ const REFUSED_ALWAYS = ["bad_json", "bad_argument", "key_conflict"];
 const CANCEL_REFUSALS = ["too_late", "already_ended"];
 
 export class Effort {
-  readonly #deadlineMs: number;
+  #deadlineMs: number;
+  #attemptBeganMs = performance.now();
+  #running: Problem | undefined;
   #attempts = 0;
 
-  /** A request with no key changes nothing, and so is never unknown. */
+  /**
+   * A request with no key changes nothing, and so is never unknown. If the effort is patient, its time begins again
+   * whenever the call is said to be running.
+   */
   constructor(
-    timeoutMs: number,
+    private readonly timeoutMs: number,
     private readonly sent: Sent = {},
     private mayBeSaved = false,
+    private readonly isPatient = false,
   ) {
     this.#deadlineMs = performance.now() + timeoutMs;
   }
@@ -35,10 +43,21 @@ export class Effort {
   after(problem: Problem): number | CrankError {
     const { key, mayHaveOthers } = this.sent;
     this.mayBeSaved ||= problem.outcome === "unknown" && key !== undefined;
+    const [nowMs, hasWaited] = [performance.now(), problem.status === 202 && key !== undefined];
+    if (problem.status === 202) {
+      this.#running = problem;
+      if (this.isPatient) this.#deadlineMs = nowMs + this.timeoutMs;
+    }
+    if (hasWaited && nowMs - this.#attemptBeganMs >= Math.min(FULL_WAIT_MS, this.timeoutMs / 4) && nowMs < this.#deadlineMs) {
+      [this.#attempts, this.#attemptBeganMs] = [0, nowMs];
+      return 0;
+    }
     // An election is over sooner than `Retry-After` can say. Overload is what retries prolong.
-    const [firstMs, lastMs] = isOverload(problem) ? [400, 4000] : [8, 1000];
+    const [firstMs, lastMs] = hasWaited || isOverload(problem) ? [400, 4000] : [8, 1000];
     const pauseMs = (Math.min(lastMs, firstMs * 1.5 ** this.#attempts++) * (1 + Math.random())) / 2;
-    if (willPass(problem) && performance.now() + pauseMs < this.#deadlineMs) return pauseMs;
+    this.#attemptBeganMs = nowMs + pauseMs;
+    if (willPass(problem) && nowMs + pauseMs < this.#deadlineMs) return pauseMs;
+    if (this.#running) problem = willPass(problem) ? this.#running : { ...problem, request: this.#running.request };
     if (problem.outcome === "failed" || problem.outcome === "stalled" || CANCEL_REFUSALS.includes(problem.code)) {
       return new CrankError(problem.outcome, problem, key);
     }

@@ -58,7 +58,7 @@ export class Nodes {
 
   /** Of many requests that one node lets down, only the first moves the client on. */
   blame(url: string, problem: Problem): void {
-    if (willPass(problem) && problem.status !== 429 && url === this.current) {
+    if (willPass(problem) && ![202, 429].includes(problem.status) && url === this.current) {
       this.current = this.#urls[(this.#urls.indexOf(url) + 1) % this.#urls.length]!;
     }
   }
@@ -97,7 +97,9 @@ export class Nodes {
     this.#probes.check();
     const url = this.current;
     const isSecure = url.startsWith("https:");
-    const request = this.#request(url, message);
+    // So a call that outlasts this attempt is still named.
+    const prefer = message.method === "POST" && { prefer: `wait=${(0.0008 * (beganMs + silenceMs - performance.now())).toFixed(3)}` };
+    const request = this.#request(url, { ...message, headers: { ...prefer, ...message.headers } });
 
     let timer: NodeJS.Timeout | undefined;
     const allow = (ms: number) => {

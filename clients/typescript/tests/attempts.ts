@@ -60,6 +60,16 @@ test("a call is refused only if every attempt was", async () => {
   await expect("refused", { type: "t", id: "i", view: "v" }, HANG_UP, problem(401));
 });
 
+test("a call that still runs is sent again under its key, and errors name it", async () => {
+  const saved: Reply = [202, '{"request":"r","kernel":0,"batch":1}'];
+  const { client, got } = await serve([saved, HANG_UP, problem(503), [200, line(0)]]);
+  assert.equal((await client.send(CALL)).result, 1);
+  assert.equal(new Set(got.map((it) => it.request.headers["idempotency-key"])).size, 1);
+  const lines = await serve([[200, `{"index":0,"status":202,${saved[1].slice(1)}\n`], [200, line(0)]]);
+  assert.deepEqual(await lines.client.batch([CALL]), [{ result: 1, kernel: 0, batch: 1 }]);
+  await assert.rejects((await serve([saved, problem(401)])).client.send(CALL), { outcome: "unknown", request: "r" });
+});
+
 test("a refusal says nothing of another send with the same key", async () => {
   const again = { ...CALL, key: newKey() };
   const expired = problem(409, "refused", { code: "key_expired" });

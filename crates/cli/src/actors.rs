@@ -1,5 +1,7 @@
 //! `crank call`, `crank read` and `crank lookup`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use crank_client::api::Outcome;
 use crank_client::{Answer, Error, Request};
@@ -9,6 +11,9 @@ use serde_json::value::RawValue;
 
 use crate::remote::Remote;
 use crate::report::Report;
+
+/// How often a node is to say that a call still runs. Several times fit in the usual timeout, so a failover does not end the wait.
+const WAIT: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct Call {
@@ -86,6 +91,8 @@ impl Call {
         }
         if self.until_saved {
             request = request.until_saved();
+        } else {
+            request = request.answered_within(WAIT);
         }
         send(&self.remote, request.args(&self.argument)?, report).await
     }
@@ -110,9 +117,29 @@ impl Read {
 }
 
 async fn send(remote: &Remote, request: Request, report: Report) -> Result<()> {
-    let sent = async { anyhow::Ok(remote.client().await?.send(&request).await?) };
-    print(&sent.await.map_err(|error| advise(error, &request))?, report);
+    print(&finish(remote, &request).await.map_err(|error| advise(error, &request))?, report);
     Ok(())
+}
+
+/// Waits for as long as a call is known to be running, unless the user has set a limit.
+async fn finish(remote: &Remote, request: &Request) -> Result<Answer> {
+    let (client, mut saved) = (remote.client().await?, None);
+    loop {
+        let mut error = match client.send(request).await {
+            Ok(answer) => return Ok(answer),
+            Err(error) => error,
+        };
+        if remote.has_deadline() || !error.problem.is_running() {
+            error.problem.request = error.problem.request.or(saved);
+            return Err(error.into());
+        }
+        if let (None, Some(name)) = (&saved, &error.problem.request) {
+            eprintln!(
+                "waiting: the call is saved, and runs on even if you stop this; `crank cancel {name}` cancels it"
+            );
+        }
+        saved = error.problem.request;
+    }
 }
 
 fn print(answer: &Answer, report: Report) {

@@ -23,7 +23,7 @@ pub struct Remote {
     url: Config,
     #[command(flatten)]
     credentials: CredentialFlags,
-    /// How long to keep trying [default: 15000, or 120000 for a deploy]
+    /// How long to keep trying [default: 15000, or 120000 for a deploy; a call that is saved is awaited to its end]
     #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS")]
     timeout_ms: Option<u64>,
     #[arg(skip)]
@@ -114,5 +114,10 @@ impl Remote {
     /// For a command that takes longer than most.
     pub fn timeout_or(&self, usual: Duration) -> Duration {
         self.timeout_ms.map_or(usual, Duration::from_millis)
+    }
+
+    /// Whether the user has set a limit.
+    pub fn has_deadline(&self) -> bool {
+        self.timeout_ms.is_some()
     }
 }

@@ -240,6 +240,18 @@ impl Problem {
         Self { status: 504, code, detail: detail.into(), outcome, request: None }
     }
 
+    /// The problem of an attempt that wanted a result, and was told only that its request is saved.
+    pub(crate) fn running(request: Option<String>) -> Self {
+        let name = request.as_deref().unwrap_or_default();
+        let detail = format!("request {name} is saved, and has not ended");
+        Self { status: 202, code: "running".to_owned(), detail, outcome: Outcome::Unknown, request }
+    }
+
+    /// Whether the request is saved, and had not ended.
+    pub fn is_running(&self) -> bool {
+        self.status == 202
+    }
+
     /// The problem of an attempt that was not made, because it might have reached another cluster.
     pub(crate) fn conflict(code: &str, detail: String) -> Self {
         Self { status: 409, code: code.to_owned(), ..Self::unsent(detail) }
@@ -258,9 +270,9 @@ impl Problem {
         })
     }
 
-    /// Whether a node has more to do than it can. A full one also ends calls that wait with an early timeout.
+    /// Whether a node has more to do than it can. A full one also ends calls that wait before their time.
     pub(crate) fn is_overload(&self) -> bool {
-        self.status == 429 || (self.status == 504 && self.code == "timeout")
+        matches!(self.status, 202 | 429) || (self.status == 504 && self.code == "timeout")
     }
 
     /// Whether the same request may fare better later.

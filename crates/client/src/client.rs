@@ -22,6 +22,10 @@ use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, T
 
 /// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
+/// How long to keep trying one request, by default.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that says sooner than this that a call still runs is taken to be full.
+const FULL_WAIT: Duration = Duration::from_secs(2);
 /// Pauses shrink to this as a request's time runs out.
 const LAST_PAUSE: Duration = Duration::from_millis(600);
 /// A retry that must wait for a full kernel is given up with this long left. Later it would often be run, and yet not be answered in time.
@@ -44,8 +48,11 @@ pub const PACKETS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 pub struct Config {
     /// The nodes to start from. The client learns of the others, and uses those that it can reach.
     pub nodes: Vec<Endpoint>,
-    /// How long to keep trying one request: 30 seconds unless changed.
+    /// How long to keep trying one request. Unless changed it is 30 seconds, which begin again whenever a node says that a call still runs.
     pub timeout: Duration,
+    is_timeout_set: bool,
+    /// Whether a call with a short timeout asks its node to answer before then, so that an error can name the request.
+    pub shortens_waits: bool,
     /// How long [`Client::connect`] may take. By default that is 30 seconds, or `timeout` if it is longer:
     /// connecting takes several round trips, which a limit for one request need not allow.
     pub connect_timeout: Option<Duration>,
@@ -61,6 +68,9 @@ pub struct Client {
     throttles: Arc<Throttles>,
     rations: Arc<Rations>,
     timeout: Duration,
+    /// Whether the timeout begins again whenever a call is said to be running.
+    is_patient: bool,
+    shortens_waits: bool,
     /// They end with the last clone.
     _tasks: Arc<JoinSet<()>>,
 }
@@ -69,8 +79,14 @@ impl Config {
     /// Starts from one URL, or several with commas between them.
     pub fn new(urls: &str) -> Result<Self, TransportError> {
         let nodes = urls.split(',').map(str::parse).collect::<Result<_, _>>()?;
-        let timeout = Duration::from_secs(30);
-        Ok(Self { nodes, timeout, connect_timeout: None, packets_per_s: PACKETS_PER_S })
+        Ok(Self {
+            nodes,
+            timeout: TIMEOUT,
+            is_timeout_set: false,
+            shortens_waits: true,
+            connect_timeout: None,
+            packets_per_s: PACKETS_PER_S,
+        })
     }
 
     /// Sets the token to show to every node, and the authority to require of it.
@@ -79,9 +95,9 @@ impl Config {
         Self { nodes, ..self }
     }
 
-    /// Sets how long to keep trying one request.
+    /// Sets how long one request may take, even a call that is known to be running.
     pub fn timeout(self, timeout: Duration) -> Self {
-        Self { timeout, ..self }
+        Self { timeout, is_timeout_set: true, ..self }
     }
 
     /// Sets how long [`Client::connect`] may take.
@@ -106,19 +122,31 @@ impl Client {
         tasks.spawn(routes.clone().await_stragglers(stragglers));
         let throttles = Arc::new(Throttles::new());
         let rations = Arc::new(Rations::new());
-        Ok(Self { routes, throttles, rations, timeout: config.timeout, _tasks: Arc::new(tasks) })
+        Ok(Self {
+            routes,
+            throttles,
+            rations,
+            timeout: config.timeout,
+            is_patient: !config.is_timeout_set && config.timeout == TIMEOUT,
+            shortens_waits: config.shortens_waits,
+            _tasks: Arc::new(tasks),
+        })
     }
 
     /// The same client and connections, with another limit on how long it keeps trying.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout, is_patient: false, ..self.clone() }
     }
 
     /// Calls or reads an actor. Send many at once: they share a stream to each node.
     ///
     /// If this ends [unknown](Outcome::Unknown), or is dropped, send the same request
-    /// again to learn what became of it.
+    /// again to learn what became of it. If it is known to be saved, the error's problem names it.
     pub async fn send(&self, request: &Request) -> Result<Answer, Error> {
+        let is_hurried =
+            self.shortens_waits && self.timeout < ATTEMPT_LIMIT && request.awaits_result();
+        let hurried = is_hurried.then(|| Box::new(request.answered_within(self.timeout * 4 / 5)));
+        let request = hurried.as_deref().unwrap_or(request);
         let kernel = self.known_kernel(request.actor());
         let attempt =
             |failures, deadline| self.attempt_within_rations(request, kernel, failures, deadline);
@@ -176,7 +204,12 @@ impl Client {
         if told.as_ref().is_err_and(|problem| problem.outcome == Outcome::Refused) {
             request.forget_attempt();
         }
-        told
+        match told {
+            Ok(answer) if answer.result.is_none() && request.awaits_result() => {
+                Err(Problem::running(answer.request))
+            }
+            told => told,
+        }
     }
 
     /// The kernel that hosts an actor, if the cluster has listed its type. This costs one hash.
@@ -291,8 +324,9 @@ impl Client {
         attempt: impl Fn(u32, Instant) -> F,
     ) -> Result<(T, Attempts), Error> {
         let mut now = Instant::now();
-        let (deadline, mut attempts, mut failures) = (now + self.timeout, Attempts::default(), 0);
-        let mut was_throttled = false;
+        let (mut deadline, mut attempts, mut failures) =
+            (now + self.timeout, Attempts::default(), 0);
+        let (mut was_throttled, mut saved) = (false, None);
         loop {
             let problem = match attempt(failures, deadline.min(now + attempt_limit)).await {
                 Ok(value) => {
@@ -302,10 +336,20 @@ impl Client {
                 Err(problem) => problem,
             };
             attempts.count(&problem);
+            if problem.is_running() {
+                let began = std::mem::replace(&mut now, Instant::now());
+                saved.clone_from(&problem.request);
+                deadline = if self.is_patient { now + self.timeout } else { deadline };
+                if now - began >= FULL_WAIT.min(self.timeout / 4) && now < deadline {
+                    continue;
+                }
+            }
             was_throttled = problem.is_overload();
-            failures += u32::from(problem.status != 429);
+            failures += u32::from(!matches!(problem.status, 202 | 429));
             // Boxed, since thousands of these futures are in flight and few ever pause.
-            Box::pin(self.pause(throttle, problem, attempts, deadline)).await?;
+            Box::pin(self.pause(throttle, problem, attempts, deadline))
+                .await
+                .map_err(|error| error.of_saved(saved.take()))?;
             now = Instant::now();
         }
     }

@@ -45,6 +45,15 @@ impl Attempts {
 }
 
 impl Error {
+    /// Names the request, if an attempt was told that it is saved. That says more than a later trouble which would have passed.
+    pub(crate) fn of_saved(mut self, request: Option<String>) -> Self {
+        match request {
+            Some(_) if self.problem.is_transient() => self.problem = Problem::running(request),
+            _ => self.problem.request = self.problem.request.or(request),
+        }
+        self
+    }
+
     /// What became of the request. A refusal speaks only for its own attempt, so if any other may
     /// have been saved it leaves the request [`Outcome::Unknown`].
     pub fn outcome(&self) -> Outcome {

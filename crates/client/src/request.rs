@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use crank_abi::Address;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub struct Request {
     // not linearizable. Turn it on when an older state will do. No gain was measured, and there is
     // no journal entry.
     min_batch: Option<u64>,
+    /// How long a node is to wait, or 0 for as long as it will.
+    wait_ms: u32,
     /// How many attempts of it and of its clones may have been saved. Nobody knows that of a caller's own
     /// key. Each time that the key is shown counts as one, since whoever sees it may send it.
     unrefused: Option<Arc<AtomicU64>>,
@@ -109,8 +112,19 @@ impl Request {
         texts.reserve(ROOM_BYTES);
         let actor_type = Span::append(&mut texts, actor_type);
         let action = action(Span::append(&mut texts, name));
-        let (args, key, until_saved, min_batch, unrefused) = Default::default();
-        Self { texts, id, actor_type, action, args, key, until_saved, min_batch, unrefused }
+        let (args, key, until_saved, min_batch, wait_ms, unrefused) = Default::default();
+        Self {
+            texts,
+            id,
+            actor_type,
+            action,
+            args,
+            key,
+            until_saved,
+            min_batch,
+            wait_ms,
+            unrefused,
+        }
     }
 
     /// Gives the argument.
@@ -167,6 +181,16 @@ impl Request {
         self.min_batch.is_none()
     }
 
+    /// Whether it is a call that waits for its result.
+    pub(crate) fn awaits_result(&self) -> bool {
+        matches!(self.action, Action::Method(_)) && !self.until_saved
+    }
+
+    /// The same request, which a node is to answer within so long, if only to say that it still runs.
+    pub fn answered_within(&self, wait: Duration) -> Self {
+        Self { wait_ms: wait.as_millis().try_into().unwrap_or(0), ..self.clone() }
+    }
+
     /// Counts an attempt from before it leaves, so that one that is dropped stays counted.
     pub(crate) fn begin_attempt(&self) {
         self.unrefused.iter().for_each(|count| _ = count.fetch_add(1, SeqCst));
@@ -198,6 +222,9 @@ impl Request {
         }
         if let Some(batch) = self.min_batch {
             out.extend_from_slice(format!(r#","min_batch":{batch}"#).as_bytes());
+        }
+        if self.wait_ms > 0 {
+            out.extend_from_slice(format!(r#","wait_ms":{}"#, self.wait_ms).as_bytes());
         }
         out.extend_from_slice(b"}\n");
     }

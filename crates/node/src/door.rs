@@ -14,6 +14,8 @@
 //! Calls can wait long for a kernel that is down, and must not keep out those that have no need of it. So when
 //! the door is full, a call that has gone unanswered ends early, as it would at its deadline, and the newcomer has its place.
 //!
+//! A leader says so when a call that it has saved runs for long. If its time is then up, the call ends as saved, and not as unknown.
+//!
 //! A view that needs the branches of a split actor goes on as one of the [`CombinedReads`] of the door
 //! beside its kernel's leader.
 
@@ -71,6 +73,8 @@ struct Pending {
     sent: Option<Sent>,
     /// An earlier try went unanswered, so it may yet take effect.
     maybe_saved: bool,
+    /// A leader's word that the call is saved.
+    saved: Option<Box<Reply>>,
     tries: u32,
 }
 
@@ -195,6 +199,7 @@ impl Door {
             deadline,
             sent: None,
             maybe_saved: false,
+            saved: None,
             tries: 0,
         };
         if here {
@@ -264,7 +269,8 @@ impl Door {
                 matches!(
                     problem.code,
                     Code::Overloaded | Code::Unavailable | Code::Paused | Code::MigrationFailed
-                ) || pending.give_up(cx, kernel, problem)
+                ) || pending.saved.is_some()
+                    || pending.give_up(cx, kernel, problem)
             }
             Response::Reply(Reply::Read(Answer::NeedsBranches(wanted), _))
                 if wanted.branches as usize > cx.config.placement.kernels().len() =>
@@ -278,11 +284,10 @@ impl Door {
                 (pending.operation, pending.sent) = (Arc::new(combined), None);
                 pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
             }
-            // It repeats a call that was saved before, and may still be running.
-            Response::Reply(Reply::Saved(..))
+            Response::Reply(saved @ Reply::Saved(..))
                 if matches!(*pending.operation, Operation::Call(_, Until::Finished)) =>
             {
-                pending.maybe_saved = true;
+                (pending.maybe_saved, pending.saved) = (true, Some(Box::new(saved)));
                 self.lingering.insert((slip.operation, kernel));
                 true
             }
@@ -505,7 +510,9 @@ impl Pending {
     }
 
     fn give_up(&self, cx: &mut Context, kernel: KernelId, problem: Problem) -> bool {
-        if self.maybe_saved {
+        if let Some(saved) = &self.saved {
+            self.end(cx, Reply::clone(saved))
+        } else if self.maybe_saved {
             cx.remark(kernel, Remark::OutcomeUnknown);
             self.end(cx, Reply::Unknown(problem))
         } else {

@@ -52,6 +52,7 @@ pub(crate) enum Probe {
     UnknownWasNotAdmitted,
     KeyRepeatedInLog,
     PollFoundRunning,
+    WaitEndedAsSaved,
     ReadBehindLatest,
     PacketRepeatedInLog,
     WrongClockLed,

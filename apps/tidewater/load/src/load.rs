@@ -200,6 +200,7 @@ impl Load {
     pub fn run_watched(&self, watch: &Watch) -> Result<Report> {
         self.validate()?;
         let mut config = self.credentials.config(&self.url)?.timeout(self.timeout());
+        config.shortens_waits = false;
         config.packets_per_s = self.packets;
         let crew = Crew::connect(&config, self.threads().min(self.in_flight()))?;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());

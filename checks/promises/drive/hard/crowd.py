@@ -6,7 +6,7 @@ import random
 import time
 from urllib.parse import quote
 
-from ..client import FINAL, PASSING, call, read
+from ..client import FINAL, PASSING, call, read, will_pass
 from ..market import Market, fresh_key
 from ..traffic import Traffic
 
@@ -59,7 +59,7 @@ class Crowd(Traffic):
     def pursue(self, operation):
         """Sends a call until it is answered, for half a key window at most, and now and then once more. One that is only refused may be dropped."""
         deadline, is_doubtful = time.monotonic() + KEY_WINDOW_S / 2, False
-        while (seen := self.submit(self.awake(), operation))["status"] in PASSING:
+        while will_pass(seen := self.submit(self.awake(), operation)):
             is_doubtful |= seen["status"] not in (429, 503) and seen["broken"] != "unsent"
             time.sleep(0.1)
             if time.monotonic() > deadline or not is_doubtful and random.random() < 0.3:

@@ -63,6 +63,7 @@ class Error(Exception):
 
     `refused` and `failed` left no effect. `stalled` waits for an operator. `unknown` may have taken
     effect: send it again with `key` to find out. `problem` is what the last attempt was told.
+    `request` names a call that is known to be saved.
     """
 
     def __init__(self, outcome: Outcome, problem: Problem, key: str | None = None) -> None:
@@ -70,6 +71,7 @@ class Error(Exception):
         self.outcome: Outcome = outcome
         self.problem = problem
         self.code = problem.code
+        self.request = problem.request
         self._key = key
 
     @property
@@ -101,6 +103,17 @@ def unanswered(detail: str) -> Problem:
     return Problem(status=0, code="unanswered", outcome="unknown", detail=detail)
 
 
+def running(request: str) -> Problem:
+    detail = f"request {request} is saved, and has not ended"
+    return Problem(status=202, code="running", outcome="unknown", detail=detail, request=request)
+
+
+def answer_in(members: dict[str, Any]) -> Answer:
+    if "result" not in members and "request" in members:
+        raise Setback(running(members["request"]))
+    return build(Answer, members)
+
+
 def parse(body: bytes) -> dict[str, Any]:
     try:
         members = json.loads(body)
@@ -122,6 +135,8 @@ def build(kind: type[T], members: dict[str, Any]) -> T:
 
 def problem_in(members: dict[str, Any]) -> Problem:
     """An error that names no outcome is a proxy's, which cannot know what the node did."""
+    if members.get("status") == 202 and "request" in members:
+        return running(members["request"])
     if members.get("outcome") not in get_args(Outcome):
         return unanswered(f"an error that is not a node's: {members!r:.200}")
     return build(Problem, members)

@@ -1,7 +1,7 @@
 """Many requests over `/v1/batch`. Each has its own attempts: only the unsettled go again."""
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from ._answer import Answer, Error, Problem, Setback, build, parse, problem_in, unanswered
@@ -23,14 +23,14 @@ class Line:
 
 
 def send_all(
-    nodes: Nodes, requests: Iterable[Call | Read], timeout_s: float
+    nodes: Nodes, requests: Iterable[Call | Read], effort: Callable[[str | None], Effort]
 ) -> list[Answer | Error]:
     # All are written first, so that an argument that is not JSON raises before any has been sent.
     requests = list(requests)  # A `Call` knows of its own sends only while it lives.
     written = [(as_line(request), key_of(request)) for request in requests]
     ends: list[Answer | Error] = []
     for group in _groups(written):
-        lines = unsettled = [Line(text, Effort(timeout_s, key)) for text, key in group]
+        lines = unsettled = [Line(text, effort(key)) for text, key in group]
         while unsettled:
             pause_s = _attempt(nodes, unsettled)
             if unsettled := [line for line in unsettled if line.end is None]:

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
-from ._answer import Answer, Error, Problem, Receipt, Setback, build, parse
+from ._answer import Answer, Error, Receipt, Setback, answer_in, build, parse
 from ._batch import send_all
 from ._connections import Message
 from ._effort import Effort
@@ -16,7 +16,7 @@ from ._nodes import Nodes
 from ._request import Call, Read, as_message, key_of, new_key, path, query
 
 T = TypeVar("T")
-STILL_RUNNING = Problem(status=202, code="running", outcome="unknown", detail="it has not ended")
+TIMEOUT_S = 30.0
 
 
 class Client:
@@ -24,7 +24,8 @@ class Client:
 
     `urls` are nodes of one cluster, as a list or with commas between them. `ca_cert` is the path
     of the authority's certificate. These and `token` default to `CRANK_URL`, `CRANK_CA_CERT` and
-    `CRANK_TOKEN`; a token is sent only over TLS. `timeout_s` is how long to keep trying a request.
+    `CRANK_TOKEN`; a token is sent only over TLS. `timeout_s` is how long a request may take. By
+    default that is 30 s, which begin again whenever a node says that a call still runs.
     """
 
     def __init__(
@@ -33,8 +34,10 @@ class Client:
         *,
         token: str | None = None,
         ca_cert: str | os.PathLike[str] | None = None,
-        timeout_s: float = 30.0,
+        timeout_s: float | None = None,
     ) -> None:
+        self._is_patient = timeout_s is None
+        timeout_s = TIMEOUT_S if timeout_s is None else timeout_s
         urls = os.environ.get("CRANK_URL", "") if urls is None else urls
         self._nodes = Nodes(
             urls.split(",") if isinstance(urls, str) else urls,
@@ -74,8 +77,7 @@ class Client:
 
     def send(self, request: Call | Read) -> Answer:
         """Sends a call or a read. The same `Call` again gets its first answer."""
-        effort = Effort(self._timeout_s, key_of(request))
-        return self._retry(as_message(request), effort, lambda members: build(Answer, members))
+        return self._retry(as_message(request), self._effort(key_of(request)), answer_in)
 
     def submit(self, call: Call) -> Receipt:
         """Returns as soon as a call is saved, after which it is never lost. See `wait`."""
@@ -83,12 +85,15 @@ class Client:
         return self._retry(message, effort, lambda members: build(Receipt, members))
 
     def wait(self, request: Receipt | str, *, timeout_s: float | None = None) -> Answer:
-        """Polls until a saved call has ended. If it runs on, the error is `unknown` (`running`)."""
+        """Polls until a saved call has ended. At a timeout, the error is `unknown` (`running`)."""
         name = request if isinstance(request, str) else request.request
         if name is None:
             raise ValueError("only a call can be waited for")
         message = Message("GET", path("requests", name))
-        return self._poll(message, self._timeout_s if timeout_s is None else timeout_s)
+        if timeout_s is not None:
+            return self._poll(message, timeout_s)
+        effort = Effort(self._timeout_s, is_saved=True, is_patient=self._is_patient)
+        return self._retry(message, effort, answer_in)
 
     def cancel(self, request: Receipt | str, *, note: str = "") -> None:
         """Cancels a saved call, and returns once that has been undone.
@@ -122,7 +127,7 @@ class Client:
 
     def batch(self, requests: Iterable[Call | Read]) -> list[Answer | Error]:
         """Sends many, which run in no set order. Lists how each ended, in the order given."""
-        return send_all(self._nodes, requests, self._timeout_s)
+        return send_all(self._nodes, requests, self._effort)
 
     def events(
         self,
@@ -212,10 +217,10 @@ class Client:
         return self._retry(message, Effort(self._timeout_s), dict)
 
     def _poll(self, message: Message, timeout_s: float) -> Answer:
-        effort = Effort(timeout_s, is_saved=True)
-        while "result" not in (members := self._retry(message, effort, dict)):
-            time.sleep(effort.pause_s(STILL_RUNNING))
-        return build(Answer, members)
+        return self._retry(message, Effort(timeout_s, is_saved=True), answer_in)
+
+    def _effort(self, key: str | None) -> Effort:
+        return Effort(self._timeout_s, key, is_patient=self._is_patient)
 
     def _retry(self, message: Message, effort: Effort, take: Callable[[dict[str, Any]], T]) -> T:
         while True:

@@ -2,12 +2,15 @@
 
 import random
 import time
+from dataclasses import replace
 
-from ._answer import Error, Problem
+from ._answer import Error, Problem, running
 from ._sends import Sends
 
 # Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 ATTEMPT_LIMIT_S = 15.0
+# A node that says sooner than this that a call still runs is taken to be full.
+FULL_WAIT_S = 2.0
 # The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up
 # before it reads the argument, so a request that it had saved would have got its first answer.
 REFUSED_ALWAYS = ("bad_json", "bad_argument", "key_conflict")
@@ -16,7 +19,10 @@ CANCEL_REFUSALS = ("too_late", "already_ended")
 
 
 class Effort:
-    """`key` is None for a request that is no call. Unless it is a command, it is never unknown."""
+    """`key` is None for a request that is no call. Unless it is a command, it is never unknown.
+
+    If it `is_patient`, its time begins again whenever the call is said to be running.
+    """
 
     def __init__(
         self,
@@ -25,8 +31,13 @@ class Effort:
         *,
         is_saved: bool = False,
         is_command: bool = False,
+        is_patient: bool = False,
     ) -> None:
-        self._deadline = time.monotonic() + timeout_s
+        self._attempt_began = time.monotonic()
+        self._deadline = self._attempt_began + timeout_s
+        self._timeout_s = timeout_s
+        self._is_patient = is_patient
+        self._running: Problem | None = None
         self._key = key
         self._may_be_saved = is_saved
         self._has_effect = is_command or key is not None
@@ -41,16 +52,30 @@ class Effort:
 
     def pause_s(self, problem: Problem) -> float:
         """How long to wait before the next attempt. Raises the `Error` if there is to be none."""
+        now = time.monotonic()
         self._attempts += 1
         self._may_be_saved |= problem.outcome == "unknown" and self._has_effect
+        has_waited = problem.status == 202 and self._key is not None
+        if problem.status == 202:
+            self._running = problem
+            self._deadline = now + self._timeout_s if self._is_patient else self._deadline
+        full_wait_s = min(FULL_WAIT_S, self._timeout_s / 4)
+        if has_waited and self._attempt_began + full_wait_s <= now < self._deadline:
+            self._attempts, self._attempt_began = 0, now
+            return 0.0
         # An election is over sooner than `Retry-After` can say. Overload is what retries prolong.
-        # A full node gives new calls a 429, and those that wait an early timeout.
-        is_overload = problem.status == 429 or (problem.status, problem.code) == (504, "timeout")
+        # A full node gives new calls a 429, and ends those that wait before their time.
+        is_late = has_waited or (problem.status, problem.code) == (504, "timeout")
+        is_overload = is_late or problem.status == 429
         first_s, last_s = (0.4, 4.0) if is_overload else (0.008, 1.0)
         longest_s = min(last_s, first_s * 1.5 ** min(self._attempts - 1, 20))
         pause_s = longest_s * random.uniform(0.5, 1.0)
-        if problem.will_pass and time.monotonic() + pause_s < self._deadline:
+        if problem.will_pass and now + pause_s < self._deadline:
+            self._attempt_began = now + pause_s
             return pause_s
+        if self._running is not None:
+            named = replace(problem, request=self._running.request)
+            problem = self._running if problem.will_pass else named
         if problem.outcome in ("failed", "stalled") or problem.code in CANCEL_REFUSALS:
             raise Error(problem.outcome, problem, self._key) from None
         # A refusal speaks only for its own attempt.

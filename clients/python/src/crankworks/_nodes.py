@@ -48,6 +48,9 @@ class Nodes:
             limit_s = min(limit_s, self._attempt_limit_s)
         url = self.current
         headers = dict(self._bearer) if url.startswith("https://") else {}
+        if message.method == "POST" and b"prefer" not in message.headers:
+            # So a call that outlasts this attempt is still named.
+            headers[b"prefer"] = b"wait=%.3f" % (0.8 * limit_s)
         if self._cluster is not None:
             headers[CLUSTER.encode()] = self._cluster.encode()
         try:
@@ -74,7 +77,7 @@ class Nodes:
 
     def blame(self, url: str, problem: Problem) -> None:
         """Of many requests that one node lets down, only the first moves the client on."""
-        if problem.will_pass and problem.status != 429 and url == self.current:
+        if problem.will_pass and problem.status not in (202, 429) and url == self.current:
             self.current = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
 
 

@@ -99,6 +99,7 @@ impl Wire {
                 match reply {
                     Reply::Unsent | Reply::Unanswered | Reply::Unknown => {}
                     Reply::Refused { status: 429 | 503, .. } => {}
+                    Reply::Saved(_) if !request.until_saved => {}
                     answer => return Some(answer),
                 }
             }
@@ -132,12 +133,8 @@ impl Wire {
     async fn launch(self: &Arc<Self>, request: Request, replies: mpsc::Sender<Reply>) {
         let (wire, permit) = (self.clone(), self.in_flight.clone().acquire_owned().await);
         tokio::spawn(async move {
-            let (node, endpoint) = wire.any();
-            let sent = wire.record.now();
-            let reply = timeout(ATTEMPT_LIMIT, send(endpoint, request)).await;
-            let (reply, ended) = (reply.unwrap_or(Reply::Unanswered), wire.record.now());
-            let attempt = Attempt { request, node, sent, ended, reply: reply.clone() };
-            wire.record.write(&Entry::Attempt(attempt));
+            let reply = wire.attempt(request).await;
+            let is_unfinished = matches!(reply, Reply::Saved(_)) && !request.until_saved;
             let receipt = reply.receipt().map(|receipt| (receipt.kernel, receipt.batch));
             let _ = replies.send(reply).await;
             let corroborate = async {
@@ -146,8 +143,34 @@ impl Wire {
                 }
             };
             futures_util::future::join(corroborate, wire.readers.sample(&wire, request)).await;
+            if is_unfinished {
+                wire.see_to_its_end(request).await;
+            }
             drop(permit);
         });
+    }
+
+    async fn attempt(&self, request: Request) -> Reply {
+        let (node, endpoint) = self.any();
+        let sent = self.record.now();
+        let reply = timeout(ATTEMPT_LIMIT, send(endpoint, request)).await;
+        let (reply, ended) = (reply.unwrap_or(Reply::Unanswered), self.record.now());
+        let attempt = Attempt { request, node, sent, ended, reply: reply.clone() };
+        self.record.write(&Entry::Attempt(attempt));
+        reply
+    }
+
+    /// A call that has outlasted a node's limit must end, as the same request. Otherwise a thin trade could be lost, and seem to have been rejected.
+    async fn see_to_its_end(&self, request: Request) {
+        let start = Instant::now();
+        while !matches!(self.attempt(request).await, Reply::Ended(..)) {
+            if start.elapsed() >= PATIENCE {
+                return self
+                    .record
+                    .write(&Entry::Trouble(format!("saved, and never ended: {request:?}")));
+            }
+            sleep(Duration::from_millis(300)).await;
+        }
     }
 
     /// A leader that answered with a wrong hash would be wrong for only a few batches, so no sample
@@ -229,7 +252,7 @@ fn understand(request: Request, status: u16, body: &[u8]) -> Option<Reply> {
             view: body.get("result")?.clone(),
         },
         200 => Reply::Ended(receipt()?, Ok(body.get("result")?.clone())),
-        202 if request.until_saved => Reply::Saved(receipt()?),
+        202 if request.key.is_some() => Reply::Saved(receipt()?),
         _ => match Problem::deserialize(&body).ok()? {
             Problem { outcome: Outcome::Refused, status, code, .. } => {
                 Reply::Refused { status, code }

@@ -10,6 +10,9 @@ use crate::record::{Attempt, Moment, Reply};
 /// How far batch time may be from the recorder's clock.
 const CLOCK_SLACK_MS: i64 = 2_000;
 
+/// A call that wants its result gets no 202 before this. It is the nodes' limit, less what clocks may differ by.
+const WAIT_MS: i64 = 9_000;
+
 pub fn check(story: &Story, verdict: &mut Verdict) {
     let reads = story.attempts.iter().filter(|attempt| attempt.request.key.is_none());
     for attempt in reads.chain(story.calls.iter().flat_map(|call| &call.attempts)) {
@@ -21,8 +24,9 @@ pub fn check(story: &Story, verdict: &mut Verdict) {
     }
 }
 
-fn is_right(Attempt { request, reply, .. }: &Attempt) -> bool {
+fn is_right(Attempt { request, reply, sent, ended, .. }: &Attempt) -> bool {
     match (request.action, reply) {
+        (_, Reply::Saved(_)) => request.until_saved || sent.plus_ms(WAIT_MS) <= *ended,
         (_, Reply::Refused { status, .. }) => matches!(status, 429 | 503),
         (_, Reply::Other { .. }) | (Action::Read { .. }, Reply::Unknown) => false,
         (Action::Reopen, Reply::Ended(_, ending)) => ending.is_err(),

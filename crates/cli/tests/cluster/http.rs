@@ -1,9 +1,10 @@
 //! The HTTP contract, one request at a time and without the client's retries.
 
 use std::collections::BTreeMap;
+use std::process::{Child, Command, Stdio};
 
 use crank_client::Method;
-use crank_client::api::Outcome::{Failed, Refused, Unknown};
+use crank_client::api::Outcome::{Failed, Refused};
 use crank_client::api::Route;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
@@ -132,14 +133,72 @@ fn an_async_call_is_202_once_saved_and_can_be_followed() {
 }
 
 #[test]
-fn a_call_that_outlasts_the_limit_is_unknown_and_its_key_finds_the_answer() {
+fn a_call_that_outlasts_the_limit_is_202_and_its_key_finds_the_answer() {
     let cluster = market(&["--request-timeout-ms", "3000"]);
     let nap =
         |node| post(&cluster, node, "drill/d/nap", &[("idempotency-key", "k")], r#"{"ms": 8000}"#);
-    problem(&nap(1), 504, Unknown);
+    let saved = body(&(0..50).map(|_| nap(1)).find(|it| it.status != 504).unwrap(), 202);
+    assert!(saved.get("result").is_none(), "{saved}");
     // Were each attempt to begin a nap of its own, none would ever be answered.
-    let answer = (0..50).map(|_| nap(2)).find(|response| response.status != 504).unwrap();
+    let answer = (0..50).map(|_| nap(2)).find(|it| ![202, 504].contains(&it.status)).unwrap();
     assert!(body(&answer, 200)["result"]["until_ms"].is_u64());
+    assert_eq!(body(&answer, 200)["request"], saved["request"]);
+}
+
+/// The calls have no key, so each is a first attempt. A busy machine may fail to save one in time.
+#[test]
+fn every_node_names_a_call_that_outlasts_the_wait_that_was_asked_for() {
+    let cluster = market(&["--request-timeout-ms", "600000"]);
+    let nap = json!({"ms": 3_600_000});
+    let line = json!({"type": "drill", "id": "d", "method": "nap", "args": nap, "wait_ms": 500});
+    for node in cluster.all() {
+        let single =
+            || post(&cluster, node, "drill/d/nap", &[("prefer", "wait=0.5")], &nap.to_string());
+        let batch =
+            || cluster.http(node, (Method::POST, "/v1/batch"), &[], line.to_string()).unwrap();
+        for ask in [&single as &dyn Fn() -> _, &batch] {
+            let mut answers =
+                (0..100).map(|_| serde_json::from_slice::<Value>(&ask().body).unwrap());
+            let saved = answers.find(|it| it["outcome"].is_null()).unwrap();
+            assert!(saved["hash"].is_string() && saved.get("result").is_none(), "{saved}");
+        }
+    }
+}
+
+#[test]
+fn crank_call_waits_through_a_failover_unless_it_is_given_a_limit() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    let urls = cluster.urls();
+    let nap = |flags: &[&str]| {
+        let mut crank = Command::new(env!("CARGO_BIN_EXE_crank"));
+        crank.args([
+            "call",
+            "drill/d",
+            "nap",
+            r#"{"ms": 25000}"#,
+            "--key",
+            "k",
+            "--json",
+            "--url",
+            &urls,
+        ]);
+        crank.args(flags).stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let said = |crank: Child| {
+        serde_json::from_slice::<Value>(&crank.wait_with_output().unwrap().stdout).unwrap()
+    };
+    let mut limited = (0..50).map(|_| said(nap(&["--timeout-ms", "3000"])));
+    let saved = limited.find(|it| it["request"].is_string()).unwrap();
+    assert_eq!([&saved["code"], &saved["outcome"]], ["running", "unknown"]);
+
+    let waiting = nap(&[]);
+    let route = body(&cluster.get(1, "/v1/route/drill/d").unwrap(), 200);
+    cluster.kill(&[route["leader"].as_u64().unwrap_or(1)]).unwrap();
+    let answer = said(waiting);
+    assert!(
+        answer["result"]["until_ms"].is_u64() && answer["request"] == saved["request"],
+        "{answer}"
+    );
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Calls and reads, one to a request.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
@@ -20,6 +21,7 @@ use super::body::{self, JSON_BYTES_MAX};
 use super::error::ApiError;
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit};
 use super::key::{KEY_BYTES_MAX, key_in};
+use super::preferences::Preferences;
 use super::route::{Route, number, shared, text};
 use super::trace_context::TRACEPARENT;
 use super::{ApiState, Pass, Shared, snapshots};
@@ -66,7 +68,7 @@ pub fn routes() -> Vec<Route> {
 Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method").fails_with(&FAILURES)
  .header("Idempotency-Key", &key, text())
  .parameter(json!({"name": "traceparent", "in": "header", "schema": {"type": "string"}}))
- .parameter(json!({"name": "Prefer", "in": "header", "schema": {"enum": ["respond-async"]}}))
+ .parameter(json!({"name": "Prefer", "in": "header", "schema": {"type": "string", "examples": ["respond-async", "wait=2"]}}))
  .takes_as("application/json", json!({}))
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
 Route::get(ANY_ACTOR, Need::Read, read).named("read", "Read a view").fails_with(&FAILURES)
@@ -92,11 +94,11 @@ async fn call(
         pass.allowance().charge_for_body(json.len())?;
     }
     let Path((actor_type, id, method)) = target?;
-    let action =
-        Action::Call { method, key: key_in(&headers)?, until_saved: prefers_async(&headers) };
+    let preferences = Preferences::of(&headers, api.settings.request_timeout);
+    let action = Action::Call { method, key: key_in(&headers)?, until_saved: preferences.is_async };
     let argument = argument(&json)?;
     let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
-    let answer = perform(&api, &pass, request, (came, arrival)).await;
+    let answer = perform(&api, &pass, request, (came, arrival), preferences.wait).await;
     let request = request_of(&answer);
     let mut response = respond((&visit, &pass), answer, request);
     // Only for the span's sake, since an extension costs an allocation.
@@ -123,7 +125,16 @@ async fn read(
     let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
     let answer = match snapshot {
         Some(id) => Box::pin(read_at(&api, &pass, request, &id)).await,
-        None => perform(&api, &pass, request, (Instant::now(), Arrival::now())).await,
+        None => {
+            perform(
+                &api,
+                &pass,
+                request,
+                (Instant::now(), Arrival::now()),
+                api.settings.request_timeout,
+            )
+            .await
+        }
     };
     let answer = answer.map_err(|error| match args {
         None => error.advising("bad_argument", "a view's argument goes in `?args=`, as JSON"),
@@ -182,13 +193,14 @@ async fn perform(
     pass: &Pass,
     request: ActorRequest,
     (came, arrival): (Instant, Arrival),
+    wait: Duration,
 ) -> Result<Success, ApiError> {
     request.check(pass)?;
     let vats = api.catalog.vats(&request.actor.actor_type, came).await?;
     let kernel = api.kernel_of(&request.actor, vats);
     // The token may have been revoked while the body or the catalog was awaited.
     pass.check()?;
-    let patience = api.settings.request_timeout.saturating_sub(came.elapsed());
+    let patience = wait.saturating_sub(came.elapsed());
     let reply =
         api.inbox.perform_for(arrival, kernel, request.into_operation(pass), patience).await;
     api.metrics.reply(&reply, came.elapsed());
@@ -213,12 +225,6 @@ async fn read_at(
     };
     let reply = PastReads::read(api, snapshot, kernel, query).await;
     pass.check().and_then(|()| interpret(kernel, reply))
-}
-
-fn prefers_async(headers: &HeaderMap) -> bool {
-    let lists = headers.get_all("prefer").into_iter().filter_map(|list| list.to_str().ok());
-    let mut preferences = lists.flat_map(|list| list.split([',', ';']));
-    preferences.any(|preference| preference.trim().eq_ignore_ascii_case("respond-async"))
 }
 
 impl ActorRequest {

@@ -34,6 +34,7 @@ mod parameters;
 mod pauses;
 mod pipeline;
 mod portraits;
+mod preferences;
 mod probes;
 mod receipt;
 mod referrals;

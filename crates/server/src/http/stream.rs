@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -39,6 +40,7 @@ use super::gathering::{ENOUGH_BYTES, Gathering};
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
 use super::lines::{Lines, TooLong};
+use super::preferences::{Preferences, within};
 use super::referrals::Referrals;
 use super::route::{Route, number, object, shared};
 use super::wake::when_woken;
@@ -81,6 +83,8 @@ struct Line<'a> {
     #[serde(rename = "async", default)]
     until_saved: bool,
     min_batch: Option<u64>,
+    #[serde(default)]
+    wait_ms: u64,
 }
 
 /// Serde borrows a `Cow` only where it is a whole field, which inside an `Option` it is not.
@@ -91,6 +95,8 @@ struct Stream {
     api: Arc<ApiState>,
     pass: Pass,
     lines: Lines,
+    /// The longest that a line waits.
+    wait: Duration,
     /// When the last chunk was read.
     came: Instant,
     arrival: Arrival,
@@ -135,6 +141,7 @@ async fn open(
     let (outlet, replies) = Outlet::new();
     let (chunks, mut written) = mpsc::channel(1);
     let stream = Stream {
+        wait: Preferences::of(&headers, api.settings.request_timeout).wait,
         api,
         pass,
         lines: Lines::new(JSON_BYTES_MAX),
@@ -275,7 +282,7 @@ impl Stream {
             let index = self.next_index;
             self.next_index += 1;
             let routed = async {
-                let request: ActorRequest = request?;
+                let (request, wait_ms): (ActorRequest, _) = request?;
                 request.check(&self.pass)?;
                 let vats = match known.vats(&request.actor.actor_type) {
                     Some(vats) => vats,
@@ -290,7 +297,7 @@ impl Stream {
                     self.api.metrics.reply(&refusal, now - self.came);
                     return Err(turned_away(refusal));
                 }
-                Ok((kernel, type_hash, request))
+                Ok((kernel, type_hash, request, wait_ms))
             };
             let routed = routed.await;
             match &routed {
@@ -299,11 +306,11 @@ impl Stream {
                 Err(_) => self.places.give_back(held),
             }
             match routed {
-                Ok((kernel, type_hash, request)) => errands.push(Errand {
+                Ok((kernel, type_hash, request, wait_ms)) => errands.push(Errand {
                     kernel,
                     operation: Packed::new(request.into_operation(&self.pass)),
                     arrival: self.arrival,
-                    patience: self.api.settings.request_timeout,
+                    patience: within(Duration::from_millis(wait_ms), self.wait),
                     reply_to: ReplyTo::Line(
                         self.outlet.id(),
                         LineTag { index, came: self.came, type_hash },
@@ -345,7 +352,8 @@ impl Stream {
     }
 }
 
-fn parse(line: Result<&[u8], TooLong>) -> Result<ActorRequest, ApiError> {
+/// A line's request, and its `wait_ms`.
+fn parse(line: Result<&[u8], TooLong>) -> Result<(ActorRequest, u64), ApiError> {
     let line = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
     let line: Line<'_> = serde_json::from_slice(line).map_err(|error| match line.contains(&0) {
         true => ApiError::bad_json(error).advising("bad_json", "a batch must be UTF-8, not UTF-16"),
@@ -360,5 +368,5 @@ fn parse(line: Result<&[u8], TooLong>) -> Result<ActorRequest, ApiError> {
         _ => return Err(ApiError::bad_request("a line needs either `method` or `view`")),
     };
     let actor = ActorId { actor_type: line.actor_type, id: line.id };
-    Ok(ActorRequest { actor, argument: line.args, action })
+    Ok((ActorRequest { actor, argument: line.args, action }, line.wait_ms))
 }

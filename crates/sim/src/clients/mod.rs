@@ -236,7 +236,12 @@ impl Clients {
                 | Reply::Finished(Finished { outcome: Outcome::Returned(result), .. }),
             ) if job.purpose == Purpose::Check => self.checked = Some(decode(&result)),
             // It has yet to end, and its key makes a repeat harmless.
-            Some(Reply::Saved(..)) if job.purpose == Purpose::Check => self.retry(world, job),
+            Some(Reply::Saved(..))
+                if job.purpose == Purpose::Check
+                    || matches!(job.operation, Operation::Call(_, Until::Finished)) =>
+            {
+                self.retry(world, job)
+            }
             None | Some(Reply::Unknown(_)) => self.retry(world, job),
             Some(Reply::Read(answer, _)) if job.purpose == Purpose::Operator => {
                 self.operator.hear(world, job.kernel, answer);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, Code, KernelId};
-use crank_node::{Freshness, Instant, NodeId, Operation, Reply, Ticket, Until};
+use crank_node::{Freshness, Instant, Limits, NodeId, Operation, Reply, Ticket, Until};
 
 use super::replay::{Admission, Replay};
 use crate::Probes;
@@ -126,6 +126,25 @@ impl Attempts {
         self.open.insert(node, open).unwrap_or_default()
     }
 
+    /// Checks that a call which wants its result is told less only when its node's clock says that its time is up, or that node may be full.
+    pub fn check_wait(
+        &self,
+        time: Instant,
+        node: NodeId,
+        ticket: Ticket,
+        reply: &Reply,
+        limits: &Limits,
+    ) {
+        let Attempt { operation, due, .. } = &self.attempts[ticket.0 as usize];
+        if let (Operation::Call(_, Until::Finished), Reply::Saved(..)) = (operation, reply) {
+            // The steps of combined reads have places too.
+            let may_be_full =
+                self.open.get(&node).is_some_and(|it| it.len() >= limits.operations / 4);
+            let is_due = due.is_some_and(|due| time + OVERTIME_MAX >= due);
+            assert!(is_due || may_be_full, "#{} is not finished", ticket.0);
+        }
+    }
+
     /// Checks that an operation is answered only once, and by the node that was asked.
     pub fn close(&mut self, node: NodeId, ticket: Ticket) {
         let open = self.open.entry(node).or_default().remove(&ticket);
@@ -140,7 +159,7 @@ impl Attempts {
             _ => Fate::Answered,
         };
         let waits = matches!(attempt.operation, Operation::Call(_, Until::Finished));
-        assert!(!(waits && matches!(reply, Reply::Saved(..))), "#{} is not finished", ticket.0);
+        probes.reach_if(waits && matches!(reply, Reply::Saved(..)), Probe::WaitEndedAsSaved);
         probes.reach_if(attempt.fate == Fate::Refused(Code::Overloaded), Probe::RefusedOverloaded);
         probes.reach_if(attempt.fate == Fate::Refused(Code::Paused), Probe::RefusedPaused);
         probes.reach_if(attempt.fate == Fate::Refused(Code::TooLarge), Probe::RefusedTooLarge);

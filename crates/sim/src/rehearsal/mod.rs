@@ -238,7 +238,7 @@ impl Rehearsal {
     fn hear(&mut self, ticket: Ticket, reply: Option<Reply>) {
         let Some(number) = self.sent.remove(&ticket) else { return };
         let ending = match reply {
-            None | Some(Reply::Unknown(_)) => return self.retry(number),
+            None | Some(Reply::Unknown(_) | Reply::Saved(..)) => return self.retry(number),
             Some(Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)) => {
                 if matches!(problem.code, Code::Overloaded | Code::Unavailable | Code::Timeout) {
                     return self.retry(number);

@@ -328,6 +328,8 @@ impl World {
             }
             Effect::Reply(ticket, reply) => {
                 self.tell(format_args!("n{node} answers #{} {reply:?}", ticket.0));
+                let time = self.machines[&node].clocks.read(self.now).steady;
+                self.judge.clients.check_wait(time, node, ticket, &reply, &self.shape.limits);
                 self.judge.answered(self.now, node, ticket, &reply, &mut self.probes);
                 self.replies.push_back((ticket, Some(reply)));
             }

@@ -23,6 +23,9 @@ use crate::{Freshness, Instant, Limits, NodeId, Operation, Overload, Reply, Unti
 /// What an input costs beyond its encoding, roughly.
 const INPUT_OVERHEAD_BYTES: usize = 48;
 
+/// A door is told that its call is saved after this long, or after a quarter of its wait.
+const UNTOLD_MAX: Duration = Duration::from_secs(1);
+
 /// Where to send the response to one try.
 #[derive(Debug, Clone, Copy)]
 pub struct Origin {
@@ -46,6 +49,13 @@ pub struct Waiter {
     pub mark: Option<Hash>,
 }
 
+/// A door that waits for a saved request to end.
+struct Watcher {
+    origin: Origin,
+    /// When to tell it that the request is saved, unless it knows. Most requests end long before.
+    tell_at: Option<Instant>,
+}
+
 /// Invariant: a waiter is in exactly one of the collections.
 pub struct Intake {
     /// Not yet in a batch. Packets and answers from outside carry on what was admitted before, so they never wait behind clients.
@@ -60,7 +70,7 @@ pub struct Intake {
     /// In a batch, and neither saved nor refused yet.
     attempts: FxHashMap<Attempt, Waiter>,
     /// Saved, and running.
-    running: FxHashMap<RequestId, SmallVec<[Waiter; 1]>>,
+    running: FxHashMap<RequestId, SmallVec<[Watcher; 1]>>,
     /// When the last repeat came, unless its waiter would be forgotten by now.
     last_repeat: Option<Instant>,
     /// By mark: requests that were repeated, and their receipts. Some have ended since the last tick.
@@ -164,12 +174,13 @@ impl Intake {
     pub fn held_for(&self, door: Origin) -> Vec<u64> {
         let name = |it: Origin| (it.node, it.slip.boot, it.slip.shard);
         let mut held = Vec::new();
-        let mut note = |&Waiter { origin, .. }: &Waiter| {
+        let mut note = |origin: Origin| {
             held.extend((name(origin) == name(door)).then_some(origin.slip.number))
         };
-        self.room.for_each(|it| note(&it.waiter));
-        self.hold.iter().flat_map(Hold::waiting).for_each(|it| note(&it.waiter));
-        self.attempts.values().chain(self.running.values().flatten()).for_each(note);
+        self.room.for_each(|it| note(it.waiter.origin));
+        self.hold.iter().flat_map(Hold::waiting).for_each(|it| note(it.waiter.origin));
+        self.attempts.values().for_each(|it| note(it.origin));
+        self.running.values().flatten().for_each(|it| note(it.origin));
         held.sort_unstable();
         held
     }
@@ -185,7 +196,7 @@ impl Intake {
     /// All that wait for a kernel that is down are repeated every few seconds. To log each would crowd out other work.
     pub fn join(&mut self, waiter: Waiter) -> Option<Reply> {
         let &(request, batch, hash) = self.repeated.get(&waiter.mark?)?;
-        self.running.get_mut(&request)?.push(waiter);
+        self.running.get_mut(&request)?.push(Watcher { origin: waiter.origin, tell_at: None });
         self.last_repeat = Some(waiter.since);
         Some(Reply::Saved(request, batch, hash))
     }
@@ -293,16 +304,39 @@ impl Intake {
                 if waiter.until == Until::Finished =>
             {
                 // Its door may need the place, and a request that is repeated can take long yet.
-                if request.batch < released {
+                let is_repeat = request.batch < released;
+                if is_repeat {
                     reply(waiter.origin, saved);
                     self.last_repeat = Some(waiter.since);
                     self.repeated.extend(waiter.mark.map(|mark| (mark, (request, batch, hash))));
                 }
-                self.running.entry(request).or_default().push(waiter);
+                let Waiter { origin, since, .. } = waiter;
+                let tell_at =
+                    (!is_repeat).then(|| since + UNTOLD_MAX.min((origin.until - since) / 4));
+                self.running.entry(request).or_default().push(Watcher { origin, tell_at });
             }
             (Some(waiter), last_word) => reply(waiter.origin, last_word),
             (None, _) => {}
         }
+    }
+
+    /// The word, for each door that is due it, that its call is saved. `hash_of` gives a released batch's hash.
+    pub fn take_saved(
+        &mut self,
+        now: Instant,
+        hash_of: impl Fn(BatchIndex) -> Option<Hash>,
+    ) -> Vec<(Origin, Reply)> {
+        let mut replies = Vec::new();
+        for (&request, watchers) in &mut self.running {
+            for Watcher { origin, tell_at } in watchers {
+                if tell_at.take_if(|due| *due <= now).is_some()
+                    && let Some(hash) = hash_of(request.batch)
+                {
+                    replies.push((*origin, Reply::Saved(request, request.batch, hash)));
+                }
+            }
+        }
+        replies
     }
 
     /// Forgets waiters whose try ended over `grace` ago. A door that still cares has tried again since.
@@ -327,8 +361,8 @@ impl Intake {
 
     /// Everyone whose input is in a batch.
     pub fn into_batched(self) -> impl Iterator<Item = Origin> {
-        let waiters = self.attempts.into_values().chain(self.running.into_values().flatten());
-        waiters.map(|waiter| waiter.origin)
+        let watchers = self.running.into_values().flatten().map(|it| it.origin);
+        self.attempts.into_values().map(|it| it.origin).chain(watchers)
     }
 }
 

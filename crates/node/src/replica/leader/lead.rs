@@ -444,6 +444,9 @@ impl Replica {
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();
         lead.intake.tick(now, timing.waiter_kept_for());
+        for (origin, saved) in lead.intake.take_saved(now, |batch| self.gate.hash(batch)) {
+            self.respond(cx, origin, Response::Reply(saved));
+        }
         if let Some(term) = self.leading() {
             cx.routes.heard(self.id, Leader { node: cx.config.me, term }, Way::Direct, now);
         }
