@@ -6,10 +6,11 @@
 //! the module before.
 //!
 //! A module is kept for as long as it is active, is the one to roll back to, has a task waiting on it,
-//! is the last to know some [shape](crate::crank::lens) of stored state, is the last that can [run some message](route)
+//! is the last to know some [shape](crate::crank::lens) or field of stored state, is the last that can [run some message](route)
 //! that may be in flight, or may be about to be released.
 //! Time alone never ends that last reason: the release may have been made while this kernel was away.
 
+mod added_fields;
 pub mod candidate;
 mod file;
 mod fit;
@@ -29,12 +30,14 @@ use crank_abi::Manifest;
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
+use self::added_fields::Outdated;
 use self::file::ModuleFile;
 pub(crate) use self::program::Program;
 use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
+pub(crate) use self::schema::Outline;
 use crate::api::id::ModuleTag;
 use crate::api::objection::{Objection, require};
 use crate::api::rules::OFFER_MS;
@@ -93,6 +96,7 @@ struct Kept {
     /// A later release that can run every message that was written for this one.
     heir: Option<ModuleTag>,
     stand_ins: StandIns,
+    outdated: Outdated,
 }
 
 /// Invariant: `modules`, `careers` and `kept` have the same hashes.
@@ -110,6 +114,8 @@ pub(crate) struct Apps {
     has_migrations: bool,
     /// Whether some module lacks a map that another has.
     has_new_maps: bool,
+    /// Whether some module may lack an optional field that another has.
+    may_lack_fields: bool,
     recent: RecentRoutes,
 }
 
@@ -138,6 +144,7 @@ impl Apps {
             types,
             has_migrations,
             has_new_maps,
+            may_lack_fields: false,
             recent: RecentRoutes::default(),
         };
         apps.derive();
@@ -256,7 +263,20 @@ impl Apps {
 
     /// Whether any run can be [held back](upgrade) for what a newer version has stored.
     pub fn may_hold_back(&self) -> bool {
-        self.has_migrations || self.has_new_maps
+        self.has_old_writes() || self.has_new_maps
+    }
+
+    /// Whether any code may see only a part of a value that it overwrites.
+    pub fn has_old_writes(&self) -> bool {
+        self.has_migrations | self.may_lack_fields
+    }
+
+    /// The outlines of those schemas of a module that lack another release's field, by their text.
+    pub fn outdated_schemas(&self, module: &Program) -> Option<&BTreeMap<String, Outline>> {
+        let kept =
+            self.kept.iter().find(|it| self.may_lack_fields && it.program.hash == module.hash)?;
+        Some(kept.outdated.get(module, released(self.of_app(kept.app()))))
+            .filter(|it| !it.is_empty())
     }
 
     /// In the order of their names.
@@ -314,6 +334,7 @@ impl Apps {
     fn derive(&mut self) {
         for kept in &mut self.kept {
             kept.career = *self.careers.get(&kept.program.hash).expect("each module has a career");
+            kept.outdated = Outdated::default();
         }
         // Of the modules without a release, the last to be installed is the likeliest to get one.
         self.kept.sort_by_key(|Kept { program, career, .. }| {
@@ -349,12 +370,25 @@ impl Apps {
         let mut all_types = self.kept.iter().flat_map(|kept| &kept.program.manifest.types);
         self.has_new_maps = all_types.any(|it| self.types[&it.name].has_map_beyond(it));
         self.derive_routes();
-        for kept in self.kept.iter_mut().filter(|it| it.career.release > 0 && it.heir.is_none()) {
-            if let Role::Installed | Role::Draining = kept.role {
+        self.may_lack_fields = added_fields::may_differ(released(self.kept.iter()));
+        for place in 0..self.kept.len() {
+            let (later, [kept, ..]) = self.kept.split_at_mut(place) else { break };
+            let has_own_fields = || {
+                self.may_lack_fields
+                    && added_fields::has_own_fields(&kept.program, released(later.iter()))
+            };
+            if kept.career.release > 0
+                && matches!(kept.role, Role::Installed | Role::Draining)
+                && (kept.heir.is_none() || has_own_fields())
+            {
                 kept.role = Role::Converter;
             }
         }
     }
+}
+
+fn released<'a>(kept: impl Iterator<Item = &'a Kept>) -> impl Iterator<Item = &'a Program> {
+    kept.filter(|it| it.career.release > 0).map(|it| &*it.program)
 }
 
 impl Kept {
@@ -366,6 +400,7 @@ impl Kept {
             role: Role::Installed,
             heir: None,
             stand_ins: StandIns::default(),
+            outdated: Outdated::default(),
         }
     }
 
@@ -398,17 +433,18 @@ impl Part for Apps {
             types,
             has_migrations,
             has_new_maps,
+            may_lack_fields,
             recent: _,
         } = self;
         modules.list(listing);
         careers.list(listing);
         pending.list(listing);
         heirs.list(listing);
-        for Kept { program, career, role, heir, stand_ins: _ } in kept {
+        for Kept { program, career, role, heir, stand_ins: _, outdated: _ } in kept {
             listing.unsaved("one of Apps::kept", || (program.hash, career, role, heir));
         }
         types.iter().for_each(|(name, entry)| listing.unsaved(name, || entry.describe()));
-        listing.unsaved("Apps::has_migrations", || (has_migrations, has_new_maps));
+        listing.unsaved("Apps::has_migrations", || (has_migrations, has_new_maps, may_lack_fields));
     }
 }
 

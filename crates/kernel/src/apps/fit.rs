@@ -1,7 +1,7 @@
 //! Whether a module may take over from those before it.
 //!
-//! *State* must have exactly the shape that it had, or a migration from that shape. Even a new optional
-//! field needs one: a task of the old code would read the value, write it back, and drop the field.
+//! *State* must have the shape that it had, or a migration from that shape. Only [optional fields](super::added_fields) may
+//! be added, and not to a shape that a release already migrates from, since its `up` would drop them.
 //!
 //! A *method* must take all that it took, and ignore none of it, and return nothing that it did not, since clients
 //! go on as they were. What actors have in flight is [routed](super::route) to a module that can stand in for theirs.
@@ -113,13 +113,14 @@ fn name_place(of: &ActorType, map: Option<&str>) -> String {
     format!("{} {}", of.name, map.map_or("state".into(), |map| format!("map `{map}`")))
 }
 
-/// Each migration must make exactly what the next one takes, and the last what the code reads.
+/// Each migration must make what the next one takes, and the last what the code reads.
 fn compare_migrations(actor_type: &ActorType, found: &mut Vec<String>) {
     for (map, shapes) in places(actor_type) {
         let migrations = actor_type.migrations.iter().filter(|it| it.map.as_deref() == map);
         for (number, migration) in (1..).zip(migrations) {
             let place = format!("{}, after its migration {number}", name_place(actor_type, map));
-            let unlike = differences(&migration.after_schema, shapes[number], Demand::Same);
+            let unlike =
+                differences(&migration.after_schema, shapes[number], Demand::SameOrMoreFields);
             found.extend(unlike.map(|it| format!("{place}{it}")));
         }
     }
@@ -131,12 +132,14 @@ fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
         let Some(old_shapes) = old_places.remove(&map) else { continue };
         let place = name_place(is, map);
         let (last, before) = (new_shapes.len() - 1, found.len());
+        let old_last = old_shapes.len() - 1;
         for (shape, (old, new)) in old_shapes.into_iter().zip(new_shapes).enumerate() {
             let place = match shape == last {
                 true => place.clone(),
                 false => format!("{place}, as its migration {} takes it", shape + 1),
             };
-            found.extend(differences(old, new, Demand::Same).map(|it| format!("{place}{it}")));
+            let demand = if shape == old_last { Demand::SameOrMoreFields } else { Demand::Same };
+            found.extend(differences(old, new, demand).map(|it| format!("{place}{it}")));
             if shape == last && found.len() > before {
                 found.push(format!("{place} needs a migration from the shape that is deployed"));
             }

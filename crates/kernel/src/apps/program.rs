@@ -100,6 +100,13 @@ impl Program {
         }
     }
 
+    /// The schema by which its code reads that place.
+    pub fn schema_of(&self, actor_type: &str, map: Option<&str>) -> Option<&str> {
+        let actor_type = self.manifest.actor_type(actor_type)?;
+        let Some(map) = map else { return Some(&actor_type.state_schema) };
+        actor_type.maps.iter().find(|it| it.name == map).map(|it| &*it.value_schema)
+    }
+
     /// Where in its type's list each migration of that place stands.
     pub fn migrations_of(&self, actor_type: &str, map: Option<&str>) -> impl Iterator<Item = u32> {
         let all = self.manifest.actor_type(actor_type).into_iter().flat_map(|it| &it.migrations);

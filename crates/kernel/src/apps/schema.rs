@@ -5,15 +5,17 @@
 //! other to be equal. It may thus refuse a change that is safe. A writer is taken to produce no property that it
 //! does not name. Titles, descriptions and the names of definitions make no difference.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, btree_set};
 use std::ptr;
 
 use serde_json::Value;
 
 use self::case::{Case, SHOWN_MAX, describe, kind_of, weight, whole_weight};
+pub(crate) use self::outline::Outline;
 use self::spread::spread;
 
 mod case;
+mod outline;
 mod spread;
 
 /// Schemas that refer to themselves are followed no deeper.
@@ -71,12 +73,16 @@ pub(super) enum Demand {
     NoWiderAndWhole,
     /// Each takes all that the other does, and ignores no property of it.
     Same,
+    /// The same, but for optional properties that it adds where an [`Outline`] of the old one would find them.
+    SameOrMoreFields,
 }
 
 /// Each way in which `new` falls short, as ` at .a.b: was .., is now ..`.
-pub(super) fn differences(old: &str, new: &str, demand: Demand) -> impl Iterator<Item = String> {
+pub(super) fn differences(old: &str, new: &str, demand: Demand) -> btree_set::IntoIter<String> {
     let (mut found, steps_left) = (BTreeSet::new(), STEPS_PER_BYTE * (old.len() + new.len()));
-    if old == new {
+    // To look for added fields is more work, and might be too much.
+    let is_same = || differences(old, new, Demand::Same).count() == 0;
+    if old == new || (demand == Demand::SameOrMoreFields && is_same()) {
         return found.into_iter();
     }
     match [old, new].map(|text| serde_json::from_str(text).map(|root| spread(&root, text.len()))) {
@@ -84,11 +90,11 @@ pub(super) fn differences(old: &str, new: &str, demand: Demand) -> impl Iterator
             let directions: &[bool] = match demand {
                 Demand::NoNarrower => &[true],
                 Demand::NoWider | Demand::NoWiderAndWhole => &[false],
-                Demand::Same => &[true, false],
+                Demand::Same | Demand::SameOrMoreFields => &[true, false],
             };
             for &old_writes in directions {
                 let roots = if old_writes { [&old, &new] } else { [&new, &old] };
-                let mut search = Search { roots, old_writes, demand, open: Vec::new(), steps_left };
+                let mut search = Search::new(roots, old_writes, demand, steps_left);
                 let intricate = || vec![": the schemas are too intricate to compare".to_owned()];
                 found.extend(search.compare(roots[0], roots[1], "").unwrap_or_else(intricate));
             }
@@ -104,25 +110,37 @@ struct Search<'a> {
     old_writes: bool,
     demand: Demand,
     /// The pairs under way. To meet one again is to have found no difference on the way round.
-    open: Vec<[&'a Value; 2]>,
+    open: Vec<([&'a Value; 2], bool)>,
+    /// Whether the way here leads through a choice of schemas that a value's kind does not settle.
+    is_in_union: bool,
     steps_left: usize,
 }
 
 impl<'a> Search<'a> {
+    fn new(roots: [&'a Value; 2], old_writes: bool, demand: Demand, steps_left: usize) -> Self {
+        Self { roots, old_writes, demand, open: Vec::new(), is_in_union: false, steps_left }
+    }
+
     /// This and the methods that it calls give nothing if the work is too much.
     fn compare(&mut self, written: &'a Value, read: &'a Value, path: &str) -> Option<Vec<String>> {
         let references = [written, read].into_iter().filter(|it| it.get("$ref").is_some());
         self.spend(references.map(weight).sum(), "")?;
         // A type that names itself in many places would otherwise be compared again for each order of those places.
         let (written, read) = (self.target(0, written), self.target(1, read));
-        if self.open.iter().any(|[one, other]| ptr::eq(*one, written) && ptr::eq(*other, read)) {
+        let was_in_union = self.is_in_union;
+        let is_this = |&([one, other], is_in_union): &([&Value; 2], bool)| {
+            ptr::eq(one, written) && ptr::eq(other, read) && (is_in_union || !was_in_union)
+        };
+        if self.open.iter().any(is_this) {
             return Some(Vec::new());
         }
         let (mut writes, mut reads) = (Vec::new(), Vec::new());
         self.list_cases(0, written, 0, &mut writes)?;
         self.list_cases(1, read, 0, &mut reads)?;
         (self.open.len() < DEPTH_MAX).then_some(())?;
-        self.open.push([written, read]);
+        self.is_in_union |= self.demand == Demand::SameOrMoreFields
+            && [&writes, &reads].iter().any(|it| outline::only_container(it).is_none());
+        self.open.push(([written, read], self.is_in_union));
         let mut found = Vec::new();
         let constants: usize = reads.iter().map(|read| read.constant.map_or(1, whole_weight)).sum();
         for write in &writes {
@@ -147,6 +165,7 @@ impl<'a> Search<'a> {
             });
         }
         self.open.pop();
+        self.is_in_union = was_in_union;
         Some(found)
     }
 
@@ -223,7 +242,8 @@ impl<'a> Search<'a> {
             (false, Some(_)) => "optional",
             (false, None) => "absent",
         };
-        let is_strict = matches!(self.demand, Demand::NoNarrower | Demand::Same);
+        let is_strict =
+            matches!(self.demand, Demand::NoNarrower | Demand::Same | Demand::SameOrMoreFields);
         for keyword in [KEYS, "propertyNames"] {
             if let Some(keys) = read.get(keyword) {
                 let written = write.get(keyword).unwrap_or(&ANYTHING);
@@ -238,7 +258,18 @@ impl<'a> Search<'a> {
             let (path, written) = (format!("{path}.{name}"), property(write, name));
             let taken = property(read, name).or(read_rest);
             let is_unwanted = taken.map_or(is_strict, |taken| *taken == false);
-            if (requires(read, name) && !requires(write, name))
+            let [old, new] = if self.old_writes { [write, read] } else { [read, write] };
+            if self.demand == Demand::SameOrMoreFields
+                && [old, new].map(|it| presence(it, name)) == ["absent", "optional"]
+                && outline::other_members(old).all(|it| *it == false)
+            {
+                let obstacle = self.obstacle_to_adding(old, &new["properties"][name])?;
+                found.extend(
+                    obstacle.map(|why| {
+                        format!("{}: was absent, is now optional, but {why}", at(&path))
+                    }),
+                );
+            } else if (requires(read, name) && !requires(write, name))
                 || (written.is_some() && is_unwanted)
                 || (written.is_none() && self.demand == Demand::NoWiderAndWhole)
             {
@@ -268,6 +299,24 @@ impl<'a> Search<'a> {
             _ => {}
         }
         Some(())
+    }
+
+    /// Why an old object cannot simply gain this field. To leave the field out must mean the same as to make it null.
+    fn obstacle_to_adding(
+        &mut self,
+        old: &Value,
+        field: &'a Value,
+    ) -> Option<Option<&'static str>> {
+        let mut cases = Vec::new();
+        self.list_cases(usize::from(self.old_writes), field, 0, &mut cases)?;
+        let takes_null = cases.iter().any(|it| it.kind.is_none_or(|kind| kind == "null"));
+        Some(if !takes_null || !field["default"].is_null() {
+            Some("its default is not null")
+        } else if self.is_in_union {
+            Some("it is inside an enum or a union")
+        } else {
+            outline::other_members(old).next().map(|_| "the old code denies unknown fields")
+        })
     }
 
     /// Follows references, and spreads out unions, lists of types and enums.

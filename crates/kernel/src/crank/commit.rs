@@ -445,7 +445,7 @@ impl Writer<'_, '_> {
         self.crank.fuel += fuel;
         self.count_escrow_fuel(fuel)?;
         if end.is_ok()
-            && self.crank.state.apps.has_migrations()
+            && self.crank.state.apps.has_old_writes()
             && let Err(halt) = self.check_old_writes()
         {
             return halt.into_failure().map(Err);

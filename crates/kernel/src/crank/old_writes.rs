@@ -4,6 +4,9 @@
 //! it may see only a part. It may overwrite or remove the value if `up(down(value)) == value`, or if the migration declares
 //! what becomes of the new fields. Otherwise its crank fails, as if the migration had.
 //!
+//! An optional field that was added without a migration is under the same rule, if it is not null. But a root value cannot move to
+//! another key, so old code may overwrite it, and such fields stay. That holds too inside any field that it has left unchanged.
+//!
 //! A row of a map that the code neither has nor retires is new as a whole. Only `destroy` can reach it.
 //!
 //! The rule is applied to the net effect of a crank. To remove a row and write its key again in one crank is to overwrite it.
@@ -18,11 +21,13 @@ use minicbor::data::Type;
 use crate::actors::Place;
 use crate::actors::shape::{Shape, mark, unmark};
 use crate::api::rules::BYTE_FUEL;
+use crate::apps::Outline;
 use crate::crank::lens::{Lens, name_value};
 use crate::guest::Halt;
 
 /// Below this depth, only the same bytes are the same value. Each level above it is copied once more.
 const SORT_DEPTH_MAX: u64 = 16;
+const OUTLINE_BYTE_FUEL: u64 = 16 * BYTE_FUEL;
 const ALLOW_REMOVAL: &str = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
 
 /// Applies the rule to the writes of the crank under way. Returns the merged values that must be stored in their places.
@@ -33,6 +38,12 @@ pub(crate) fn check_old_writes(
     // For each place that had a newer value: that value, and what the crank has left there.
     let mut changes = BTreeMap::new();
     let mut is_destroyed = false;
+    let outdated = lens.state.apps.outdated_schemas(lens.program);
+    if outdated.is_none() && !lens.state.apps.has_migrations() {
+        return Ok(Vec::new());
+    }
+    let outline_of =
+        |map: Option<&str>| outdated?.get(lens.program.schema_of(lens.actor.actor_type, map)?);
     for write in lens.state.actors.written().filter(|it| !matches!(it.place, Place::Timer(_))) {
         is_destroyed |= write.place == Place::Root && write.after.is_none();
         if let Some((_, after)) = changes.get_mut(&write.place) {
@@ -41,7 +52,7 @@ pub(crate) fn check_old_writes(
             let stored = unmark(before.read()?);
             let (map, actor_type) = (map_of(&write.place), lens.actor.actor_type);
             // `check_new_map` has judged the rows of any other map.
-            if stored.0 > lens.own_shape(map)
+            if (stored.0 > lens.own_shape(map) || outline_of(map).is_some())
                 && map.is_none_or(|map| lens.program.has_map(actor_type, map))
             {
                 changes.insert(write.place, (stored, write.after));
@@ -53,13 +64,16 @@ pub(crate) fn check_old_writes(
     let mut merged = Vec::new();
     for (place, &(stored, after)) in &changes {
         // What is written after a `destroy` belongs to a new actor, which inherits nothing.
-        match after.filter(|_| !is_destroyed) {
-            Some(after) => {
-                let value = check.overwrite(map_of(place), stored, unmark(after.read()?).1)?;
-                merged.extend(value.map(|value| (place.clone(), value)));
+        let written = after.filter(|_| !is_destroyed).map(|it| it.read()).transpose()?;
+        let (map, outline) = (map_of(place), outline_of(map_of(place)));
+        let value = match (written.map(|it| unmark(it).1), outline) {
+            (Some(written), Some(outline)) => {
+                check.overwrite_outdated(map, outline, stored, written)?
             }
-            None => check.remove(map_of(place), stored)?,
-        }
+            (Some(written), None) => check.overwrite(map, stored, written)?,
+            (None, _) => check.remove(map, outline, stored).map(|()| None)?,
+        };
+        merged.extend(value.map(|value| (place.clone(), value)));
     }
     Ok(merged)
 }
@@ -131,6 +145,7 @@ impl<'a> Check<'a, '_> {
             let direction = Direction::Merge { stored: &stored };
             let merged = self.lens.migrate(map, from, &written, direction, self.fuel)?;
             if !merged.is_empty() {
+                self.check_merge_sees_all(map, from, &stored)?;
                 (reached, value) = (Shape(from.0 + 1), merged);
             } else if !self.survives_round_trip(map, from, &stored)? {
                 return Err(self.refusal(map, from, "overwrites", "`merge`"));
@@ -139,12 +154,87 @@ impl<'a> Check<'a, '_> {
         Ok((reached > own).then(|| mark(reached, &value).into_owned()))
     }
 
+    /// The same, for code that lacks optional fields of its own shape.
+    fn overwrite_outdated(
+        &mut self,
+        map: Option<&'a str>,
+        outline: &Outline,
+        stored: (Shape, &[u8]),
+        written: &[u8],
+    ) -> Result<Option<Vec<u8>>, Halt> {
+        let (own, given) = (self.lens.own_shape(map), self.as_given(map, stored)?);
+        let unknown = outline.unknown_in(&given);
+        if unknown.is_empty() {
+            return self.overwrite(map, stored, written);
+        }
+        if map.is_none()
+            && let Some(whole) = outline.complete(written, &given)
+        {
+            let merged = self.overwrite(map, stored, &whole)?;
+            return Ok(merged.or_else(|| Some(mark(own, &whole).into_owned())));
+        }
+        // The next migration may have been written for other fields, so its word counts only if these have survived.
+        if let Some(next) = self.next_shape(map) {
+            let shape = stored.0.max(next);
+            let raised = self.lens.convert(map, stored.1, (stored.0, shape), self.fuel)?;
+            if let Some(merged) = self.overwrite(map, (shape, &raised), written)?
+                && (outline.unknown_in(&self.as_given(map, unmark(&merged))?) == unknown)
+            {
+                return Ok(Some(merged));
+            }
+        }
+        Err(self.refusal_for_field(map, unknown[0][0], "overwrites", "a `merge` that keeps it"))
+    }
+
+    /// Fails if a value has a field in use that was added after the migration which is to merge it.
+    fn check_merge_sees_all(
+        &self,
+        map: Option<&str>,
+        from: Shape,
+        stored: &[u8],
+    ) -> Result<(), Halt> {
+        let (apps, actor_type) = (&self.lens.state.apps, self.lens.actor.actor_type);
+        let unknown = || {
+            let module = apps.converter(actor_type, map, Shape(from.0 + 1))?;
+            let place = module.migrations_of(actor_type, map).nth(from.0.into())? as usize;
+            let schema = &module.manifest.actor_type(actor_type)?.migrations[place].after_schema;
+            apps.outdated_schemas(module)?.get(schema)?.unknown_in(stored).pop()
+        };
+        let remedy = "a `merge` whose types have that field";
+        unknown()
+            .map_or(Ok(()), |[key, _]| Err(self.refusal_for_field(map, key, "overwrites", remedy)))
+    }
+
+    /// A stored value as the code was given it. This also pays for looking through it.
+    fn as_given(
+        &mut self,
+        map: Option<&str>,
+        (shape, stored): (Shape, &[u8]),
+    ) -> Result<Vec<u8>, Halt> {
+        let given = self.lens.convert(map, stored, (shape, self.lens.own_shape(map)), self.fuel)?;
+        *self.fuel += OUTLINE_BYTE_FUEL * given.len() as u64;
+        Ok(given)
+    }
+
+    /// The shape after the code's own, if a release has one.
+    fn next_shape(&self, map: Option<&str>) -> Option<Shape> {
+        let next = Shape(self.lens.own_shape(map).0.checked_add(1)?);
+        self.lens.state.apps.converter(self.lens.actor.actor_type, map, next).map(|_| next)
+    }
+
     fn remove(
         &mut self,
         map: Option<&'a str>,
+        outline: Option<&Outline>,
         (shape, stored): (Shape, &[u8]),
     ) -> Result<(), Halt> {
         let mut lowest = self.lens.own_shape(map);
+        if let Some(outline) = outline
+            && !(self.next_shape(map).is_some() && self.allows_removal(map, lowest)?)
+            && let Some([key, _]) = outline.unknown_in(&self.as_given(map, (shape, stored))?).pop()
+        {
+            return Err(self.refusal_for_field(map, key, "removes", ALLOW_REMOVAL));
+        }
         while lowest < shape && self.allows_removal(map, lowest)? {
             lowest.0 += 1;
         }
@@ -202,6 +292,17 @@ impl<'a> Check<'a, '_> {
         *self.fuel += SORT_DEPTH_MAX * BYTE_FUEL * value.len() as u64;
         let [value, again] = [value, &again].map(|it| sort_members(&mut Decoder::new(it), 0));
         Ok(value.is_some() && value == again)
+    }
+
+    fn refusal_for_field(&self, map: Option<&str>, key: &[u8], action: &str, remedy: &str) -> Halt {
+        let (Address { actor_type, id }, field) = (self.lens.actor, Decoder::new(key).str());
+        let message = format!(
+            "old code {action} {} of {actor_type}/{id}, and would lose the field `{}` that a newer \
+             version has stored there; deploy a version whose next migration has {remedy}",
+            name_value(map),
+            field.unwrap_or_default(),
+        );
+        Halt::Failure(Failure::new(FailureKind::Migration, message))
     }
 
     fn refusal(&self, map: Option<&str>, from: Shape, action: &str, remedy: &str) -> Halt {

@@ -220,3 +220,68 @@ fn so_is_the_memory_that_it_takes() {
     let spread = super::spread(&schema, schema.to_string().len());
     assert!(super::whole_weight(&spread) < 200_000);
 }
+
+#[test]
+fn state_may_gain_an_optional_field_wherever_an_outline_of_the_old_schema_finds_it() {
+    let (text, optional) = (json!({"type": "string"}), json!({"type": ["string", "null"]}));
+    let (old, new) =
+        (record(json!({"a": text}), &["a"]), record(json!({"a": text, "b": optional}), &["a"]));
+    let cbor = |value: Value| serde_cbor_2::to_vec(&value).unwrap();
+    type Wrap = fn(&Value) -> Value;
+    let places: [(Wrap, Wrap); 7] = [
+        (Value::clone, Value::clone),
+        (|it| record(json!({"x": it}), &[]), |it| json!({"x": it})),
+        (|it| json!({"anyOf": [it, {"type": "null"}]}), Value::clone),
+        (|it| json!({"type": "array", "items": it}), |it| json!([{"a": ""}, it])),
+        (|it| json!({"type": "array", "prefixItems": [true, it]}), |it| json!([{"z": 1}, it])),
+        (|it| json!({"type": "object", "additionalProperties": it}), |it| json!({"b": it})),
+        (
+            |it| record(json!({"x": it, "next": {"$ref": "#"}}), &[]),
+            |it| json!({"next": {"next": {"x": it}}}),
+        ),
+    ];
+    for (schema, value) in places {
+        let (old, new) = (schema(&old), schema(&new));
+        assert_eq!(found(&old, &new, SameOrMoreFields), [""; 0]);
+        assert!(!found(&new, &old, SameOrMoreFields).is_empty(), "{old}");
+        let unknown = |schema: &Value, b: Value| {
+            let outline = super::Outline::of(&schema.to_string(), 2 * old.to_string().len());
+            outline.unknown_in(&cbor(value(&json!({"a": "", "b": b})))).len()
+        };
+        assert_eq!(
+            [unknown(&old, json!("")), unknown(&old, json!(null)), unknown(&new, json!(""))],
+            [1, 0, 0],
+            "{old}"
+        );
+    }
+}
+
+#[test]
+fn any_other_new_field_needs_a_migration() {
+    let (empty, optional) = (record(json!({}), &[]), json!({"type": ["string", "null"]}));
+    let with = |field: &Value| record(json!({"b": field}), &[]);
+    let union = |it: &Value| json!({"anyOf": [it, record(json!({"c": true}), &["c"])]});
+    let through_itself = |mut it: Value| {
+        it["properties"]["next"] = union(&json!({"$ref": "#"}));
+        it
+    };
+    for (old, new, why) in [
+        (empty.clone(), record(json!({"b": optional}), &["b"]), "is now required"),
+        (empty.clone(), with(&json!({"type": "integer", "default": 0})), "default is not null"),
+        (
+            empty.clone(),
+            with(&json!({"type": ["integer", "null"], "default": 5})),
+            "default is not null",
+        ),
+        (
+            json!({"type": "object", "additionalProperties": false}),
+            with(&optional),
+            "denies unknown",
+        ),
+        (union(&empty), union(&with(&optional)), "inside an enum"),
+        (through_itself(empty.clone()), through_itself(with(&optional)), "inside an enum"),
+    ] {
+        let found = found(&old, &new, SameOrMoreFields);
+        assert!(found.concat().contains(why), "{why}: {found:?}");
+    }
+}
