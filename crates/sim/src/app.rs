@@ -17,6 +17,8 @@ const NEXT_TOKEN: &[u8] = b"its next version";
 pub struct App {
     pub(crate) sandbox: Sandbox,
     module: Bytes,
+    /// A token that no other module has.
+    own_token: Bytes,
     next: Option<Bytes>,
     manifest: Manifest,
 }
@@ -34,7 +36,9 @@ impl App {
 
     /// The same for a module that may be unfit. The error says why it is.
     pub fn load(module: Vec<u8>, sandbox: Sandbox) -> Result<Self, String> {
-        sandbox.alias(TOKEN, &sandbox.load(&module).map_err(|why| why.to_string())?);
+        let loaded = sandbox.load(&module).map_err(|why| why.to_string())?;
+        let own_token = Bytes::from(Hash::of(&module).to_string());
+        [TOKEN, &own_token].into_iter().for_each(|token| sandbox.alias(token, &loaded));
         let module = Bytes::from(module);
 
         let mut kernel = Kernel::new(KernelId(0), Settings::new(1), sandbox.clone());
@@ -48,7 +52,7 @@ impl App {
         let Ok(Answer::Apps(mut apps)) = kernel.query(&Query::Apps) else {
             panic!("a kernel lists its apps");
         };
-        Ok(Self { sandbox, module, next: None, manifest: apps.remove(0).manifest })
+        Ok(Self { sandbox, module, own_token, next: None, manifest: apps.remove(0).manifest })
     }
 
     /// What it says about itself.
@@ -74,6 +78,11 @@ impl App {
     /// The two steps of its deploy.
     pub(crate) fn deploy(&self) -> [Command; 2] {
         deploy(&self.module)
+    }
+
+    /// The same with a token, for a cluster that has other modules too.
+    pub(crate) fn deploy_among_others(&self) -> [Command; 2] {
+        deploy(&self.own_token)
     }
 
     /// Those of its next version, if it has one.

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::protocol::{Errand, Failure, Heard, Said, Target};
+use crate::protocol::{Errand, Event, Failure, Heard, Said, Target};
 use crate::simulator::Simulator;
 use crate::{Request, Response};
 
@@ -67,6 +67,13 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// Cancels a call, and says whether it has ended as cancelled. If not, it was too late.
+    #[track_caller]
+    pub fn cancel(&mut self, call: &Pending) -> bool {
+        let cancel = self.start(Errand::Cancel(call.0));
+        self.wait(cancel) == Ok(true.into())
+    }
+
     /// Reads a view, while any calls go on.
     ///
     /// # Panics
@@ -113,6 +120,36 @@ impl<'a> Cluster<'a> {
         self.started += 1;
         self.simulator.tell(&Said::Start(self.started, errand));
         Pending(self.started)
+    }
+}
+
+/// # Apps and events
+impl Cluster<'_> {
+    /// Installs or upgrades an app, while any calls go on. The path leads from the project to a project's folder, in either
+    /// language, or to a `.wasm` file. `"."` is the project itself. To roll back, deploy the version before.
+    #[track_caller]
+    pub fn deploy(&mut self, path: &str) -> Result<(), Failure> {
+        let deploy = self.start(Errand::Deploy(path.to_owned()));
+        self.wait(deploy).map(drop)
+    }
+
+    /// All that actors have emitted so far, oldest first.
+    #[track_caller]
+    pub fn events(&mut self) -> Vec<Event> {
+        self.list_events(None)
+    }
+
+    /// Those of them that are in the feed of the actor `type/id`.
+    #[track_caller]
+    pub fn feed(&mut self, actor: &str) -> Vec<Event> {
+        self.list_events(Some(actor.to_owned()))
+    }
+
+    #[track_caller]
+    fn list_events(&mut self, feed: Option<String>) -> Vec<Event> {
+        let listing = self.start(Errand::Events(feed));
+        let events = self.wait(listing).expect("listing cannot fail");
+        serde_json::from_value(events).expect("they are events")
     }
 }
 

@@ -29,6 +29,6 @@ mod simulator;
 
 pub use cluster::{Cluster, Pending};
 pub use outside::{Request, Response};
-pub use protocol::{Failure, Outcome};
+pub use protocol::{Event, Failure, Outcome};
 pub use serde_json::{Value, json};
 pub use simulation::{Finding, Simulation, simulate};

@@ -1,7 +1,7 @@
 //! What a test and `crank simulate` say to each other: a line of JSON at a time, on standard input and output.
 //!
 //! ```text
-//! > {"hello": {"test": "sums", "seeds": 100, "allows_incidents": false}}
+//! > {"hello": {"test": "sums", "seeds": 100, "allows_incidents": false, "apps": ["."]}}
 //! > "begin"
 //! < {"seed": 0}
 //! > {"start": [1, {"call": {"path": "counter/a/add", "argument": 5, "principal": ""}}]}
@@ -24,6 +24,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{Request, Response};
+
+/// The path of the test's own project.
+pub const OWN_APP: &str = ".";
 
 /// What a test says.
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +55,8 @@ pub struct Hello {
     pub seeds: u64,
     /// Whether a seed may leave dead letters and stalled tasks.
     pub allows_incidents: bool,
+    /// The paths of the apps that each seed begins with.
+    pub apps: Vec<String>,
 }
 
 /// Something to wait for.
@@ -62,6 +67,12 @@ pub enum Errand {
     Call(Target),
     /// A view's.
     Read(Target),
+    /// Whether the call with this number can be cancelled, and now is.
+    Cancel(u64),
+    /// The deploy of the app at this path.
+    Deploy(String),
+    /// The events so far: all, or those in the feed of this `type/id`.
+    Events(Option<String>),
     /// So many milliseconds.
     Sleep(u64),
     /// The end of all else.
@@ -99,6 +110,19 @@ pub enum Heard {
     Failed(String),
 }
 
+/// What an actor has emitted.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// That actor, as `type/id`.
+    pub actor: String,
+    /// What it is about.
+    pub topic: String,
+    /// Its value.
+    pub data: Value,
+    /// What `ctx.now_ms()` was.
+    pub time_ms: u64,
+}
+
 /// Why a call has no result.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
@@ -112,7 +136,7 @@ pub struct Failure {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
-    /// Nothing: the caller may not do this.
+    /// Nothing: the caller may not do this, or the rules for upgrades forbid it.
     Refused,
     /// Nothing: it had no effect, or all were undone.
     Failed,

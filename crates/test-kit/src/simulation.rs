@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::Cluster;
-use crate::protocol::{Heard, Hello, Said};
+use crate::protocol::{Heard, Hello, OWN_APP, Said};
 use crate::simulator::Simulator;
 
 /// Runs a test on each of a hundred seeds.
@@ -34,12 +34,17 @@ impl Simulation {
         // The test harness names each thread after its test.
         let thread = std::thread::current();
         let test = thread.name().filter(|&name| name != "main").unwrap_or_default().to_owned();
-        Self(Hello { test, seeds: 100, allows_incidents: false })
+        Self(Hello { test, seeds: 100, allows_incidents: false, apps: vec![OWN_APP.to_owned()] })
     }
 
     /// Runs so many seeds, unless `crank test` is told otherwise.
     pub fn seeds(self, seeds: u64) -> Self {
         Self(Hello { seeds, ..self.0 })
+    }
+
+    /// Begins each seed with these apps in place of the project's own. A path is as for [`Cluster::deploy`].
+    pub fn apps<'a>(self, paths: impl IntoIterator<Item = &'a str>) -> Self {
+        Self(Hello { apps: paths.into_iter().map(Into::into).collect(), ..self.0 })
     }
 
     // Lets a seed pass that leaves dead letters or stalled tasks. Off because the test then misses

@@ -11,6 +11,8 @@ export interface Options {
   seeds?: number;
   /** Lets a seed pass although it leaves dead letters or stalled tasks. */
   allowIncidents?: boolean;
+  /** The apps that each seed begins with, in place of the project's own. A path is as for `deploy`. */
+  apps?: string[];
 }
 
 /**
@@ -24,6 +26,17 @@ export interface Cluster {
   call<T = any>(path: string, argument?: unknown): Promise<T>;
   /** Starts a call whose answer does not matter. */
   send(path: string, argument?: unknown): void;
+  /** Cancels a call, and says whether it has ended as cancelled. If not, it was too late. */
+  cancel(call: Promise<unknown>): Promise<boolean>;
+  /**
+   * Installs or upgrades an app, while any calls go on. The path leads from the project to a project's folder, in either
+   * language, or to a `.wasm` file. "." is the project itself. To roll back, deploy the version before. Rejects with a `Failure`.
+   */
+  deploy(path: string): Promise<void>;
+  /** All that actors have emitted so far, oldest first. */
+  events(): Promise<Event[]>;
+  /** Those of them that are in the feed of the actor `type/id`. */
+  feed(actor: string): Promise<Event[]>;
   /** Reads a view, while any calls go on. */
   read<T = any>(path: string, argument?: unknown): Promise<T>;
   /** Makes the calls and reads that follow as this principal, whom actors see in `ctx.caller`. */
@@ -44,6 +57,15 @@ export interface Cluster {
   between(least: number, most: number): number;
   /** One of the items. */
   pick<T>(items: readonly T[]): T;
+}
+
+/** What an actor has emitted. */
+export interface Event {
+  /** That actor, as `type/id`. */
+  actor: string;
+  topic: string;
+  data: any;
+  time_ms: number;
 }
 
 /** What an actor asks of a server. */

@@ -14,10 +14,10 @@ let turn = Promise.resolve();
 // `allowIncidents` lets a seed pass that leaves dead letters or stalled tasks. Off because the test
 // then misses those. Turn it on in a test that means to leave them. No gain was measured, and there
 // is no journal entry.
-export function simulate(name, test, { seeds = 100, allowIncidents = false } = {}) {
+export function simulate(name, test, { seeds = 100, allowIncidents = false, apps = ["."] } = {}) {
   if (!name.includes(process.argv[2] ?? "")) return;
   turn = turn.then(async () => {
-    const report = await find(test, { test: name, seeds, allows_incidents: allowIncidents });
+    const report = await find(test, { test: name, seeds, allows_incidents: allowIncidents, apps });
     console.log(report ? `${name} ... FAILED\n\n${report}\n` : `${name} ... ok`);
     if (report) process.exitCode = 1;
   });
@@ -43,6 +43,7 @@ class Cluster {
   #principal = "";
   #started = 0;
   #waiting = new Map();
+  #calls = new Map();
   #server = ({ url }) => {
     throw new Error(`the app calls ${url}: \`serve\` it`);
   };
@@ -75,7 +76,26 @@ class Cluster {
   }
 
   call(path, argument = null) {
-    return this.#start({ call: { path, argument, principal: this.#principal } });
+    const call = this.#start({ call: { path, argument, principal: this.#principal } });
+    this.#calls.set(call, this.#started);
+    return call;
+  }
+
+  cancel(call) {
+    if (!this.#calls.has(call)) throw new TypeError("`cancel` takes the very promise that `call` returned");
+    return this.#start({ cancel: this.#calls.get(call) });
+  }
+
+  deploy(path) {
+    return this.#start({ deploy: path });
+  }
+
+  events() {
+    return this.#start({ events: null });
+  }
+
+  feed(actor) {
+    return this.#start({ events: actor });
   }
 
   send(path, argument) {

@@ -4,6 +4,7 @@
 //! crank test ──▶ cargo test, or node --test ──▶ the author's test ◀── lines of JSON ──▶ crank simulate
 //! ```
 
+mod apps;
 mod line;
 mod session;
 mod story;
@@ -13,13 +14,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use crank_kernel::Optimize;
 use crank_project::Project;
-use crank_sim::App;
 use serde_json::json;
 
-use crate::deploy::read_module;
 use crate::report::{CheckFailed, Report};
+use apps::Apps;
 use session::Seeds;
 
 /// How `crank test` reaches the simulators that its tests start. The kits read only the first.
@@ -64,18 +63,11 @@ impl Options {
 
 /// Simulates the app of the current folder, for the test that is on standard input and output.
 pub fn simulate() -> Result<()> {
-    let file = match env::var_os(MODULE) {
-        Some(file) => PathBuf::from(file),
-        None => Project::find(Path::new("."))?.build(false)?.module,
-    };
     let seeds = match (number(SEED)?, number(SEEDS)?) {
         (Some(seed), _) => Seeds::Only(seed),
         (None, count) => Seeds::First(count),
     };
-    // In a test, compiling the module takes longer than running it.
-    let sandbox = crank_code_cache::sandbox(Optimize::None)?;
-    let app = App::load(read_module(&file)?, sandbox).map_err(anyhow::Error::msg)?;
-    session::serve(&app, seeds)
+    session::serve(Apps::new(env::var_os(MODULE).map(PathBuf::from))?, seeds)
 }
 
 fn number(variable: &str) -> Result<Option<u64>> {

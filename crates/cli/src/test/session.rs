@@ -1,17 +1,19 @@
 //! The simulator's side of a test. `crankworks_test::protocol` has what is said.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use crank_abi::{Access, FailureKind, Manifest, MethodKind};
 use crank_json::Argument;
 use crank_kernel::{ActorId, Code, Incident, Invocation, Outcome};
-use crank_sim::App;
-use crank_sim::rehearsal::{self, Breakdown, Ending, PATIENCE, Rehearsal};
-use crankworks_test::protocol::{self, Errand, Failure, Heard, Hello, Said, Target};
-use serde_json::Value;
+use crank_sim::rehearsal::{self, Breakdown, Ending, Happening, PATIENCE, Rehearsal};
+use crankworks_test::protocol::{
+    self, Errand, Event, Failure, Heard, Hello, OWN_APP, Said, Target,
+};
+use serde_json::{Value, json};
 
+use super::apps::Apps;
 use super::{line, story};
 
 /// Unless one seed was asked for, a story is cut to its last so many lines.
@@ -26,7 +28,7 @@ pub enum Seeds {
 }
 
 /// Answers a test until it has no more to say.
-pub fn serve(app: &App, wanted: Seeds) -> Result<()> {
+pub fn serve(mut apps: Apps, wanted: Seeds) -> Result<()> {
     let Some(Said::Hello(hello)) = line::listen()? else {
         bail!("this command is for tests to run; use `crank test`");
     };
@@ -39,7 +41,10 @@ pub fn serve(app: &App, wanted: Seeds) -> Result<()> {
     while let Some(said) = line::listen()? {
         let heard = match (said, &mut run) {
             (Said::Begin, None) => {
-                run = seeds.next().map(|seed| Run::begin(app, seed)).transpose()?;
+                run = seeds
+                    .next()
+                    .map(|seed| Run::begin(&mut apps, &hello.apps, seed))
+                    .transpose()?;
                 run.as_ref().map_or(Heard::Done, |run| Heard::Seed(run.seed))
             }
             (Said::Start(number, errand), Some(run)) => {
@@ -47,7 +52,7 @@ pub fn serve(app: &App, wanted: Seeds) -> Result<()> {
                 continue;
             }
             (Said::Wait, Some(run)) => {
-                let waited = run.broken.clone().map_or_else(|| run.wait(), Err);
+                let waited = run.broken.clone().map_or_else(|| run.wait(&mut apps), Err);
                 waited.unwrap_or_else(|reason| Heard::Broken(run.broken.insert(reason).clone()))
             }
             (Said::End(failure), Some(ended)) => {
@@ -63,33 +68,80 @@ pub fn serve(app: &App, wanted: Seeds) -> Result<()> {
 }
 
 /// One seed.
-struct Run<'a> {
+struct Run {
     seed: u64,
-    manifest: &'a Manifest,
     rehearsal: Rehearsal,
     /// Starting one lets time pass, so it is put off until the test waits, and can play the servers outside.
     started: Vec<(u64, Errand)>,
-    /// Of the calls and reads that have not ended.
-    paths: BTreeMap<u64, String>,
+    /// What the cluster has yet to answer, and its path.
+    open: BTreeMap<u64, (Kind, String)>,
+    /// What took no time, and the test has yet to hear.
+    ended: VecDeque<(u64, Value)>,
     /// Why it cannot go on. A test that swallows this has failed all the same.
     broken: Option<String>,
 }
 
-impl<'a> Run<'a> {
-    fn begin(app: &'a App, seed: u64) -> Result<Self> {
-        match Rehearsal::begin(app, seed, Box::new(|_, request| line::fetch(request))) {
-            Ok(rehearsal) => {
-                let (started, paths, broken) = Default::default();
-                Ok(Self { seed, manifest: app.manifest(), rehearsal, started, paths, broken })
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Kind {
+    #[default]
+    Request,
+    Cancel,
+    Deploy,
+}
+
+impl Run {
+    fn begin(apps: &mut Apps, first_apps: &[String], seed: u64) -> Result<Self> {
+        let any = apps.get(first_apps.first().map_or(OWN_APP, String::as_str))?;
+        let rehearsal = Rehearsal::new(&any, seed, Box::new(|_, request| line::fetch(request)));
+        let (started, open, ended, broken) = Default::default();
+        let mut run = Self { seed, rehearsal, started, open, ended, broken };
+        // A test's own numbers count up from 1.
+        for (number, path) in (0..=u64::MAX).rev().zip(first_apps) {
+            run.started.push((number, Errand::Deploy(path.clone())));
+            if let Err(why) | Ok(Heard::Ended(_, Err(Failure { detail: why, .. }))) = run.wait(apps)
+            {
+                run.broken = Some(format!("cannot deploy `{path}`: {why}"));
+                break;
             }
-            Err(breakdown) => bail!("seed {seed} cannot deploy the app: {breakdown:?}"),
         }
+        Ok(run)
     }
 
-    fn start(&mut self, number: u64, errand: Errand) -> Result<(), String> {
+    fn manifests(&self) -> Vec<&Manifest> {
+        self.rehearsal.apps().map(|app| app.manifest()).collect()
+    }
+
+    /// All events so far, or those in the feed of `type/id`.
+    fn events(&self, feed: Option<&str>) -> Result<Value, String> {
+        let is_known = |(name, _): (&str, &str)| {
+            self.manifests().iter().any(|it| it.actor_type(name).is_some())
+        };
+        if let Some(feed) = feed.filter(|it| !it.split_once('/').is_some_and(is_known)) {
+            return Err(format!("`{feed}` is not the type/id of an actor of any deployed app"));
+        }
+        let (account, mut events) =
+            (self.rehearsal.account().map_err(|it| self.explain(it))?, Vec::new());
+        for (_, happening) in account {
+            let Happening::Delivery(delivery) = happening else { continue };
+            for event in &delivery.events {
+                if feed.is_none_or(|feed| event.feeds().iter().any(|it| it.to_string() == feed)) {
+                    let (actor, topic) = (event.actor.to_string(), event.topic.clone());
+                    events.push(Event {
+                        actor,
+                        topic,
+                        data: story::value(&event.data),
+                        time_ms: delivery.time.0,
+                    });
+                }
+            }
+        }
+        Ok(json!(events))
+    }
+
+    fn start(&mut self, apps: &mut Apps, number: u64, errand: Errand) -> Result<(), String> {
         let mut aim = |Target { path, argument, principal }, kind| {
-            let invocation = resolve(self.manifest, &path, kind, &argument)?;
-            self.paths.insert(number, path);
+            let invocation = resolve(&self.manifests(), &path, kind, &argument)?;
+            self.open.insert(number, (Kind::Request, path));
             Ok::<_, String>((principal, invocation))
         };
         let errand = match errand {
@@ -101,6 +153,19 @@ impl<'a> Run<'a> {
                 let (principal, view) = aim(target, MethodKind::View)?;
                 rehearsal::Errand::Read(principal, view)
             }
+            Errand::Cancel(call) => {
+                self.open.insert(number, (Kind::Cancel, "a cancel".to_owned()));
+                rehearsal::Errand::Cancel(call)
+            }
+            Errand::Deploy(path) => {
+                let app = apps.get(&path).map_err(|why| format!("{why:#}"))?;
+                self.open.insert(number, (Kind::Deploy, path));
+                rehearsal::Errand::Deploy(app)
+            }
+            Errand::Events(feed) => {
+                self.ended.push_back((number, self.events(feed.as_deref())?));
+                return Ok(());
+            }
             Errand::Sleep(time_ms) => rehearsal::Errand::Sleep(Duration::from_millis(time_ms)),
             Errand::Settle => rehearsal::Errand::Settle,
         };
@@ -109,16 +174,22 @@ impl<'a> Run<'a> {
 
     /// A call that is malformed breaks the seed. Were it only to fail, a test that does not look at its
     /// answer would pass without having tested anything.
-    fn wait(&mut self) -> Result<Heard, String> {
+    fn wait(&mut self, apps: &mut Apps) -> Result<Heard, String> {
         use protocol::Outcome::{Failed, Refused, Stalled};
 
         for (number, errand) in std::mem::take(&mut self.started) {
-            self.start(number, errand)?;
+            self.start(apps, number, errand)?;
+        }
+        if let Some((number, value)) = self.ended.pop_front() {
+            return Ok(Heard::Ended(number, Ok(value)));
         }
         let (number, ending) =
             self.rehearsal.wait().map_err(|breakdown| self.explain(breakdown))?;
-        let path = self.paths.remove(&number).unwrap_or_default();
+        let (kind, path) = self.open.remove(&number).unwrap_or_default();
         let (outcome, detail) = match ending {
+            _ if kind == Kind::Cancel => {
+                return Ok(Heard::Ended(number, Ok(json!(ending == Ending::Over))));
+            }
             Ending::Over => return Ok(Heard::Ended(number, Ok(Value::Null))),
             Ending::Ran(Outcome::Returned(result)) => {
                 return Ok(Heard::Ended(number, Ok(story::value(&result))));
@@ -128,7 +199,10 @@ impl<'a> Run<'a> {
             }
             Ending::Ran(Outcome::Failed(failure)) => (Failed, failure.message),
             Ending::Ran(Outcome::Stalled(failure)) => (Stalled, failure.message),
-            Ending::Refused(problem) if problem.code == Code::Forbidden => {
+            Ending::Refused(problem)
+                if kind == Kind::Deploy
+                    || matches!(problem.code, Code::Forbidden | Code::MigrationFailed) =>
+            {
                 (Refused, problem.detail)
             }
             Ending::Refused(problem) => return Err(format!("{path} is refused: {problem}")),
@@ -157,7 +231,7 @@ impl<'a> Run<'a> {
         }
 
         let account = self.rehearsal.account().unwrap_or_default();
-        let mut lines = story::tell(self.manifest, &account);
+        let mut lines = story::tell(&self.manifests(), &account);
         if let Some(cut) = lines.len().checked_sub(lines_max).filter(|&cut| cut > 0) {
             lines.splice(..cut, [format!("  ({cut} earlier lines: repeat the seed to see them)")]);
         }
@@ -174,7 +248,7 @@ impl<'a> Run<'a> {
     fn explain(&self, breakdown: Breakdown) -> String {
         match breakdown {
             Breakdown::Stuck(numbers) => {
-                let paths = Vec::from_iter(numbers.iter().map(|number| &self.paths[number]));
+                let paths = Vec::from_iter(numbers.iter().map(|number| &self.open[number].1));
                 format!(
                     "no answer in {} simulated seconds from {paths:?}; if that is as it should be, \
                      sleep before waiting",
@@ -190,7 +264,7 @@ impl<'a> Run<'a> {
 
 /// What a path names, if a client may use it in this way.
 fn resolve(
-    manifest: &Manifest,
+    manifests: &[&Manifest],
     path: &str,
     kind: MethodKind,
     argument: &Value,
@@ -198,13 +272,14 @@ fn resolve(
     let parts =
         path.split_once('/').and_then(|(first, rest)| Some((first, rest.rsplit_once('/')?)));
     let (type_name, (id, name)) = parts.ok_or_else(|| format!("`{path}` is not type/id/name"))?;
-    let Some(actor_type) = manifest.actor_type(type_name) else {
-        let types = Vec::from_iter(manifest.types.iter().map(|it| &it.name));
-        return Err(format!("{path}: the app's types of actor are {types:?}"));
-    };
-    let usable =
-        actor_type.methods.iter().filter(|it| it.kind == kind && it.access == Access::Public);
-    let names = Vec::from_iter(usable.map(|it| it.name.as_str()));
+    let types = || manifests.iter().flat_map(|it| &it.types);
+    if types().all(|it| it.name != type_name) {
+        let types = distinct(types().map(|it| &*it.name));
+        return Err(format!("{path}: the types of actor are {types:?}"));
+    }
+    let methods = types().filter(|it| it.name == type_name).flat_map(|it| &it.methods);
+    let usable = methods.filter(|it| it.kind == kind && it.access == Access::Public);
+    let names = distinct(usable.map(|it| &*it.name));
     if !names.contains(&name) {
         let kind = if kind == MethodKind::View { "views" } else { "public methods" };
         return Err(format!("{path}: the {kind} of a {type_name} are {names:?}"));
@@ -212,6 +287,10 @@ fn resolve(
     let Argument(argument) =
         Argument::parse(argument.to_string().as_bytes()).map_err(|why| format!("{path}: {why}"))?;
     Ok(Invocation { actor: ActorId::new(type_name, id), method: name.to_owned(), argument })
+}
+
+fn distinct<'a>(names: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
+    Vec::from_iter(BTreeSet::from_iter(names))
 }
 
 fn summarise(what: &str, incidents: &[Incident]) -> Option<String> {

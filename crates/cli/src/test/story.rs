@@ -21,14 +21,16 @@ use serde_json::Value;
 const VALUE_CHARACTERS_MAX: usize = 100;
 
 /// The lines of a story. Its clock starts when the first of them happens.
-pub fn tell(manifest: &Manifest, account: &[(Duration, Happening)]) -> Vec<String> {
+pub fn tell(manifests: &[&Manifest], account: &[(Duration, Happening)]) -> Vec<String> {
+    let setup = account.iter().take_while(|it| matches!(it.1, Happening::Deployed(_))).count();
+    let account = &account[setup..];
     let start = account.first().map_or(Duration::ZERO, |&(time, _)| time);
     let mut lines = Vec::new();
     let is_fault = |(_, happening): &(_, _)| matches!(happening, Happening::Fault(_));
     for run in account.chunk_by(|one, next| is_fault(one) && is_fault(next)) {
         let (time, happening) = &run[0];
         let (heading, effects) = match happening {
-            Happening::Delivery(delivery) => (cause(delivery), effects(manifest, delivery)),
+            Happening::Delivery(delivery) => (cause(delivery), effects(manifests, delivery)),
             Happening::Read(view, ending) => {
                 let answer = match ending {
                     Ending::Ran(outcome) => told(outcome),
@@ -37,6 +39,7 @@ pub fn tell(manifest: &Manifest, account: &[(Duration, Happening)]) -> Vec<Strin
                 };
                 (format!("the test reads {}: {answer}", invocation(view)), Vec::new())
             }
+            Happening::Deployed(app) => (format!("{app} is deployed"), Vec::new()),
             Happening::Fault(_) => (faults(run), Vec::new()),
         };
         lines.push(format!("{:7.3}s  {heading}", (*time - start).as_secs_f64()));
@@ -77,12 +80,12 @@ fn cause(Delivery { content, caller, handler, .. }: &Delivery) -> String {
     }
 }
 
-fn effects(manifest: &Manifest, delivery: &Delivery) -> Vec<String> {
+fn effects(manifests: &[&Manifest], delivery: &Delivery) -> Vec<String> {
     let mut lines = Vec::from_iter(delivery.logs.iter().map(|(_, text)| format!("logs: {text}")));
     let actor_type = delivery.handler.as_ref().map_or("", |handler| &handler.actor.actor_type);
     for write in Write::net(delivery.writes.clone()) {
         let [before, after] = [&write.before, &write.after].map(|it| it.as_deref().map(value));
-        changes(&place(manifest, actor_type, &write), before.as_ref(), after.as_ref(), &mut lines);
+        changes(&place(manifests, actor_type, &write), before.as_ref(), after.as_ref(), &mut lines);
     }
     if let (Some(failure), None) = (&delivery.failure, &delivery.outcome) {
         lines.push(format!("must be undone: {failure}"));
@@ -112,9 +115,10 @@ fn effects(manifest: &Manifest, delivery: &Delivery) -> Vec<String> {
 }
 
 /// A row's name, or none for the root value, whose fields speak for themselves.
-fn place(manifest: &Manifest, actor_type: &str, write: &Write) -> String {
+fn place(manifests: &[&Manifest], actor_type: &str, write: &Write) -> String {
     let Some((map, key)) = &write.row else { return String::new() };
-    let mut maps = manifest.actor_type(actor_type).into_iter().flat_map(|it| &it.maps);
+    let mut maps =
+        manifests.iter().filter_map(|it| it.actor_type(actor_type)).flat_map(|it| &it.maps);
     let schema = maps.find(|it| it.name == *map).map(|it| &it.key_schema);
     let schema = schema.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default();
     format!("{map}[{}]", read_key(&schema, key).text())

@@ -59,6 +59,35 @@ fn what_a_test_would_overlook_fails_it() {
 }
 
 #[test]
+fn a_rust_app_gains_optional_fields_beside_another_app() {
+    gain_optional_fields("rust", "src/lib.rs", include_str!("testing/purse.rs.txt"));
+}
+
+#[test]
+fn a_typescript_app_gains_optional_fields_beside_another_app() {
+    gain_optional_fields("typescript", "src/counter.ts", include_str!("testing/purse.ts.txt"));
+}
+
+/// The source's second version has the lines marked `//NEW`, and its third also those marked `//MEND`.
+fn gain_optional_fields(language: &str, file: &str, source: &str) {
+    let (author, new) = (Author::start(language), source.replace("//NEW ", ""));
+    let run = |command: &str| {
+        let (passed, said) = author.shell(&format!("({command})"));
+        assert!(passed, "{said}");
+        said
+    };
+    for (source, name) in [(source, "old"), (&new, "new")] {
+        author.save(file, source);
+        run(&format!("crank build && cp target/apps/tally.wasm ../{name}.wasm"));
+    }
+    author.save(file, &new.replace("//MEND ", ""));
+    run("crank new ../shop --lang typescript");
+    author.save("../shop/src/counter.ts", include_str!("testing/shop.ts.txt"));
+    author.save("../shop/tests/counter.test.ts", include_str!("testing/shop.test.ts.txt"));
+    assert_eq!(run("cd ../shop && crank test").matches(" ... ok").count(), 5);
+}
+
+#[test]
 fn the_order_saga_passes_its_own_test() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/order-saga");
     let tested = Command::new(CRANK).args(["test", "--json"]).current_dir(folder).output().unwrap();

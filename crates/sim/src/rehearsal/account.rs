@@ -16,6 +16,8 @@ pub enum Happening {
     Delivery(Box<Delivery>),
     /// The test was told what a view says.
     Read(Invocation, Ending),
+    /// Every kernel has switched to this app and version.
+    Deployed(String),
     /// A fault struck.
     Fault(Fault),
 }

@@ -11,10 +11,12 @@ mod account;
 mod storms;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 use crank_kernel::{
-    Answer, Code, Incident, Invocation, KernelId, Key, Outcome, Problem, Query, Request, Settings,
+    ActorId, Answer, Code, Command, Directive, Incident, Invocation, KernelId, Key, Outcome,
+    Problem, Query, Request, Settings,
 };
 use crank_node::{Combined, Freshness, NodeId, Operation, Reply, Ticket, Until};
 use crank_storage::Tuning;
@@ -37,12 +39,16 @@ const QUIET: Duration = Duration::from_secs(4);
 const SETTLING_MAX: Duration = Duration::from_secs(30);
 
 /// Something that a test waits for.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub enum Errand {
     /// A principal's call of a method.
     Call(String, Invocation),
     /// A principal's linearizable read of a view.
     Read(String, Invocation),
+    /// The cancelling of the call that has this number. It ends as `Over` if that is cancelled.
+    Cancel(u64),
+    /// The deploy of another app or version, which must have the first one's sandbox. Deploys take turns.
+    Deploy(Rc<App>),
     /// The passing of time.
     Sleep(Duration),
     /// The end of every other errand, then of the faults, and then of every message.
@@ -69,7 +75,7 @@ pub enum Breakdown {
     Platform(String),
 }
 
-/// A cluster with an app deployed, and faults to come.
+/// A cluster with apps deployed, and faults to come.
 pub struct Rehearsal {
     world: World,
     storms: Storms,
@@ -79,6 +85,11 @@ pub struct Rehearsal {
     agenda: Agenda<Step>,
     /// The calls and reads that have not ended, by the numbers that the test gave them.
     open: BTreeMap<u64, (KernelId, Operation)>,
+    calls: BTreeMap<u64, (KernelId, Request)>,
+    /// Every version whose deploy has been started, and has not been refused, with that errand's number.
+    apps: Vec<(u64, Rc<App>)>,
+    /// What deploys have yet to do. The first step is open.
+    deploy_steps: VecDeque<(u64, KernelId, Operation)>,
     sent: BTreeMap<Ticket, u64>,
     sleeping: usize,
     settling: Vec<u64>,
@@ -94,8 +105,8 @@ enum Step {
 }
 
 impl Rehearsal {
-    /// Draws a cluster, and deploys the app on it. `outside` plays the servers that the app calls.
-    pub fn begin(app: &App, seed: u64, outside: Server) -> Result<Self, Breakdown> {
+    /// Draws a cluster, and gives it this app's sandbox. `outside` plays the servers that actors call.
+    pub fn new(app: &App, seed: u64, outside: Server) -> Self {
         let mut chance = Chance::new(seed);
         let drawn = Shape::draw(&mut chance.fork());
         // Tight quotas and tiny files are a test of us, and would only make an app's test slow.
@@ -103,11 +114,14 @@ impl Rehearsal {
         let shape = Shape { settings, tuning: Tuning::default(), encodes: false, ..drawn };
         let mut world = World::new(app.abridged(), shape, chance.fork(), Tracing::Off);
         world.serve_outside(outside);
-        let mut rehearsal = Self {
+        Self {
             storms: Storms::new(chance.fork(), &world),
             spread: chance.time(Duration::from_micros(100), ms(500)),
             agenda: Agenda::new(),
             open: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            apps: Vec::new(),
+            deploy_steps: VecDeque::new(),
             sent: BTreeMap::new(),
             sleeping: 0,
             settling: Vec::new(),
@@ -115,14 +129,12 @@ impl Rehearsal {
             answers: Vec::new(),
             world,
             chance,
-        };
-        for command in rehearsal.world.app.deploy() {
-            for kernel in (0..rehearsal.shape().settings.kernels).map(KernelId) {
-                rehearsal.pursue(0, kernel, Operation::Command(command.clone()));
-                rehearsal.wait()?;
-            }
         }
-        Ok(rehearsal)
+    }
+
+    /// Every app and version that may be deployed, the latest first.
+    pub fn apps(&self) -> impl Iterator<Item = &App> {
+        self.apps.iter().rev().map(|(_, app)| &**app)
     }
 
     /// The cluster that the seed drew.
@@ -132,21 +144,32 @@ impl Rehearsal {
 
     /// Starts an errand, under a number that is not used for any other.
     pub fn start(&mut self, number: u64, errand: Errand) -> Result<(), Breakdown> {
-        let home = |actor| self.world.app.home(actor, self.world.shape.settings.kernels);
         match errand {
             Errand::Call(principal, Invocation { actor, method, argument }) => {
-                let (kernel, key) = (home(&actor), Key::Text(number.to_string()));
+                let (kernel, key) = (self.home(&actor), Key::Text(number.to_string()));
                 // Or a short test would be over before the first fault.
                 let lead_in = self.storms.brew(&self.world);
                 guarded(|| self.pass(lead_in, |_| false))?;
                 let request = Request { principal, key, actor, method, argument };
+                self.calls.insert(number, (kernel, request.clone()));
                 self.pursue(number, kernel, Operation::Call(request, Until::Finished));
             }
             Errand::Read(principal, Invocation { actor, method: view, argument }) => {
-                let kernel = home(&actor);
+                let kernel = self.home(&actor);
                 let query = Query::View { principal, actor, view, argument };
                 self.pursue(number, kernel, Operation::Read(query, Freshness::Linearizable));
             }
+            // A repeat of the call gives its id.
+            Errand::Cancel(call) => match self.calls.get(&call).cloned() {
+                Some((kernel, request)) => {
+                    self.pursue(number, kernel, Operation::Call(request, Until::Saved))
+                }
+                None => self.end(
+                    number,
+                    Ending::Refused(Problem::new(Code::AlreadyEnded, "it was refused")),
+                ),
+            },
+            Errand::Deploy(app) => self.deploy(number, app),
             Errand::Sleep(time) => {
                 self.sleeping += 1;
                 self.agenda.add(self.world.now() + time, Step::Wake(number));
@@ -180,6 +203,49 @@ impl Rehearsal {
             });
             incidents.collect()
         }))
+    }
+
+    fn home(&self, actor: &ActorId) -> KernelId {
+        let app = self.apps().find(|it| it.manifest().actor_type(&actor.actor_type).is_some());
+        app.unwrap_or(&self.world.app).home(actor, self.shape().settings.kernels)
+    }
+
+    /// Kernels switch one after another, so messages cross between the versions.
+    fn deploy(&mut self, number: u64, app: Rc<App>) {
+        let is_first = self.deploy_steps.is_empty();
+        for (step, command) in app.deploy_among_others().into_iter().enumerate() {
+            let directive = Directive::new(Key::Text(format!("{number}.{step}")), command);
+            let on = |kernel| {
+                (number, KernelId(kernel), Operation::Directive(Box::new(directive.clone())))
+            };
+            self.deploy_steps.extend((0..self.world.shape.settings.kernels).map(on));
+        }
+        self.apps.push((number, app));
+        if is_first {
+            self.pursue_deploy();
+        }
+    }
+
+    fn pursue_deploy(&mut self) {
+        if let Some((number, kernel, step)) = self.deploy_steps.front().cloned() {
+            self.pursue(number, kernel, step);
+        }
+    }
+
+    fn end_deploy_step(&mut self, number: u64, ending: Ending) {
+        self.deploy_steps.pop_front();
+        if ending != Ending::Over {
+            self.deploy_steps.retain(|step| step.0 != number);
+            self.apps.retain(|app| app.0 != number);
+        }
+        self.pursue_deploy();
+        if !self.open.contains_key(&number) {
+            if let Some((_, app)) = self.apps.iter().find(|app| app.0 == number) {
+                let name = format!("{} {}", app.manifest().name, app.manifest().version);
+                self.answers.push((self.world.now(), Happening::Deployed(name)));
+            }
+            self.end(number, ending);
+        }
     }
 
     fn settle(&mut self) {
@@ -238,9 +304,21 @@ impl Rehearsal {
     fn hear(&mut self, ticket: Ticket, reply: Option<Reply>) {
         let Some(number) = self.sent.remove(&ticket) else { return };
         let ending = match reply {
+            Some(Reply::Saved(request, ..))
+                if let (kernel, Operation::Call(_, Until::Saved)) = self.open[&number] =>
+            {
+                let cancel = Directive::new(
+                    Key::Text(number.to_string()),
+                    Command::Cancel { request, owner: None },
+                );
+                return self.pursue(number, kernel, Operation::Directive(Box::new(cancel)));
+            }
             None | Some(Reply::Unknown(_) | Reply::Saved(..)) => return self.retry(number),
             Some(Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)) => {
-                if matches!(problem.code, Code::Overloaded | Code::Unavailable | Code::Timeout) {
+                if matches!(
+                    problem.code,
+                    Code::Overloaded | Code::Unavailable | Code::Timeout | Code::Overtaken
+                ) {
                     return self.retry(number);
                 }
                 Ending::Refused(problem)
@@ -259,10 +337,16 @@ impl Rehearsal {
             let view = Invocation { actor, method: view, argument };
             self.answers.push((self.world.now(), Happening::Read(view, ending.clone())));
         }
-        self.end(number, ending);
+        match self.deploy_steps.front() {
+            Some(step) if step.0 == number => self.end_deploy_step(number, ending),
+            _ => self.end(number, ending),
+        }
     }
 
     fn end(&mut self, number: u64, ending: Ending) {
+        if let Ending::Refused(_) = ending {
+            self.calls.remove(&number);
+        }
         self.storms.note_progress();
         self.ended.push_back((number, ending));
     }
