@@ -32,6 +32,7 @@ mod founding;
 mod full_size;
 mod http;
 mod incidents;
+mod instructions;
 mod investigation;
 mod levers;
 mod live_history;
