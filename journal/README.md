@@ -28,6 +28,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Upgrades](upgrades.md): how old tasks and new code share one actor's state.
 - [Converting format 5](converting-format-5.md): a kernel's whole state, with its tasks and split actors, by a pure function.
 - [Old code and new rows](old-code-and-new-rows.md): the one rule that keeps old code from losing new fields.
+- [Optional fields](optional-fields.md): adding one without a migration, under that same rule.
 - [Levers](levers.md): what an operator may do to a kernel, and how heat is counted.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Undo](undo.md): why the callee registers it, and what the kernel used to guess.
@@ -119,6 +120,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Metrics](metrics.md): timing a node that has no clock, and alerts that cannot be silent by mistake.
 - [The simulator](simulator.md): knowing what is true without asking the nodes.
 - [The test kit](test-kit.md): an author's own test, in another process, directing one seed.
+- [Calls that still run](running-calls.md): 202 at the time limit, and how clients wait on.
 - [Chaos](chaos.md): judging a real cluster from outside, and the long runs.
 - [Checking the promises again](checking-the-promises.md): the requests and faults that the independent check had left out, and its runs.
 - [Results of the independent check](promise-check-results.md): its last full runs.

@@ -61,6 +61,15 @@ that return after a calm were new to it.
 - **Starting an errand ran the simulator**, for the lead-in above. Once the test could also play servers, that would have let a fetch arrive
   when the test was not listening. Errands are now queued until the test waits.
 
+## Several apps, deploys, events and cancels
+
+Each is one more errand, so each language's side grew by a few lines.
+
+- A test names an app by a path, and `crank simulate` builds it once. A list in the project's manifest would have needed two formats, and could not say when to deploy.
+- Kernels switch one after another, through the faults, so messages cross between versions.
+- Events come from running the true logs again, as the story does. Each reading costs a replay, which a test of thousands of calls would feel.
+- A cancel learns the request's id by repeating the call until it is saved.
+
 ## What is left
 
 Idle time is not skipped: every heartbeat is simulated, and an hour's sleep costs 5.5 s a seed. Jumping all clocks while the cluster is

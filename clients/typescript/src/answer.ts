@@ -88,11 +88,11 @@ export function isOverload(problem: Problem): boolean {
   return problem.status === 429 || (problem.status === 504 && problem.code === "timeout");
 }
 
-/** A node's JSON object, which is known from a proxy's by having the given member. */
-export function objectIn<T>(text: string, member: keyof T & string): T {
+/** A node's JSON object, which is known from a proxy's by having one of the given members. */
+export function objectIn<T>(text: string, ...members: (keyof T & string)[]): T {
   try {
     const value = parse(text);
-    if (member in (value as object)) return value as T;
+    if (members.some((it) => it in (value as object))) return value as T;
   } catch {
     // It is not JSON, or not an object.
   }

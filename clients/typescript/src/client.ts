@@ -229,8 +229,8 @@ export class Client {
   }
 
   async #attemptResult<T>(message: Message, effort: Effort): Promise<Answer<T>> {
-    const state = await this.#attempt<Receipt | Answer<T>>(message, "batch", effort);
-    if ("result" in state) return state;
+    const state = objectIn<Answer<T>>(await this.#attempt(message, effort), "result", "request");
+    if (state.result !== undefined) return state;
     throw new Setback(running(state.request));
   }
 
@@ -239,13 +239,13 @@ export class Client {
   }
 
   #retry<T>(message: Message, member: keyof T & string, effort = this.#effort()): Promise<T> {
-    return this.#repeat(() => this.#attempt<T>(message, member, effort), effort);
+    return this.#repeat(async () => objectIn<T>(await this.#attempt(message, effort), member), effort);
   }
 
-  async #attempt<T>(message: Message, member: keyof T & string, effort: Effort): Promise<T> {
+  async #attempt(message: Message, effort: Effort): Promise<string> {
     let body = "";
     for await (const whole of this.#nodes.attempt(message, effort.attemptLimitMs())) body = whole;
-    return objectIn<T>(body, member);
+    return body;
   }
 
   async #repeat<T>(attempt: (isFirst: boolean) => Promise<T>, effort: Effort): Promise<T> {
