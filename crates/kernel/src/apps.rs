@@ -12,6 +12,7 @@
 
 mod added_fields;
 pub mod candidate;
+pub mod feed_guard;
 mod file;
 mod fit;
 pub mod old_manifest;

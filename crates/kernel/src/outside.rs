@@ -1,5 +1,4 @@
 //! How actors reach the world outside: calls to servers, and events.
 
 pub mod feed;
-pub mod feed_guard;
 pub mod fetch;

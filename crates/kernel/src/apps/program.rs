@@ -9,10 +9,10 @@ use crank_sandbox::{LoadError, Module, Sandbox};
 
 use crate::actors::shape::Shape;
 use crate::api::rules::MANIFEST_LIST_MAX;
+use crate::apps::feed_guard::check_feed_guard;
 use crate::apps::old_manifest;
 use crate::collections::encoding::decode;
 use crate::guest::describe;
-use crate::outside::feed_guard::check_feed_guard;
 use crate::parts::rows;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
 
