@@ -44,6 +44,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [A shorter path for a delivery](direct-delivery.md): local calls without the queue, live tasks, and fixed headers.
 - [The kernel's data path, a second time](kernel-second-design.md): why a fifth is out of reach, and how cost grows with rows and calls.
+- [Three other designs for the usual path](three-other-paths.md): stages, a table of accounts and a guest by hand, and the kernel's size.
+- [What a settlement adds to the history](history-size.md): the number of batches decides.
 - [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
 - [Plain codecs](plain-codecs.md): the same bytes without serde, why not a positional layout, and what a call costs in the guest.
 - [What filled the modules](module-size.md): schemas that are now derived when an app is built.

@@ -57,7 +57,7 @@ On 24 small nodes, at 11,164 requests a second and a usual p99 of 53 ms:
 | `small-thin` | All answered, and 0.02 points more rejected than unsplit. The p99 rose to 1.4 s | The wait is missed |
 
 **History.** `history-size --rate 15000 --seconds 30` gave 158 and 169 bytes a settlement, against 97 at `c45a34cd`, so that target is still missed. The same market on one node
-for 20 s gave 110 against 107. The cause of the rest on three nodes was not found.
+for 20 s gave 110 against 107. The cause of the rest on three nodes was not found. [Later runs](history-size.md) gave 83 to 90.
 
 **Moving firms.** The split is no longer the cost. But contracts lie beside their buyer, so one kernel has a sixth of all requests. With `--case moving --headroom 16` it needs 8.3 times
 an even share of fuel, and the p99 is then 20 ms or less throughout. A real kernel must have that much to spare, until contracts can be moved.
