@@ -30,7 +30,9 @@ def ask_all(cluster: Cluster, lines: Sequence[Record]) -> list[Any]:
         waiting = list(lines[start : start + BATCH])
         while waiting:
             answers = {it["index"]: it for it in cluster.nodes[0].batch(waiting)}
-            if bad := [it for it in answers.values() if it["status"] not in (200, 202, 429, 503, 504)]:
+            if bad := [
+                it for it in answers.values() if it["status"] not in (200, 202, 429, 503, 504)
+            ]:
                 raise RigError(str(bad[0]))
             done = {index: it["result"] for index, it in answers.items() if it["status"] == 200}
             results += done.values()

@@ -30,6 +30,7 @@ export interface ClientOptions {
 export class Client {
   readonly #nodes: Nodes;
   readonly #gatherer: Gatherer;
+  readonly #runningGatherer: Gatherer;
   readonly #throttle = new Throttle();
   readonly #timeoutMs: number;
   readonly #isPatient: boolean;
@@ -49,6 +50,7 @@ export class Client {
     if (ca?.includes("CERTIFICATE-----") === false) throw new TypeError(`${caCert} has no certificate`);
     this.#nodes = new Nodes(typeof urls === "string" ? urls.split(",") : urls, token, ca, timeoutMs);
     this.#gatherer = new Gatherer(this.#nodes);
+    this.#runningGatherer = Gatherer.forRunningCalls(this.#nodes);
     this.#timeoutMs = timeoutMs;
   }
 
@@ -91,9 +93,10 @@ export class Client {
     // Written once and now, so that every attempt is the same even if the caller changes the argument.
     const args = stringify(settled.args);
     const attempt = async (isFirst: boolean) => {
-      // Only first attempts share a request, since they all have about as much time.
-      const isCrowded = isFirst && this.#sending > CONNECTIONS_MAX;
-      const answer = isCrowded ? await this.#gatherer.attempt(asLine(settled, args), effort.attemptLimitMs()) : undefined;
+      // First attempts share a request, since they all have about as much time. So do running calls, or they would keep every connection.
+      const isCrowded = effort.wasRunning ? this.#sending > CONNECTIONS_MAX / 2 : isFirst && this.#sending > CONNECTIONS_MAX;
+      const gatherer = effort.wasRunning ? this.#runningGatherer : this.#gatherer;
+      const answer = isCrowded ? await gatherer.attempt(asLine(settled, args), effort.attemptLimitMs()) : undefined;
       return answer ?? this.#attemptResult(asMessage(settled, args), effort);
     };
     this.#sending++;

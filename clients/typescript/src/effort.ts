@@ -35,6 +35,11 @@ export class Effort {
     this.#deadlineMs = performance.now() + timeoutMs;
   }
 
+  /** Whether a node has said that the call is saved, and has not ended. */
+  get wasRunning(): boolean {
+    return this.#running !== undefined;
+  }
+
   attemptLimitMs(): number {
     return Math.max(1, Math.min(ATTEMPT_LIMIT_MS, this.#deadlineMs - performance.now()));
   }

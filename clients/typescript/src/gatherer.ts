@@ -26,7 +26,16 @@ export class Gatherer {
   #isScheduled = false;
   #stuck: NodeJS.Timeout | undefined;
 
-  constructor(private readonly nodes: Nodes) {}
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly gatherMs = 0,
+    private readonly linesOutMax = LINES_OUT_MAX,
+  ) {}
+
+  /** For calls that are known to run long. A batch of those lasts ten seconds, so few begin in that time. */
+  static forRunningCalls(nodes: Nodes): Gatherer {
+    return new Gatherer(nodes, 1000, Infinity);
+  }
 
   /** One attempt, which throws a `Setback` if it fails. Gives nothing if the line was not sent, and is to go alone. */
   attempt(line: string, limitMs: number): Promise<Answer | undefined> {
@@ -39,15 +48,16 @@ export class Gatherer {
   #schedule(): void {
     if (this.#isScheduled) return;
     this.#isScheduled = true;
-    setImmediate(() => this.#flush());
+    if (this.gatherMs > 0) setTimeout(() => this.#flush(), this.gatherMs);
+    else setImmediate(() => this.#flush());
   }
 
   #flush(): void {
     this.#isScheduled = false;
-    while (this.#waiting.length > 0 && this.#batches < BATCHES_MAX && this.#linesOut < LINES_OUT_MAX) {
+    while (this.#waiting.length > 0 && this.#batches < BATCHES_MAX && this.#linesOut < this.linesOutMax) {
       clearTimeout(this.#stuck);
       this.#stuck = undefined;
-      void this.#send(this.#waiting.splice(0, Math.min(LINES_MAX, LINES_OUT_MAX - this.#linesOut)));
+      void this.#send(this.#waiting.splice(0, Math.min(LINES_MAX, this.linesOutMax - this.#linesOut)));
     }
     if (this.#waiting.length > 0) this.#stuck ??= setTimeout(() => this.#release(), STUCK_MS);
   }

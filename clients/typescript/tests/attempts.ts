@@ -210,6 +210,18 @@ test("many calls at once share requests, and each has its own end and its own re
   assert(counts.requests < 200, `${counts.requests} requests`);
 });
 
+test("many calls that still run share requests", async () => {
+  const turns = new Map<string, number>();
+  const { client, counts } = await answering((id) => {
+    turns.set(id, (turns.get(id) ?? 0) + 1);
+    return turns.get(id) === 1 ? { status: 202, request: id } : { status: 200, result: id };
+  });
+  const ids = Array.from({ length: 1000 }, (_, id) => `${id}`);
+  const answers = await Promise.all(ids.map((id) => client.call("t", id, "m")));
+  assert.deepEqual(answers.map((it) => it.result), ids);
+  assert(counts.requests < 300, `${counts.requests}`);
+});
+
 test("a lasting overload is not multiplied by retries", async () => {
   let attempts = 0;
   // Without the throttle, each would be sent four or five times.

@@ -4,7 +4,7 @@ import random
 import time
 from dataclasses import replace
 
-from ._answer import Error, Problem, running
+from ._answer import Error, Problem
 from ._sends import Sends
 
 # Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
