@@ -66,6 +66,8 @@ enum Case {
     Moving,
     /// The same, but contracts lie anywhere.
     MovingPlain,
+    /// A sixth of the contracts lie beside the first firm, but it never trades and none is hot. That is `moving` without its escrows.
+    Crowded,
 }
 
 /// Each is made under a contract of its own.
@@ -170,6 +172,7 @@ impl Surge {
         let due_ms = number as u64 * 1000 / self.rate / ROUND_MS * ROUND_MS;
         let first = HOT_FIRMS * self.turn(due_ms);
         let [buyer, seller] = [(); 2].map(|()| match random.random_range(0..6) {
+            _ if self.case == Case::Crowded => random.random_range(FIRMS / 2..FIRMS),
             0 => first,
             1 | 2 => first + random.random_range(1..HOT_FIRMS),
             _ => random.random_range(FIRMS / 2..FIRMS),
@@ -191,6 +194,7 @@ impl Surge {
         let beside = match self.case {
             Case::Moving => Some(buyer),
             Case::MovingPlain => None,
+            Case::Crowded => Some(if number.is_multiple_of(6) { 0 } else { buyer }),
             _ => [buyer, seller].into_iter().find(|firm| *firm >= HOT_FIRMS),
         };
         let prefix = beside.map(|firm| firm_id(firm) + ":").unwrap_or_default();

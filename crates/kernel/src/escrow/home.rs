@@ -83,7 +83,7 @@ impl<'a, S: Store> Home<'a, S> {
             self.top_up(branch, places, changes, &mut accounts);
         }
         self.status.holds += i64::from(action == Action::Hold);
-        self.lifecycle().count_change(changes);
+        self.lifecycle().count_change(changes, &accounts);
         Decision::Done
     }
 

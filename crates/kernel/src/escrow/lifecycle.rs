@@ -4,6 +4,9 @@
 //! within half a second of passing its rate, and sooner if its messages pile up. A change that takes much fuel counts as
 //! several. It merges after ten seconds at an eighth of that rate, so one whose load hovers near either limit stays as it is.
 //!
+//! A change to an asset that is too scarce to lend counts against a split. A branch could only pass it on, which takes more hops
+//! than a call to the home. Such an actor still splits if its messages pile up, since branches would at least run its code.
+//!
 //! A split actor needs every kernel for its reads. So it splits by itself only once every kernel has been heard from since the
 //! actor became hot. Any frame will do, since at an overloaded home the answer to a ping waits behind all earlier packets.
 
@@ -97,8 +100,16 @@ impl<'a, S: Store> Lifecycle<'a, S> {
 
     /// Counts a change, and prepares a split if the actor is hot.
     #[inline]
-    pub(super) fn count_change(mut self, changes: &[Change<'_>]) {
+    pub(super) fn count_change(mut self, changes: &[Change<'_>], accounts: &[Account]) {
         self.count(1);
+        // The count stays high enough for a backlog to split it.
+        let least = self.split_above / (1000 / HOT_WINDOW_MS) / BACKLOG_RATIO + 1;
+        if self.status.branches == 0
+            && self.status.changes > least
+            && self.are_scarce(changes, accounts)
+        {
+            self.status.changes = (self.status.changes - 2).max(least);
+        }
         self.note_size(changes);
         if self.status.branches == 0 && self.status.hot_ms.is_none() && self.is_hot() {
             let hot_ms = self.store.now_ms();
@@ -236,6 +247,16 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         let (changes, most) = (self.status.changes, self.split_above / (1000 / HOT_WINDOW_MS));
         let is_behind = || changes > most / BACKLOG_RATIO && self.store.backlog() > most;
         (changes > most || is_behind()) && self.store.kernels() > 1
+    }
+
+    /// Whether a branch's share would not pay for one of the changes, which were made to these accounts.
+    #[inline(never)]
+    fn are_scarce(&self, changes: &[Change<'_>], accounts: &[Account]) -> bool {
+        let parts = 2 * i64::from(self.store.kernels());
+        changes
+            .iter()
+            .zip(accounts)
+            .any(|(it, account)| account.owned() / parts < it.1.saturating_abs())
     }
 
     fn is_wide(&self) -> bool {
