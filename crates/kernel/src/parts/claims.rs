@@ -46,6 +46,8 @@ pub(crate) struct CrankClaims {
     edited: Option<Claims>,
     /// Whether it has made a change, or has asked its home for one.
     has_changed: bool,
+    /// Whether it has asked for one that may wait for funds.
+    may_wait: bool,
 }
 
 impl Claims {
@@ -160,6 +162,14 @@ impl CrankClaims {
 
     pub fn note_change(&mut self) {
         self.has_changed = true;
+    }
+
+    pub fn note_wait(&mut self) {
+        self.may_wait = true;
+    }
+
+    pub fn may_wait(&self) -> bool {
+        self.may_wait
     }
 
     pub fn has_changed(&self) -> bool {

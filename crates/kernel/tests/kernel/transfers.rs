@@ -281,6 +281,15 @@ fn a_task_is_listed_with_the_funds_that_it_waits_for() {
 }
 
 #[test]
+fn while_memory_is_short_transfers_go_on_but_none_begins_to_wait() {
+    let mut market = Market::new(2, Calm, 0);
+    market.cluster.memory = crank_kernel::Memory::Short;
+    let waiting = market.queue(0, &[(0, 1, "cash", 101)], MINUTE_MS);
+    assert!(market.cluster.fate(waiting).is_overloaded());
+    assert_eq!(market.transfer(&[(0, 1, "cash", 1)]), None);
+}
+
+#[test]
 fn a_wait_outlasts_splits_merges_and_upgrades_but_not_its_actor() {
     let mut market = Market::new(2, Calm, 0);
     let [first, second] =

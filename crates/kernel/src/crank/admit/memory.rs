@@ -51,6 +51,7 @@ impl Crank<'_> {
     fn grows(&self) -> bool {
         self.added_bytes() >= VALUE_ENTRY_BYTES
             || self.work.effects.calls.iter().any(|call| call.wait == Wait::Sleep)
+            || self.work.effects.claims.may_wait()
     }
 
     /// What the crank under way has stored, less what it has removed.

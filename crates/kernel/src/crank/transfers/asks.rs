@@ -130,6 +130,9 @@ impl Writer<'_, '_> {
         let claims = self.crank.work.effects.claims.edit(&self.task.claims);
         claims.add(held, Stage::Transferring { call, kind, birth, ruling: None });
         self.crank.fuel += EFFECT_FUEL + BYTE_FUEL * argument.len() as u64 + claims.len() as u64;
+        if deadline_ms > Some(birth.at_ms) {
+            self.crank.work.effects.claims.note_wait();
+        }
         Ok(Progress::Wait(call))
     }
 
