@@ -131,6 +131,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
 - [The escrow in the kernel](the-kernels-escrow.md): one copy of the protocol, and splits that do not feed an overload.
 - [A split's shares in one table](shares-in-one-table.md): no row for an asset until a branch uses it; what thin funds and moving firms still cost.
+- [Thin funds and moving firms](scarce-assets.md): why a firm that is short stays whole, and what a sixth of the contracts cost.
+- [Transfers, and waiting for funds](transfers.md): a two-phase commit among tasks, and lines that cannot livelock.
 - [The escrow's model](escrow-model.md): every order of events for a small split actor.
 - [A split actor after lost batches](escrow-recovery.md): one merge that trusts no record.
 - [Segments that were given up](given-up-segments.md): history is what joins the checkpoint.

@@ -20,6 +20,10 @@ After every step, against the model's own record of the changes in 128-bit numbe
 - Nothing panics, a closed branch keeps no row, and no merge stops halfway.
 
 Each size must also reach the rare paths that it is there for.
+- A hold that waits for funds sleeps only while the actor as a whole lacks them.
+
+For a while the model let the home be overdrawn by one share between two pages of a merge. A line for funds could then have missed its wake-up. Now a closing branch's share
+comes with its account, and only unused shares come with its last page. No part's rights may be negative again.
 
 ## Sizes
 

@@ -24,7 +24,11 @@ fn a_cold_start_is_over_within_half_a_second_and_its_merge_leaves_the_home_most_
 #[test]
 fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() {
     let figure = surge(&["--case=thin", "--headroom=8"]);
-    assert!(figure("rejected") > 0 && figure("p99_ms") <= 40);
+    assert!(figure("rejected") > 0 && figure("p99_ms") <= 24);
+    assert!(figure("home_deliveries") < TRADES * 5 / 12 + EVEN_DELIVERIES * 3 / 2);
+    // A home that falls behind splits all the same.
+    let figure = surge(&["--case=thin", "--headroom=2"]);
+    assert!(figure("merge_home_fuel") > 0);
     assert!(figure("home_deliveries") < TRADES * 5 / 12 + EVEN_DELIVERIES * 3 / 2);
 }
 

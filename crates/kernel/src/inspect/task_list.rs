@@ -104,7 +104,7 @@ impl State {
         for task in self.tasks.values().filter(|task| (task.began, task.id.0) >= filter.from) {
             let is_wanted = match &filter.principal {
                 Some(principal) => open_start(&task.start)?.caller == Caller::Client(principal),
-                None => true,
+                None => !rests_in_transfer(task)?,
             };
             tasks.extend(is_wanted.then_some(task));
         }
@@ -206,6 +206,18 @@ impl State {
         })?;
         Ok(found)
     }
+}
+
+/// Whether it is the kernel's own part in a transfer, and has nothing to show that the handler which waits for that does not.
+fn rests_in_transfer(task: &Task) -> Result<bool, Fault> {
+    Ok(match &task.phase {
+        Phase::Coordinating(coordination) => coordination.is_at_rest(),
+        Phase::Deciding { .. } if !task.claims.has_holds() && !task.awaits_escrow() => {
+            let asked = wire::read(open_start(&task.start)?.envelope.argument);
+            matches!(asked, Some(escrow::Message::Side(_)))
+        }
+        _ => false,
+    })
 }
 
 fn handler(Envelope { to, method, .. }: Envelope<'_>) -> (ActorId, String) {

@@ -271,10 +271,10 @@ fn a_cancel_that_races_with_the_funds_ends_the_wait_or_is_too_late() {
 #[test]
 fn a_task_is_listed_with_the_funds_that_it_waits_for() {
     let mut market = Market::new(3, Calm, 0);
-    market.queue(1, &[(0, 2, "cash", 1), (2, 0, "seats", 11)], MINUTE_MS);
-    let filter =
-        TaskFilter { principal: Some("exchange".into()), from: Default::default(), most: 9 };
+    market.queue(1, &[(0, 1, "cash", 1), (2, 0, "seats", 11)], MINUTE_MS);
+    let filter = TaskFilter { principal: None, from: Default::default(), most: 9 };
     let Answer::Tasks(tasks) = market.cluster.query(1, &Query::Tasks(filter)) else { panic!() };
+    assert_eq!(tasks.len(), 1, "neither its coordinator nor a side is listed");
     let (awaited, until) = &tasks[0].waits[0];
     assert_eq!(*awaited, Awaited::Funds(actor(&market.shop(2)), "seats".into()));
     assert_eq!(until.unwrap().0, tasks[0].began.0 + u64::from(MINUTE_MS));

@@ -1,0 +1,57 @@
+# Transfers, and waiting for funds
+
+**Problem.** To settle among more than two firms, an app had to write its own two-phase commit from holds and calls. To wait for funds it had to poll.
+
+**Roofline.** Escrows on several kernels need two round trips: one to hold and one to commit. That is four deliveries for each party, or about 10 µs.
+A wait needs no work between its beginning and its end, however long its line is.
+
+**Chosen.** [The rules](../docs/guide/transfers.md). Only this design was built, so the reasons against the others were not measured.
+
+## A transfer
+
+Each party's *side* is a task that owns its hold, and votes by *calling* the coordinator. So at every moment a hold has a task, and whoever waits has an open call.
+Forced recovery then needed little: its roll call finds a lost order, and the side stalls with its hold in an incident.
+
+| Option | Why not |
+|---|---|
+| A chain, in which each party holds and calls the next | Two commits for each kernel on the way |
+| A side answers at once, and leaves its hold as a named row | If the coordinator's batches are lost, no task or incident has that hold |
+| Each side registers its own undo | One party that has spent its credit would leave the others refunded, which makes money. The opposite transfer is all or nothing too |
+| Consent by a method of the escrow's type | A guest's crank for each party, and holds that pass between handlers. A list in the manifest can name only the app's own types, so no other app is ever in it |
+| Signed changes for each actor | They need a check that they add up. Legs from one actor to another cannot be unbalanced, and netting comes with them |
+| Sides at the nearest branch | Lines need the home anyway. This is the next step if a split firm gets too many transfers |
+
+## Waiting
+
+A change with a deadline is a transfer with one side, so deadlines, cancels and lines are written once.
+
+- **What waits holds nothing.** Otherwise opposite transfers deadlock, and one short firm holds up every close.
+- **That alone does not end.** Two transfers that need the same two accounts each get one, release it, are woken, and begin again. The model finds this if a release also leaves the line.
+  So a transfer keeps every place until it ends, and all lines are ordered by when the transfer was asked for.
+- **A place reserves an amount, and does not block.** With strict turns, one that has its cash and waits for another firm's shares would stop all payments of a rich firm,
+  and a line would drain at one change for two round trips.
+- **Changes with no deadline pass.** An ordinary settlement then pays one test of a bit, and an undo is never refused for a line. The price is that they can starve a waiter.
+- **In a cancel the coordinator speaks for its sides,** and only while it is at rest. A side that stood still in the middle of a round would keep its coordinator from ever agreeing.
+
+## Figures
+
+`bench-kernel transfers` in the tests' profile, on a crowded machine. It is the CPU time of all kernels together, and each leg brings one more party.
+
+| | 2 | 10 | 100 | 1,000 | 10,000 |
+|---|---|---|---|---|---|
+| µs a leg, on 1 kernel | 17 | 13 | 11 | 13 | 15 |
+| On 64 | 40 | 28 | 25 | 17 | 15 |
+| µs to join a line of so many, on 1 kernel | | 78 | 40 | 41 | 45 |
+| µs to be woken from it and made | | 66 | 63 | 65 | 70 |
+| A client's wait in ms: the median of each of two runs | 10, 13 | 13, 13 | 19, 19 | 57, 49 | 339, 292 |
+| The longest | 24 | 26 | 73 | 142 | 475 |
+
+The last two rows are `crank dev` with its three nodes, in the same profile, on eight cores of a machine whose load average was 77 to 138. A run has twenty transfers of each size
+among random shops, and five of the largest. The target of 100 ms for 1,000 legs is met by the median there, and not by the longest. No quiet machine was measured.
+
+## Checks
+
+- `escrow/model/transfers.rs` explores two or three transfers between two actors, with deadlines and withdrawals at any moment, and finds five planted mistakes.
+  The model of a split actor has holds that wait for funds too.
+- `lost_transfers.rs` has each kernel lose its batches from each moment of a transfer on. The undo property test draws transfers and waits, and fails and cancels them.
+- `cargo xtask sim --transfers` judges the books. 400 further seeds passed, from 1,000 on.
