@@ -55,6 +55,8 @@ impl Case<'_> {
             return [exact; 2];
         }
         let (keywords, [least, most]) = match self.kind {
+            // An optional number has its bounds beside both of its types.
+            Some("null" | "boolean" | "object") => return [i128::MIN, i128::MAX],
             Some("string") => (["minLength", "maxLength"], [0, i128::MAX]),
             Some("array") => (["minItems", "maxItems"], [0, i128::MAX]),
             _ => (["minimum", "maximum"], self.range_of_format().unwrap_or([i128::MIN, i128::MAX])),
