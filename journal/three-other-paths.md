@@ -84,10 +84,10 @@ Lines of source, with the tests that lie beside it:
 
 | | c45a34cd | Now |
 |---|---|---|
-| The kernel | 24,200 | 41,000 |
+| The kernel | 24,200 | 41,500 |
 | The Rust SDK and its macros | 10,300 | 11,000 |
 | TypeScript's SDK and compiler | 7,800 | 5,200 |
-| **All** | **42,200** | **57,100** |
+| **All** | **42,200** | **57,700** |
 
 They were to be smaller than before. **That is missed.** The escrow now has 7,300 of the kernel's lines, and the conversion of format 5 has 1,650. Keys on disk, closes, cancels and transfers are new too. A search for repeated passages found
 73 pairs in the kernel, of which 58 are boilerplate and none of the others has over eight lines in a row. No public function is unused. Jams and congestion had gone already, and `suspects.rs` is about costly cranks, which the rule for admission does not cover.
