@@ -3,7 +3,7 @@
 [The independent check](../checks/promises/README.md) passed all its 47 rules on `72f2b53`, in which a review then reproduced over a hundred bugs. Its clients sent only plain
 trades, its keys never expired, and its firms never split. So its full run gained [four clusters and 13 rules](../checks/promises/README.md#the-hard-cases), written by people who wrote none of the fixes.
 It later gained two more clusters and four rules, for [faults that last](#faults-that-last). Two further clusters and two rules judge what a vouch leaves, and floods of large messages. They first ran [on `3a9ff9e5`](promise-check-results.md#the-run-on-3a9ff9e5).
-[PROMISES.md](../checks/promises/PROMISES.md) has the verdict for each promise.
+[promise-verdicts.md](promise-verdicts.md) has the verdict for each promise.
 
 ## The runs
 
@@ -54,7 +54,7 @@ Five clusters stopped early, and nine of the failures only follow from that.
 So `dead-machines`, `detours`, `outages`, `key-rules`, `tidewater` and `http` were not tried on that commit. The full run was not repeated.
 With those fixes, the storm held with two vouches and with keys that expire, with no wait over 10.1 s, and `forget_by_old_disk` passed on `three`.
 
-Scripts that were written for one use then tried 34 promises that no rule judges, or judges only in part. [PROMISES.md](../checks/promises/PROMISES.md) has each result, after "Tried once".
+Scripts that were written for one use then tried 34 promises that no rule judges, or judges only in part. [promise-verdicts.md](promise-verdicts.md) has each result, after "Tried once".
 They found [a read with a revoked token](bugs/cut-off-door-reads-with-revoked-token.md) and [the loss of a halted replica's evidence](bugs/evidence-lost-at-a-kill.md), both now fixed.
 None was added to the check. No run has had a link of little bandwidth.
 

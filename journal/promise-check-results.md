@@ -8,7 +8,7 @@ These are the last three full runs, each made once with a release build, by some
 | `b6ab516` | 991386 | 50 to 200 | **62 passed, 2 failed**: `detours` and `recovers`, in 419 s | Ten clusters ran to their end. In `beset` the check [asked a leader to hand over across a cut link](checking-the-promises.md#the-run-on-b6ab516). With that mended, `beset` alone ran to its end, and no rule objected to its record |
 | `f9b989a` | 496310 | 100 to 250 | **51 passed, 13 failed** | Five clusters stopped early, through [a bug, a mistake of the check and a busy machine](checking-the-promises.md#the-run-on-f9b989a). A second bug failed `shape`. Both are fixed |
 
-[PROMISES.md](../checks/promises/PROMISES.md) has the counts of evidence from `b6ab516`.
+[promise-verdicts.md](promise-verdicts.md) has the counts of evidence from `b6ab516`.
 
 ## The run on 3a9ff9e5
 
