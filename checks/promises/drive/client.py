@@ -87,6 +87,10 @@ class Client:
             attempts.append(self._note(**operation, **own, broken=broken, batched=True, wants_result=not operation.get("async")))
         return attempts
 
+    def look_up(self, node, operation):
+        actor, key = operation["actor"], operation["key"]
+        return self.record.add("look-up", actor=actor, key=key, name="look-up", **self.exchange(node, "GET", f"/v1/keys/{actor}/{key}"))
+
     def _note(self, **attempt):
         if "hash" in attempt["body"]:
             self.receipts.append(attempt["body"])

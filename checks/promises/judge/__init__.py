@@ -4,7 +4,7 @@ A rule is a function of one cluster's `History`. It yields once for each piece o
 where the promise held, and a description where it did not.
 """
 
-from . import answers, availability, hard, messages, order, outside, reads, requests
+from . import answers, availability, clearing, hard, messages, order, outside, purses, reads, requests
 from .history import History
 from .observed import observed, together
 
@@ -77,6 +77,16 @@ HARD_RULES = {
     "detours": ("calls and messages go round links that stay cut", observed("detours")),
     "outages": ("a dead kernel holds up a bounded number of trades, and no others", observed("outages")),
     "true-status": ("a follower that is cut off says so", observed("true-status")),
+    "cancels": ("each answer to a cancel is true, and a refused one cancels nothing", together(clearing.cancels, observed("cancels"))),
+    "still-running": ("1: a request that still runs gets 202, and ends with one answer", together(clearing.followed_to_the_end, observed("still-running"))),
+    "purse-books": ("1: purses own just what the answers add up to, with no hold", purses.books),
+    "plans": ("1: a plan never stalls, and fails only if it says so or is cancelled", purses.outcomes),
+    "transfers": ("a transfer is refused only if it is short, and not before its deadline", together(purses.refusals, observed("transfers"))),
+    "lines": ("changes that wait for funds get them in order, and hold nothing", observed("lines")),
+    "conditions": ("a wait ends once its condition holds, or else at its timeout", together(purses.conditions, observed("conditions"))),
+    "look-ups": ("a key finds its call's answer, also after its window", clearing.look_ups),
+    "feeds": ("a firm's feed has each settlement once, from any node", together(clearing.feeds, observed("feeds"))),
+    "closes": ("at a close every asset adds up", together(clearing.closes, observed("closes"))),
 }
 # These take it that no key expires and no firm splits. Every other rule judges the hard cases too.
 ORDINARY_ONLY = {"saved", "all-or-nothing", "one-answer", "right-answer", "named-batch", "notices", "delayed", "shape", "events", "numbers", "calls-out"}

@@ -5,7 +5,7 @@ A forgery returns the event that it objects to (or `None`, to add one) and what 
 
 import copy
 
-from . import ALL_RULES, HARD_RULES, History, hard, weigh
+from . import ALL_RULES, HARD_RULES, History, hard, purses, weigh
 
 FORGERIES = []
 
@@ -75,7 +75,7 @@ def a_rejected_trade_settles(history):
     return _changed(_settled(history)[0].answer, "body", "result", "status", to="rejected")
 
 
-@forges("saved")
+@forges("saved", "still-running")
 def a_saved_request_is_forgotten(history):
     return _changed(next(each for each in history.attempts if each["op"] == "poll" and each["status"] == 200), "status", to=404)
 
@@ -331,6 +331,89 @@ def commands_take_effect_twice(history):
 @forges("commands-once")
 def a_command_takes_effect_after_a_later_one(history):
     return _changed(_logbook(history), "logbook", to=lambda lines: [line | {"batch": -line["batch"]} for line in lines])
+
+
+def _cancel(history, code):
+    return next(sent[0] for sent in history.cancels.values() if len(sent) == 1 and sent[0]["status"] and sent[0]["body"].get("code") == code)
+
+
+@forges("cancels")
+def a_cancelled_request_succeeds(history):
+    cancel = _cancel(history, "already_ended")
+    return cancel, cancel | {"status": 200, "body": {}}
+
+
+@forges("cancels")
+def a_refused_cancel_takes_effect(history):
+    cancel = _cancel(history, None)
+    return cancel, cancel | {"status": 409, "body": {"code": "too_late", "outcome": "refused"}}
+
+
+@forges("split-books")
+def a_cancelled_trade_is_counted(history):
+    trade = next(each for each in history.requests.values() if each.name == "settle" and history.was_cancelled(each))
+    return _shift(next(each for each in history.reads if each.get("closing") and each["actor"] == trade.actor), trade, 1)
+
+
+def _renoted(history, kind, is_chosen, to):
+    plan, step = next((plan, step) for plan, _, step, note in purses.taken(history, kind) if is_chosen(step, note[0]))
+    return _changed(plan.answer, "body", "result", step["tag"], to=to)
+
+
+@forges("purse-books", "transfers")
+def a_refused_transfer_is_made(history):
+    is_plain = lambda step, is_made: is_made and all(payer != payee and asset.startswith("plenty") for payer, payee, asset, _ in step["legs"])
+    return _renoted(history, "transfer", is_plain, lambda note: [False, *note[1:]])
+
+
+@forges("purse-books")
+def a_purse_keeps_a_hold(history):
+    return _changed(history.of["purse"][0], "holds", to=1)
+
+
+@forges("purse-books")
+def a_mark_is_not_undone(history):
+    return _changed(history.of["purse"][0], "marks", to=lambda marks: dict.fromkeys(marks, 1))
+
+
+@forges("transfers")
+def a_transfer_gives_up_early(history):
+    return _renoted(history, "transfer", lambda step, is_made: is_made and step["ms"], lambda note: [False, note[1], note[1]])
+
+
+@forges("plans")
+def a_plan_stalls(history):
+    return _changed(next(purses.taken(history, "transfer"))[0].answer, "status", to=500)
+
+
+@forges("conditions")
+def a_wait_misses_its_mark(history):
+    return _renoted(history, "await mark", lambda _, holds: holds, lambda note: [False, note[1], note[2] + 10**7])
+
+
+@forges("look-ups")
+def a_settled_trade_is_not_found(history):
+    return _changed(next(each for each in reversed(history.of["look-up"]) if each["status"] == 200), "status", to=404)
+
+
+def _resumed(history):
+    return next(each for each in history.of["firm's feed"] if each["events"] and not each["anew"])
+
+
+@forges("feeds")
+def a_firm_misses_a_settlement(history):
+    return _changed(_resumed(history), "events", to=lambda events: events[1:])
+
+
+@forges("feeds")
+def a_firm_hears_of_a_settlement_twice(history):
+    return _changed(_resumed(history), "events", to=lambda events: events[:1] + events)
+
+
+@forges("closes")
+def a_close_shows_half_a_transfer(history):
+    close, actor = next((each, actor) for each in history.of["closed books"] for actor in each["books"] if actor.startswith("purse/") and history.scene(each["end"]) != "close_books")
+    return _changed(close, "books", actor, "result", "amounts", "plenty-0", to=lambda amount: amount - 1)
 
 
 def _answers_in_an_outage(promise):

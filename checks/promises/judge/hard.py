@@ -30,7 +30,7 @@ def _flaw_of_saga(history, saga, closing):
     tallies = {plan["tag"]: closing[teller].get(plan["tag"], ABSENT) for teller, plan in steps}
     is_whole, is_undone = all(each == ONCE for each in tallies.values()), all(each in (ABSENT, [1, 1]) for each in tallies.values())
     must_fail = any(plan["fails"] for _, plan in steps)
-    may_fail = must_fail or any(part["timeout_ms"] < NO_TIMEOUT_MS for _, plan in steps for part in plan["parts"])
+    may_fail = must_fail or history.was_cancelled(saga) or any(part["timeout_ms"] < NO_TIMEOUT_MS for _, plan in steps for part in plan["parts"])
     may_be_whole, may_be_undone = is_whole and not must_fail, is_undone and may_fail
     is_absent = all(each == ABSENT for each in tallies.values())
     if saga.answer:
@@ -74,7 +74,7 @@ def _flaws_of_trades(history):
     for trade, shows in sides.items():
         allowed = [trade.settled] if trade.answer else [False] if trade.possible_from == float("inf") else [False, True]
         is_right = any(set(shows.values()) == {each} for each in allowed)
-        is_right &= not trade.answer or trade.answer["status"] == 200 and trade.settled != is_beyond_the_buyer(history, trade)
+        is_right &= not trade.answer or history.was_cancelled(trade) or trade.answer["status"] == 200 and trade.settled != is_beyond_the_buyer(history, trade)
         flaws[trade] = None if is_right else f"{trade} is shown by {shows}, after {history.tell(trade.answer or trade.attempts[-1])}"
     return flaws
 

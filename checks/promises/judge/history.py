@@ -82,9 +82,9 @@ class History:
     @cached_property
     def views(self):
         """Each read, with the trades that it shows and whatever in it no set of trades explains."""
-        return [(read, *self._decode(read["actor"], read["body"]["result"])) for read in self.reads]
+        return [(read, *self.decode(read["actor"], read["body"]["result"])) for read in self.reads]
 
-    def _decode(self, actor, result):
+    def decode(self, actor, result):
         opening = self.openings[actor].args
         if actor.startswith("contract/"):
             moved = {actor: result["settled_qty"]}
@@ -117,6 +117,19 @@ class History:
             if "batch" in attempt["body"]:
                 sightings[attempt["body"]["kernel"]].append((attempt["end"], attempt["body"]["batch"]))
         return {kernel: Highest(each) for kernel, each in sightings.items()}
+
+    @cached_property
+    def cancels(self):
+        """By the actor and key of the request that they were meant for."""
+        cancels = {}
+        for cancel in self.of["cancel"]:
+            cancels.setdefault((cancel["actor"], cancel["key"]), []).append(cancel)
+        return cancels
+
+    def was_cancelled(self, request):
+        """Whether it failed for that reason, and a cancel of it was confirmed."""
+        is_confirmed = any(each["status"] == 200 for each in self.cancels.get((request.actor, request.key), []))
+        return is_confirmed and bool(request.answer) and (request.answer["status"], request.answer["body"].get("code")) == (422, "cancelled")
 
     def was_made_to_diverge(self, node, kernel, start, end):
         """Whether that replica was between `crank fault diverge` and its repair, at any point of that time."""

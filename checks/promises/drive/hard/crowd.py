@@ -12,6 +12,7 @@ from ..traffic import Traffic
 
 KEY_WINDOW_S, SLACK_S = 14, 3
 TRADERS, READERS, SAGA_SENDERS = 8, 3, 2
+LOOK_UPS = 200
 NO_TIMEOUT_MS = 3600 * 1000
 
 
@@ -108,6 +109,9 @@ class Crowd(Traffic):
             first = page[-1][0] + " "
         return tallies
 
-    def read_tallies(self):
+    def read_at_rest(self):
+        """Reads the tallies, and looks up some keys. Most of those have expired, so only the index knows them."""
+        for operation in random.sample(self.answered, min(LOOK_UPS, len(self.answered))):
+            self.client.insist(lambda node: self.client.look_up(node, operation))
         for teller in itertools.chain(*self.tellers.values()):
             self.record.add("tallies", actor=teller, tallies=self.tallies_of(teller))

@@ -28,7 +28,7 @@ def _freeze(stage):
     stage.linger(2)
 
 
-def _upgrade_and_roll_back(app, module, old):
+def upgrade_and_roll_back(app, module, old):
     def meddle(stage):
         _order(stage, "rollbacks", "deploy", module)
         stage.linger(3)
@@ -49,7 +49,7 @@ def _slow_a_link(stage):
 def meddle_in_a_storm(stage):
     """Firms are split, merged and paused by hand, and both apps are upgraded and rolled back, again and again."""
     programs, is_over = stage.cluster.programs, threading.Event()
-    upgrades = [_upgrade_and_roll_back(app, module, active_module(stage, app)) for app, module in [("tidewater", programs.next_app), ("clerk", programs.next_clerk)]]
+    upgrades = [upgrade_and_roll_back(app, module, active_module(stage, app)) for app, module in [("tidewater", programs.next_app), ("clerk", programs.next_clerk)]]
 
     def keep(meddle):
         while not is_over.wait(0.2):

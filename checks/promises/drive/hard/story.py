@@ -43,7 +43,7 @@ def close_books(stage):
     stage.wait("at-rest", "every replica reaches the same batch, and stays there", lambda: all(closing._is_at_rest(stage) for _ in range(4)))
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda actor: client.finish(read(actor) | {"closing": True}), crowd.market.actors))
-    crowd.read_tallies()
+    crowd.read_at_rest()
     for kernel in stage.groups:
         if not stage.has_gap:
             stage.record.observe("incidents", f"nothing is stalled on kernel {kernel}", [], vouches.stalled_tasks(client, kernel))
@@ -51,12 +51,12 @@ def close_books(stage):
         stage.record.add("logbook", kernel=kernel, logbook=client.ask("GET", f"/v1/kernels/{kernel}/logbook")["body"]["logbook"])
 
 
-def tell(story, programs, folder, seed):
+def tell(story, programs, folder, seed, clients=Crowd):
     """Like the ordinary `tell`. What clients are told during `beforehand` may be given up, so it goes to a record that nobody judges."""
     leave_on_interruption()
     folder.mkdir()
     record = Record(folder / "record.jsonl")
-    record.add("begin", story=story.name, seed=seed, wall_s=time.time(), hard=True, key_window_s=KEY_WINDOW_S)
+    record.add("begin", story=story.name, seed=seed, wall_s=time.time(), hard=True, key_window_s=story.key_window_ms // 1000)
     chance, cluster, crowds = random.Random(f"{seed} {story.name}"), Cluster(programs, folder, record), []
 
     def play(scene, stage):
@@ -67,7 +67,7 @@ def tell(story, programs, folder, seed):
     def act(scenes, clients_record):
         client = Client(cluster)
         client.record = clients_record
-        crowds.append(crowd := Crowd(client, first_number=10**6 * len(crowds)))
+        crowds.append(crowd := clients(client, first_number=10**6 * len(crowds)))
         crowd.open()
         stage = Stage(crowd, chance, has_gap=bool(story.beforehand))
         stage.record = record

@@ -21,21 +21,21 @@ NEXT_CLERK = (
 )
 
 
-def _build_clerk(crank, folder, changes):
-    shutil.copytree(HERE.parents[1] / "clerk", folder, ignore=shutil.ignore_patterns("target", ".crankworks"))
-    source = folder / "src/clerk.ts"
+def build_typescript(crank, app, folder, changes=()):
+    shutil.copytree(HERE.parents[1] / app, folder, ignore=shutil.ignore_patterns("target", ".crankworks"))
+    source = folder / f"src/{app}.ts"
     for old, new in changes:
         assert old in source.read_text(), old
         source.write_text(source.read_text().replace(old, new))
     subprocess.run([crank, "build"], cwd=folder, check=True, stdout=subprocess.DEVNULL)
-    return folder / "target/apps/clerk.wasm"
+    return folder / f"target/apps/{app}.wasm"
 
 
 def build(programs, folder):
     """The programs of a hard case. Its Tidewater splits a firm above 16 changes a second, which a small machine reaches."""
     full_disk = folder / "full_disk.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-O", "-o", full_disk, HERE / "full_disk.c"], check=True)
-    clerks = {name: _build_clerk(programs.crank, folder / name, changes) for name, changes in [("clerk", ()), ("next_clerk", NEXT_CLERK)]}
+    clerks = {name: build_typescript(programs.crank, "clerk", folder / name, changes) for name, changes in [("clerk", ()), ("next_clerk", NEXT_CLERK)]}
     return SimpleNamespace(**vars(programs) | clerks | {"app": programs.eager_app, "machine": f"{programs.machine}:{full_disk}"})
 
 
