@@ -73,8 +73,9 @@ timeouts! {
     pub(crate) stuck_after = election * 8;
     /// A read that waits for an event is answered after this long, before its door takes the silence for a loss.
     pub(crate) listening = election / 2;
-    /// The least for which a read of a split actor asks a kernel to hold back its outputs. Less would fall to any jitter.
-    pub(crate) shortest_lease = election / 16;
+    /// The least for which a read of a split actor asks a kernel to hold back its outputs. Less would fall to any jitter. With more,
+    /// one leader that stalls during a read would hold up all kernels for longer than a trade may take.
+    pub(crate) shortest_lease = election / 32;
     /// And the most, which is what a reader that dies can cost.
     pub(crate) longest_lease = election * 2;
 

@@ -188,6 +188,7 @@ impl CombinedReads {
             }
             Progress::Answered => self.leave_round(cx, id.pass),
             Progress::Lift { fences, term } => {
+                self.split(&read.actor).rounds.lift(cx.now.steady);
                 self.lift(cx, (id.pass, Step::Lift), fences);
                 let (id, freshness) = (StepId { step: Step::Lift, ..id }, Freshness::InTerm(term));
                 let (kernel, query) = (read.home, Query::Ping);
@@ -326,10 +327,10 @@ impl CombinedReads {
             return;
         }
         let (actor, bytes) = (running.read.actor.clone(), running.pass.bytes());
-        let (fences, has_got_through) = (running.pass.take_fences(), running.pass.is_settled());
+        let fences = running.pass.take_fences();
         self.lift(cx, (pass, Step::Tidy), fences);
         let rounds = &mut self.split(&actor).rounds;
-        rounds.end_pass(cx.now.steady, bytes, has_got_through);
+        rounds.end_pass(cx.now.steady, bytes);
         let next_start = rounds.next_start();
         self.due.extend(next_start.map(|start| (start, actor)));
     }

@@ -81,15 +81,11 @@ impl Pass {
 
     /// The home's leader says on which batch the view runs. Only the first such word counts.
     pub fn settle(&mut self, Position { term, index }: Position) -> Progress {
-        if self.is_settled() {
+        if self.settled.is_some() {
             return Progress::Wait;
         }
         (self.settled, self.missing) = (Some(index), self.fences.len() + 1);
         Progress::Lift { fences: self.take_fences(), term }
-    }
-
-    pub fn is_settled(&self) -> bool {
-        self.settled.is_some()
     }
 
     /// Takes a reply. Any fence that this pass no longer needs is added to `spare`.

@@ -9,7 +9,7 @@ use crate::Instant;
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::timing::Timing;
 
-/// The rest is this many times as long as the round's fences stood, so that they stand for a third of the time at most.
+/// The rest is this many times as long as the round took, so that fences stand for a third of the time at most.
 const REST_FACTOR: u32 = 2;
 /// The least time between the starts of two rounds, for each branch. However many clients send one read, it then costs
 /// 8,000 reads of branches a second.
@@ -18,7 +18,7 @@ const SPACING_PER_BRANCH: Duration = Duration::from_micros(125);
 /// gives it about 60 MB a second at most.
 const SPACING_PER_BYTE: Duration = Duration::from_nanos(16);
 /// A lease is this many times what the last pass needed.
-const LEASE_FACTOR: u32 = 3;
+const LEASE_FACTOR: u32 = 2;
 
 /// The rounds of one actor.
 #[derive(Default)]
@@ -57,12 +57,17 @@ impl Rounds {
         self.next_start = self.next_start.max(self.began + SPACING_PER_BRANCH * branches);
     }
 
-    /// A pass is done with its fences, after results of this size. It has either got as far as the home's view, or not.
-    pub fn end_pass(&mut self, now: Instant, bytes: usize, has_got_through: bool) {
+    /// A pass has needed its fences until now, and lifts them.
+    pub fn lift(&mut self, now: Instant) {
+        self.needed = now - self.began;
+    }
+
+    /// A pass has the home's answer or has failed, after results of this size.
+    pub fn end_pass(&mut self, now: Instant, bytes: usize) {
         self.fencing -= 1;
         let lasted = now - self.began;
         // A kernel that is down must not lengthen the time for which the others are fenced.
-        self.needed = if has_got_through { lasted } else { self.needed.min(lasted) };
+        self.needed = self.needed.min(lasted);
         let rested = now + lasted.min(self.lease) * REST_FACTOR;
         let spaced = self.began + SPACING_PER_BYTE * bytes.min(BRANCH_RESULTS_BYTES_MAX) as u32;
         self.next_start = self.next_start.max(rested).max(spaced);

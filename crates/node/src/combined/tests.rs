@@ -221,7 +221,7 @@ fn a_fence_that_fell_costs_another_pass_with_a_longer_lease() {
     let mut rig = Rig::warm();
     rig.join(1);
     let steps = rig.poll_after(0);
-    assert_eq!(lease_ms(&steps), 50);
+    assert_eq!(lease_ms(&steps), 25);
     rig.poll_after(70);
     let lifts = rig.answer_home(&steps);
     rig.hear(&lifts[0], conflict());
@@ -229,7 +229,7 @@ fn a_fence_that_fell_costs_another_pass_with_a_longer_lease() {
     assert_eq!(rig.replies(), []);
 
     let steps = rig.poll_after(100);
-    assert_eq!(lease_ms(&steps), 210);
+    assert_eq!(lease_ms(&steps), 140);
     rig.finish(&steps);
     assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]));
 }
@@ -336,7 +336,7 @@ fn a_pass_that_is_stuck_is_not_added_to_and_lengthens_no_lease() {
     rig.join(2);
     assert!(rig.poll_after(900).is_empty() && !rig.needs_branches("ada"));
     rig.hear(&steps[0], unavailable());
-    assert_eq!(lease_ms(&rig.poll_after(100)), 50);
+    assert_eq!(lease_ms(&rig.poll_after(100)), 25);
 }
 
 #[test]
