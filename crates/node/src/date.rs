@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::{Input, KernelId, Time, delay_max_ms};
+use crank_kernel::{Command, Input, KernelId, Time, delay_max_ms};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,9 @@ impl Date {
     /// while its door still waits, since the operator goes on to other commands after that.
     pub fn allows(self, input: &Input, time: Time, key_window_ms: u64) -> bool {
         let delay_ms = delay_max_ms(key_window_ms);
+        let is_long_ago = time.0 > self.given.0.saturating_add(delay_ms);
         let (Time(from), span_ms) = match input {
+            Input::Directive(it) if is_long_ago && !is_step_of_deploy(&it.command) => return false,
             Input::Request(_) => (self.given, delay_ms),
             // It may be a deploy's last step, given long ago. The kernel checks that nothing overtook it.
             Input::Directive(_) => (self.taken, delay_ms.min(self.patience_ms)),
@@ -85,6 +87,11 @@ impl KernelTimes {
     }
 }
 
+fn is_step_of_deploy(command: &Command) -> bool {
+    use Command::{Activate, Follow, Install, Revise};
+    matches!(command, Install { .. } | Activate { .. } | Follow(_) | Revise(_))
+}
+
 /// By whichever clock says more, since the steady one stands still while a machine is suspended.
 fn elapsed(from: Now, to: Now) -> Duration {
     (to.steady - from.steady).max(Duration::from_millis(to.wall.0.saturating_sub(from.wall.0)))
@@ -92,4 +99,17 @@ fn elapsed(from: Now, to: Now) -> Duration {
 
 fn before(time: Time, span: Duration) -> Time {
     Time(time.0.saturating_sub(span.as_millis() as u64))
+}
+
+#[test]
+fn a_command_that_waited_at_a_paused_node_until_its_key_may_be_forgotten_is_not_logged() {
+    let is_logged = |command, waited_ms: u64| {
+        let (principal, note, given) = Default::default();
+        let key = crank_kernel::Key::Text("key".into());
+        let directive = crank_kernel::Directive { principal, key, given, note, command };
+        let date = Date { given, taken: Time(waited_ms), patience_ms: 100 };
+        date.allows(&Input::Directive(Box::new(directive)), Time(waited_ms), 1_000)
+    };
+    assert!(is_logged(Command::Tick, 500) && !is_logged(Command::Tick, 501));
+    assert!(is_logged(Command::Activate { module: Default::default() }, 5_000));
 }
