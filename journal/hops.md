@@ -94,6 +94,9 @@ So the 10.5 and 14 s that were [seen before](rig.md#the-whole-table) came from a
 
 A new leader's probes also named a cut that may not have passed its gate. The number now comes through the gate, with the positions of the streams.
 
+One of 1,500 new seeds of the simulator failed, for an older reason. An operator's command had waited at a paused node for longer than the key window, and ran again. Now only the steps of a deploy may be that old.
+The simulator still finds a fence that holds nothing, within three seeds, and a pass that skips its proofs, within five.
+
 ## Wrong guesses
 
 - That waking a virtual core is the cost, so that keeping it awake would help. It was the worst of all designs.
