@@ -67,6 +67,13 @@ The next run had 8.3 and 28.4 ms, and two such seconds after the first.
 - In one, nearly all trades stood still for about 55 ms, and the run counted two passes that were made again. So a pass probably met one late leader, and the other fences stood for their whole lease. The first lease is now 25 ms, where it was 50.
 - In the other, one leader seems to have neither read requests nor heard its followers for 70 to 100 ms, with no stolen time and no checkpoint. That is not explained. Among 64 kernels it would touch an eighth as large a share of the trades.
 
+The third run, on worse hosts, had 9.9 and 33.3 ms, and five slow seconds after the first. No pass was made again. In each of the five, the leader of kernel 2 lost 10 to 33% of its time.
+All five machines of that group lost 8 to 29% over the first minute. In those seconds one follower was losing under half as much, but the lead took up to three seconds to move, since the rule compares means over four.
+Two of the four generators also lost up to 1.7 of their four cores.
+
+**So all three runs met 35 ms, and none met 50 ms in every second.** The full cluster was not tried. The next designs are to move replicas, and not only leads, away from hosts that stay busy,
+and to compare only the last second once a leader's batches are late. Moves have become cheap enough for that: none of this run's other 29 made a slow second.
+
 Carriers now begin at ten packets a batch and end at 7.5. By arithmetic, a leader among 64 kernels has five or six at the peak, and would have kept them after a cold start.
 
 ## Failover
