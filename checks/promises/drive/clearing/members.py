@@ -42,6 +42,7 @@ class Members(Crowd):
                 self._repeat(0.02, purses.borrow_and_return)
             self._repeat(0.5, purses.split_or_merge)
             self._repeat(0.5, purses.wake_waiters)
+            self._repeat(0.5, purses.undo_a_chain)
             self._repeat(0.1, purses.form_a_line)
         self._repeat(0.05, lambda: self._feeds.listen(self.awake(), self.busy_firm()))
         self._repeat(1, self._close_the_day)

@@ -10,7 +10,7 @@ from ..market import fresh_key, id_of
 from .desk import Desk, Event
 from .plans import FOR_EVER_MS, LENT, OPENING, Planner, Step, step
 
-# It moves only among the purses of one line.
+# It moves only among the new purses of one scene.
 QUEUED = "queued"
 NEAREST = "call nearest"
 
@@ -44,6 +44,19 @@ class Purses:
             answer = self._desk.finish(self._desk.begin(self._from_afar(borrower, back, NEAREST)))
             seen = {"is made": _is_made(back, answer), "key": answer["key"]}
             self._record.observe("transfers", "a loan can be returned", {"is made": True}, seen)
+
+    def undo_a_chain(self) -> None:
+        """Each payment spends what the last one brought, so their undos work only newest first."""
+        purses = [self._open({QUEUED: 1}), *(self._open({}) for _ in range(3))]
+        payments = [
+            step("call", _payment(payer, payee, QUEUED, 1, None), to=payer)
+            for payer, payee in itertools.pairwise(purses)
+        ]
+        saved = self._desk.begin(self._call(random.choice(purses), *payments, step("fail")))
+        self._expect("transfers", "a chain of payments is undone", 422, saved)
+        owned = self._crowd.client.ask("GET", f"/v1/actors/{self._type}/{purses[0]}/owned")["body"]
+        expected = {"result": {"amounts": {QUEUED: 1}, "holds": 0}}
+        self._record.observe("transfers", "its first payer has the amount back", expected, owned)
 
     def wake_waiters(self) -> None:
         """Nothing else writes to this purse, so a wake-up that is lost stays lost."""
