@@ -126,6 +126,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Calls that still run](running-calls.md): 202 at the time limit, and how clients wait on.
 - [Chaos](chaos.md): judging a real cluster from outside, and the long runs.
 - [Checking the promises again](checking-the-promises.md): the requests and faults that the independent check had left out, and its runs.
+- [Verdicts on the first list of promises](promise-verdicts.md): the bugs that broke each, and where the documents promised less than the brief.
 - [Results of the independent check](promise-check-results.md): its last full runs.
 - [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
 - [The time that the tests take](test-time.md): running side by side, and compiling each module once.

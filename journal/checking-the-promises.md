@@ -72,6 +72,41 @@ No rule objected to its record: `detours` had 145 pieces of evidence, `dead-mach
 
 Fixes of vouching, quotas, upgrades and the removal of a node came after `b6ab516`, and were in neither run.
 
+## Cancels, waits, transfers and the business day
+
+These features came with [four more clusters and ten rules](../checks/promises/README.md#clearing). The runs had quick builds, 32 shared cores, and data folders in memory.
+
+| Commit | What | Load | Result |
+|---|---|---|---|
+| Just before `07b0d4f6` | The 13 older clusters, seed 966884 | Up to 240 | **`costly-floods` failed.** No other rule objected |
+| `07b0d4f6` | The new clusters, while they were written | Up to 230 | `still-running` failed, since 202 was not built yet. The other objections were mistakes of the new check, listed below |
+| `ac66a2ea` | The full run, seed 869987 | Up to 410 | **72 passed, 4 failed**, all because `beset` and `meddled` stuck. It took 10 minutes, 56 core-minutes and 6 GB |
+| `ac66a2ea` | Those two alone, with the same seed | 270, falling to 80 | Both reached their end, and no rule objected |
+| `ac66a2ea` | `calm`, with the new chain of payments | About 270 | **`plans` and `transfers` failed** |
+
+No run found a wrong answer. The three failures:
+
+- **A costly flood held up its neighbours.** All 400 costly notices ran before 20,000 cheap calls had ended, in two runs of two. On `ac66a2ea`, where admission had been mended, 36 did.
+- **An older undo overtook a transfer's,** with no fault at all. Of 36 chains in which each payment spends what the last one brought, 23 stalled. A review found this, and the random plans could not:
+  to rule out stalls, those that may fail credit nothing scarce. The check has not run on a fix.
+- **The check's own proxy collapsed** in two clusters with TLS. Nodes answered clients, but logged for two minutes that handshakes with peers went unanswered. The proxy starts six Python threads for each dial.
+  The machine's threads rose from 6,000 to 15,700, until the proxy ran out of its 20,000 files. So this is put down to the busy machine. A proxy with one event loop, in a process of its own, should not do it.
+
+The new check's mistakes were these. It expected `split` and `merge` never to fail, a callee's timeout to keep its code, a callee's task to name its request, and a payment to oneself to need no funds.
+It took a repeated 202 for a request that still ran, and expected a close while a vouch's incidents were open.
+
+Its first form also had little evidence for two promises. Under full load nearly every close meets an open trade, and nearly every cancel of a trade is too late. So `sparse` was added, and `judge` now fails
+if no trade was cancelled, or no close succeeded while clients worked.
+
+Scripts for one use tried the following on `07b0d4f6`, and the amounts were right each time:
+
+- 218 closes among 3,263 brief plans, and four restores of exports that were taken among plans and cancels.
+- Destroying the payer, payee or mover of a waiting or finished transfer. Undos that are refused and retried. Holds that an operator ends while others wait.
+- Cancels after caught timeouts, forwards and leaked holds, and after the key window. Of 80 cancels that were open during another kernel's vouch, none was told `refused`.
+- Transfers among 9,000 actors that fail or are cancelled, and 6,000 waiters at one split actor.
+
+One result may surprise: a failure in the very crank that hears of a transfer takes it back, despite `point_of_no_return`. The request is then `failed` if that was called in the same crank, and `stalled` if earlier.
+
 ## The wait of 42 seconds
 
 The storm gives up on a call after 25 s, so it can report an answer after 42 s only if its own process has stood still for at least 17. Its log shows that: steps that take a second took a minute,
