@@ -306,9 +306,13 @@ fn the_scrub_finds_and_mends_any_file() {
 fn two_damaged_replicas_mend_each_other_and_pass_no_damage_on() {
     let mut group = two_ahead(40);
     group.stop(2);
+    // A load need not read the files of keys, and their names may come first.
+    let keys: Vec<_> = manifest(&group, 0).files().iter().map(|id| id.name()).collect();
     for who in 0..2 {
         for folder in ["pieces", "history"] {
-            group.members[who].disk.flip(&group.files(who, folder)[who]);
+            let mut names = group.files(who, folder);
+            names.retain(|name| !keys.contains(name));
+            group.members[who].disk.flip(&names[who]);
         }
     }
     (0..2).for_each(|who| group.restart(who, 40));
