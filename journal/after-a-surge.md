@@ -22,7 +22,7 @@ They were measured only together, at 78,000 requests a second for 20 s, with cli
 | p99 of each second from 1 s after it, where 32 to 54 ms was usual | 900 to 990 ms, for all ten | 137, 110, 47, 93, 47, 66 ms |
 | Given up after a stall of 4 s at a cold start | 2,706 | 1,558 |
 
-`overload-collapses-goodput` gave 92%. **The stall still misses its target.** Its clients give up after 5 s, so the first must be answered within a second of its end. That second goes to an election, and to the client's pauses of up to 1 s after 503.
+Without those priorities, `small-overload` gave 129% of saturation, and was usual 1 s after the surge, against a usual p99 of 70 ms. Its refusals took up to 222 ms, which misses the 200. `overload-collapses-goodput` gave 92%. **The stall still misses its target.** Its clients give up after 5 s, so the first must be answered within a second of its end. That second goes to an election, and to the client's pauses of up to 1 s after 503.
 
 A client cannot tell a full kernel from its refusals alone, since a third of a kernel's calls may be refused for one stalled firm. So it heeds only the leader's own words.
 
@@ -35,9 +35,10 @@ It now cuts none while requests wait. The longest wait fell from 17 s to 0.4 s.
 
 ## A door's copies
 
-In `cold-start-collapse`, a leader with 390 requests a second refused up to 1,300 tries. A call that may have been saved cannot be called refused, so its door sent it again at each inquiry, every 400 ms. It now rests for one to four election timeouts first. That was not measured.
+In `cold-start-collapse`, a leader with 390 requests a second refused up to 1,300 tries. A call that may have been saved cannot be called refused, so its door sent it again at each inquiry, every 400 ms. It now rests for one to four election timeouts first. No gain was shown.
 
 That reproduction gives one node 2.5 times the CPU of an average kernel, which has shrunk to 0.03 cores. Its kernel then gets about 0.012, and makes half of the deliveries that it needs, so it showed before this change, and once even its control failed. With 0.06 cores there was one slow second, and nothing was given up.
+**It still shows.** The one run after the change had 37 slow seconds of 40, and gave up 96,507 trades against 15,048 at `222e0743`. The firm was first seen split after 22 s, and not 3. We do not know why.
 
 ## A closed loop that sinks
 
@@ -48,4 +49,4 @@ So such a loop measures the slowest machine, and its first seconds flatter. Only
 
 ## Not done
 
-Too many calls to one actor still slow the others. The machine was too crowded to measure it.
+Too many calls to one actor still slow the others. Nothing was changed for that. In one run it kept 64% of its best rate, and the others had 3 slow seconds of 20.

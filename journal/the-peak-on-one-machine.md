@@ -39,6 +39,21 @@ A settlement stretches about 7.5 records on three replicas. Short records are no
 | A stream gets a round's replies at once, and counts them at once | Not measured apart. With the next, the HTTP threads cost the same on 32 cores, and 31 to 36 µs against 34 to 40 on the rig |
 | The generator's bursts are 500 µs apart, not 150 | With the last: 12.4 µs a request at the peak against 13.3, and 14.7 against 16.9 at 100,000. The target of 7 is missed |
 
+## Result
+
+`950a574c`, which also has other work, against `222e0743`: quick builds, in three alternating runs on 32 cores. The host took time from all runs, most from the first pair, and more from the earlier build's. Every answer was right.
+
+| `peak-long --seconds 55`, unless said | Before | After |
+|---|---|---|
+| The archives' µs a settlement | 36, 33, 35 | 21, 20, 19 |
+| All µs | 216, 200, 206 | 203, 194, 198 |
+| p99 in ms | 29,600, 1,430, 11,700 | 4,550, 183, 193 |
+| Given up | 84,820, 0, 0 | None |
+| `saturate-wide --seconds 8`, thousands a second | 126, 148, 166 | 143, 173, 184 |
+
+Only the first row is beyond doubt: the earlier build had saturated at 167 to 178 before. **The targets of 25 ms and 140 µs are missed,** and five minutes were not run. The kernels' runs alone take 131 to 141 µs, so the next step is there.
+With `--node-threads 2 --run-threads 10`, the node's threads took about 1.5 µs less. The defaults stayed.
+
 ## What lost
 
 `ca3ad7ea` gave followers on standby threads of their own, so that their long runs stood in nobody's way, and had the node's, the log's and the sockets' threads ask Linux for short slices, so as to take a core at once.
