@@ -1,12 +1,14 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
 //! The task first waits for its open calls, timed-out ones too, since their replies may bring
-//! [undos](crate::tasks::undo). All its undos then go out, newest first.
+//! [undos](crate::tasks::undo). All its undos then go out, newest first. That of a transfer takes two round trips, so
+//! it goes out alone: another could overtake it, or be overtaken, and find an amount missing that is on its way back.
 //! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
 //! meanwhile. A handler that fails in its first crank passes through all of this at once.
 
 use std::mem;
+use std::ops::Range;
 
 use crank_abi::{CallId, Caller, Failure, FailureKind};
 
@@ -16,7 +18,7 @@ use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
 use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::tasks::undo::Status;
+use crate::tasks::undo::{Status, Undo};
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
 const UNDOS_UNSENT: &str =
@@ -59,6 +61,11 @@ impl Crank<'_> {
                 failure.message += &format!("; then an undo call failed: {undo}");
             }
         }
+        if task.calls.is_empty() && matches!(task.phase, Phase::Undoing(..)) {
+            let end = (task.next_call - call.0) as usize;
+            let up_to_it = task.undos.list().get(..end).unwrap_or_default();
+            self.send_undos(task, before_last_wave(up_to_it)?)?;
+        }
         self.unwind(task)
     }
 
@@ -67,7 +74,10 @@ impl Crank<'_> {
             && let Phase::Draining(failure) = &task.phase
         {
             task.phase = Phase::Undoing(failure.clone(), Vec::new());
-            self.send_undos(task)?;
+            // One that is not sent takes an id too, so that an id gives an undo's place.
+            let count = task.undos.list().len();
+            task.next_call += count as u32;
+            self.send_undos(task, count)?;
         }
         match &task.phase {
             Phase::Undoing(failure, _) if task.calls.is_empty() => {
@@ -77,11 +87,19 @@ impl Crank<'_> {
         }
     }
 
-    fn send_undos(&mut self, task: &mut Task) -> Result<(), Fault> {
-        for undo in task.undos.list().iter().rev() {
-            // One that is not sent takes an id too, so that an id gives an undo's place.
-            let id = CallId(task.next_call);
-            task.next_call += 1;
+    /// Sends the next wave of a task's undos, of which so many are left.
+    fn send_undos(&mut self, task: &mut Task, mut left: usize) -> Result<(), Fault> {
+        while left > 0 && task.calls.is_empty() {
+            let wave = before_last_wave(&task.undos.list()[..left])?..left;
+            left = wave.start;
+            self.send_wave(task, wave)?;
+        }
+        Ok(())
+    }
+
+    fn send_wave(&mut self, task: &mut Task, places: Range<usize>) -> Result<(), Fault> {
+        for place in places.rev() {
+            let (undo, id) = (&task.undos.list()[place], CallId(task.next_call - 1 - place as u32));
             if matches!(undo.status, Status::AwaitsFetch(_)) || task.undos.is_list_only() {
                 continue;
             }
@@ -196,6 +214,16 @@ impl Crank<'_> {
                 .collect(),
         })
     }
+}
+
+/// How many of these undos do not go out together with the newest.
+fn before_last_wave(undos: &[Undo]) -> Result<usize, Fault> {
+    for (place, undo) in undos.iter().enumerate().rev() {
+        if undo.is_transfer()? {
+            return Ok((place + 1).min(undos.len() - 1));
+        }
+    }
+    Ok(0)
 }
 
 pub(crate) fn written_off() -> Failure {

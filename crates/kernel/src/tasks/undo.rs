@@ -58,6 +58,15 @@ impl Undo {
         decode_own(self.message.read()?)
     }
 
+    pub fn is_transfer(&self) -> Result<bool, Fault> {
+        Ok(matches!(self.for_escrow()?, Some(escrow::Message::Transfer(_))))
+    }
+
+    fn for_escrow(&self) -> Result<Option<escrow::Message>, Fault> {
+        let Envelope { method, argument, .. } = self.envelope()?;
+        Ok(Some(argument).filter(|_| method == ESCROW).and_then(wire::read))
+    }
+
     fn is_unheard(&self) -> bool {
         matches!(self.status, Status::UnheardChange(_) | Status::UnheardHold(_))
     }
@@ -237,8 +246,7 @@ impl Undos {
     /// Whether an undo would take an amount out of an escrow, and so could find too little there.
     pub fn would_take_amounts(&self) -> Result<bool, Fault> {
         for undo in self.list.iter().filter(|_| self.has_changed_escrow) {
-            let Envelope { method, argument, .. } = undo.envelope()?;
-            match Some(argument).filter(|_| method == ESCROW).and_then(wire::read) {
+            match undo.for_escrow()? {
                 Some(escrow::Message::Revert { changes, .. })
                     if changes.iter().any(|it| it.1 < 0) =>
                 {

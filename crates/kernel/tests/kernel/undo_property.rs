@@ -307,3 +307,38 @@ fn cancel_at_each_point(seeds: Range<u64>) -> (u64, u64) {
     });
     (cancelled, too_late)
 }
+
+#[test]
+fn an_undo_finds_the_amounts_that_a_newer_one_brings_back() {
+    for (case, seed) in (0..4).flat_map(|case| (0..6).map(move |seed| (case, seed))) {
+        let weather = if seed < 2 { Calm } else { Stormy };
+        let mut cluster = Cluster::new(LEDGERS as u32, &["bank"], weather, seed);
+        let ids: [_; LEDGERS] = std::array::from_fn(|kernel| cluster.id_on(kernel, "ledger", "l"));
+        let names = ids.each_ref().map(|id| format!("ledger/{id}"));
+        cluster.call(&names[0], "fund", &100).bytes();
+        for name in names.iter().filter(|_| seed % 2 == 1) {
+            cluster.call(name, "split", &()).bytes();
+        }
+        cluster.drain();
+        let books = |it: &Cluster| -> Books { names.each_ref().map(|of| it.combined(of, "books")) };
+        let before = books(&cluster);
+
+        let pay =
+            |from: usize, to: usize| Op::Transfer(ids[from].clone(), ids[to].clone(), 100, None);
+        let add = |at: usize, amount| {
+            let to = Target { id: ids[at].clone(), is_nearest: true };
+            Op::Call(to, NEVER_MS, vec![Op::Apply(amount, true)])
+        };
+        let ops = match case {
+            0 => vec![pay(0, 1), pay(1, 2), Op::Refuse],
+            1 => vec![add(1, 100), pay(1, 2), Op::Refuse],
+            2 => vec![pay(0, 1), add(1, -100), Op::Refuse],
+            _ => vec![pay(0, 1), Op::Row(1, true), pay(1, 2), pay(2, 0), Op::Sleep(1), Op::Panic],
+        };
+        let fate = cluster.call(&names[0], "run", &ops);
+        cluster.drain();
+        assert_eq!(books(&cluster), before, "{ops:?} came to {fate:?} with seed {seed}");
+        fate.failure();
+        cluster.assert_no_incidents();
+    }
+}
