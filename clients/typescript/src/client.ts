@@ -95,8 +95,9 @@ export class Client {
     const attempt = async (isFirst: boolean) => {
       // First attempts share a request, since they all have about as much time. So do running calls, or they would keep every connection.
       const isCrowded = effort.wasRunning ? this.#sending > CONNECTIONS_MAX / 2 : isFirst && this.#sending > CONNECTIONS_MAX;
-      const gatherer = effort.wasRunning ? this.#runningGatherer : this.#gatherer;
-      const answer = isCrowded ? await gatherer.attempt(asLine(settled, args), effort.attemptLimitMs()) : undefined;
+      const share = (gatherer: Gatherer) => gatherer.attempt(asLine(settled, args), effort.attemptLimitMs());
+      let answer = isCrowded && !effort.wasRunning ? await share(this.#gatherer) : undefined;
+      if (isCrowded) answer ??= await share(this.#runningGatherer);
       return answer ?? this.#attemptResult(asMessage(settled, args), effort);
     };
     this.#sending++;

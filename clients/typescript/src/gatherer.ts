@@ -32,12 +32,12 @@ export class Gatherer {
     private readonly linesOutMax = LINES_OUT_MAX,
   ) {}
 
-  /** For calls that are known to run long. A batch of those lasts ten seconds, so few begin in that time. */
+  /** For calls that are known to run long, or are stuck behind such calls. A batch of those lasts ten seconds, so few begin in that time. */
   static forRunningCalls(nodes: Nodes): Gatherer {
     return new Gatherer(nodes, 1000, Infinity);
   }
 
-  /** One attempt, which throws a `Setback` if it fails. Gives nothing if the line was not sent, and is to go alone. */
+  /** One attempt, which throws a `Setback` if it fails. Gives nothing if the line was not sent, and is to go another way. */
   attempt(line: string, limitMs: number): Promise<Answer | undefined> {
     return new Promise((resolve, reject) => {
       this.#waiting.push({ line, dueMs: performance.now() + limitMs, resolve, reject });
@@ -62,7 +62,7 @@ export class Gatherer {
     if (this.#waiting.length > 0) this.#stuck ??= setTimeout(() => this.#release(), STUCK_MS);
   }
 
-  /** Has all that wait go alone. */
+  /** Has all that wait go another way. */
   #release(): void {
     this.#stuck = undefined;
     for (const { resolve } of this.#waiting.splice(0)) resolve(undefined);

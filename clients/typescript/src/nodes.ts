@@ -25,7 +25,7 @@ export class Nodes {
   current: string;
   readonly #urls: string[];
   readonly #bearer: Record<string, string>;
-  readonly #agents: Record<"pooled" | "endless", { plain: http.Agent; secure: https.Agent }>;
+  readonly #agents: Record<"pooled" | "batches" | "endless", { plain: http.Agent; secure: https.Agent }>;
   readonly #attemptLimitMs: number;
   readonly #probes: Probes;
   #cluster: string | undefined;
@@ -46,7 +46,9 @@ export class Nodes {
       secure: new https.Agent({ ...pool, ca }),
     });
     const pooled = agents({ keepAlive: true, maxSockets: CONNECTIONS_MAX });
-    this.#agents = { pooled, endless: agents({}) };
+    // Batches have their own, or a few calls that run long would keep thousands from being sent.
+    const batches = agents({ keepAlive: true, maxSockets: CONNECTIONS_MAX / 2 });
+    this.#agents = { pooled, batches, endless: agents({}) };
     const health = { method: "GET", target: "/healthz", isEndless: true } as const;
     this.#probes = new Probes(this.#urls, (url) => this.#request(url, health));
   }
@@ -74,7 +76,7 @@ export class Nodes {
   #request(url: string, message: Message): http.ClientRequest {
     if (this.#isClosed) throw new Setback({ ...unsent("the client is closed"), status: 499 });
     const isSecure = url.startsWith("https:");
-    const agents = message.isEndless ? this.#agents.endless : this.#agents.pooled;
+    const agents = this.#agents[message.isEndless ? "endless" : message.target === "/v1/batch" ? "batches" : "pooled"];
     const cluster = this.#cluster !== undefined && { [CLUSTER]: this.#cluster };
     return (isSecure ? https : http).request(url, {
       method: message.method,
