@@ -157,6 +157,9 @@ impl Wire {
         let (reply, ended) = (reply.unwrap_or(Reply::Unanswered), self.record.now());
         let attempt = Attempt { request, node, sent, ended, reply: reply.clone() };
         self.record.write(&Entry::Attempt(attempt));
+        if let Some(receipt) = reply.receipt() {
+            self.receipts.lock().entry((receipt.kernel, receipt.batch)).or_default();
+        }
         reply
     }
 

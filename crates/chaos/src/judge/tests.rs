@@ -286,11 +286,17 @@ fn a_halt_that_is_missing_forgotten_or_unprovoked() {
 }
 
 #[test]
+fn a_202_that_was_not_asked_for_and_comes_before_the_time_limit() {
+    breaks(&[Answers], |it| it.attempt(220).request.until_saved = false);
+}
+
+#[test]
 fn a_node_without_a_majority_that_answers_or_does_not_refuse() {
     breaks(&[Majority], |it| it.read(1_200, Actor::Firm(2), None, 8, 0));
     breaks(&[Majority], |it| it.attempt(4_500).reply = Reply::Unknown);
     breaks(&[Majority], |it| it.attempt(4_500).ended = at(9_500));
     breaks(&[Majority], |it| {
+        it.attempt(1_100).request.until_saved = true;
         it.attempt(1_100).reply = Reply::Saved(receipt(8, 9));
         it.close_with(0b10_1101);
     });

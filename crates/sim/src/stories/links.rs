@@ -284,7 +284,7 @@ fn a_stream_that_is_stuck_is_reported_with_its_cause_until_it_moves() {
         let stuck =
             |stage: &Stage| stage.world.status(NodeId(1), KernelId(0)).unwrap().stuck_streams;
         assert_eq!(stuck(&stage), []);
-        assert!(stage.trade(1).ends_with("unknown"));
+        assert!(stage.trade(1).ends_with("saved"));
         let [stream] = &stuck(&stage)[..] else { panic!("{:?}", stuck(&stage)) };
         assert!(stream.to == KernelId(1) && stream.reason.contains(cause), "{stream:?}");
         disks_are_full(&mut stage, false);

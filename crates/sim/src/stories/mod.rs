@@ -294,6 +294,7 @@ fn spell(reply: Reply, member: Option<&str>) -> String {
             Err(failure) => format!("failed: {failure}"),
         },
         Reply::Refused(problem) => format!("refused ({:?})", problem.code),
+        Reply::Saved(..) => "saved".to_owned(),
         Reply::Unknown(_) => "unknown".to_owned(),
         other => format!("{other:?}"),
     }

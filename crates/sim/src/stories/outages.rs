@@ -54,7 +54,11 @@ fn calls_that_wait_for_a_dead_kernel_leave_room_at_the_door_and_so_do_their_repe
         let until = stage.world.now() + 2 * PATIENCE;
         let replies: Vec<_> = std::iter::from_fn(|| stage.world.advance(until)?.1).collect();
         assert!(
-            matches!(replies[..2], [Reply::Saved(..), Reply::Finished(_)]),
+            matches!(
+                (round, &replies[..2]),
+                (0, [Reply::Unknown(_), Reply::Finished(_)])
+                    | (1, [Reply::Saved(..), Reply::Finished(_)])
+            ),
             "in round {round}: {replies:?}"
         );
     }
