@@ -156,10 +156,6 @@ impl Intake {
             && majority(sample) == Some(Sender::of_method(request))
     }
 
-    pub fn has_refused_lately(&self) -> bool {
-        self.refusals.are_recent()
-    }
-
     /// Why requests are being refused for load, if any are.
     pub fn overload(&self, waits: Waits) -> Option<String> {
         self.refusals.describe(&self.room, waits)

@@ -39,10 +39,6 @@ impl Refusals {
         }
     }
 
-    pub fn are_recent(&self) -> bool {
-        self.current.by_leader + self.last.by_leader > 0
-    }
-
     /// How many were refused in the last second and why, if any were.
     pub fn describe(&self, room: &WaitingRoom, waits: Waits) -> Option<String> {
         let Counts { by_leader, by_kernel, detail } = &self.last;

@@ -142,7 +142,7 @@ impl Replica {
         let (has_kernel, is_hemmed_in) = (self.executor.has_kernel(), self.is_hemmed_in(cx));
         let can_lead = has_kernel && self.is_fit(cx) && !is_hemmed_in;
         let is_behind = self.is_behind();
-        let (Lead { quorum, transfer, intake, .. }, members) = (self.role.lead_mut()?, &self.members);
+        let (Lead { quorum, transfer, .. }, members) = (self.role.lead_mut()?, &self.members);
 
         let is_ready = |&(node, follower): &(NodeId, &Follower)| {
             let is_near =
@@ -220,9 +220,7 @@ impl Replica {
             });
             node == preferred && !follower.said.reluctant && !is_slower
         });
-        // A handover has every open call sent again, which would prolong an overload that is about to pass.
-        let span = timing.preferred_back_for() * if intake.has_refused_lately() { 3 } else { 1 };
-        has_lasted(&mut transfer.preferred_since, is_back, now, span)
+        has_lasted(&mut transfer.preferred_since, is_back, now, timing.preferred_back_for())
             .then_some(preferred)
     }
 
