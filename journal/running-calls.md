@@ -23,3 +23,17 @@ A call that is stuck behind a dead kernel no longer counts as `unknown` in a nod
 ## Wrong at first
 
 Chaos sends a third of its trades only once. A thin trade that got only a 202 could then be lost and seem rejected, so the recorder now sees each such call to its end.
+
+The TypeScript client gave each waiting call one of its 128 connections, so 3,000 of them kept others from being sent. They now share batches, which have their own connections.
+
+## Still open
+
+The story `work_is_as_usual_two_seconds_after_a_stall` fails since this change, whose messages shift its timings. Over `SURGE_SEED` 0 to 15, the last slow call after a stall of all nodes ends:
+
+| | Seconds after the stall | Seeds that fail |
+|---|---|---|
+| Without the leader's word | 1.1 to 1.9 | None |
+| With it | 1.1 to 1.8, and once 2.2 | 0, which is the test's own |
+| And a leader that has lately refused for load waits three times as long to hand back its lead | Median 1.2 against 1.7, but once 3.0 | 5 and 9, so it was taken out again |
+
+In seed 0, kernel 0 changes its leader 0.2 s into the recovery, and 1,215 calls are sent again. Its acks then lapse for about a second, for a reason that was not found. At 1.7 s kernel 1 hands its lead to the same node.
