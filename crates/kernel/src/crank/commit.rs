@@ -21,6 +21,7 @@ use crate::crank::{Crank, adapter};
 use crate::guest::wire::read_result;
 use crate::guest::{Halt, run_guest};
 use crate::messages::message::{Handle, Handover, Manner, Start, Verdict, Waiter};
+use crate::parts::rows::is_garbled_silently;
 use crate::tasks::effects::Effects;
 use crate::tasks::task::{Phase, Task, Wait, open_start};
 use crate::{ActorId, Alarm, Code, Fault, Problem, Write};
@@ -316,7 +317,7 @@ impl Crank<'_> {
 
     fn commit_writes(&mut self) -> Result<(), Fault> {
         if let Some(salt) = self.state.diverge
-            && self.state.actors.alter_last_write(salt)?
+            && self.state.actors.alter_last_write(salt, is_garbled_silently)?
         {
             self.state.diverge = None;
         }

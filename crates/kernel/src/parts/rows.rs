@@ -149,6 +149,16 @@ pub(crate) fn is_escrows(map: &str) -> bool {
     map.starts_with('/')
 }
 
+/// Whether the kernel would go on after a drill has garbled this write, so that only the hash shows it.
+/// It would find its own rows malformed and halt as damaged, except for an account's amounts.
+pub(crate) fn is_garbled_silently(place: &Place, has_value: bool) -> bool {
+    match place {
+        Place::Root => true,
+        Place::Row(row) => !is_escrows(row.map()) || (row.map() == ACCOUNTS && has_value),
+        Place::Timer(_) => false,
+    }
+}
+
 /// Whether `destroy` leaves this row. Both ends of a merge must keep their count of it.
 pub(crate) fn outlives_its_actor(place: &Place) -> bool {
     matches!(place, Place::Row(row) if [MOVED, NAMES].map(str::as_bytes).contains(&row.map_and_key().0))

@@ -240,3 +240,17 @@ fn one_altered_write_changes_the_chain_and_the_root() {
     assert_eq!(LOGS[0].iter().position(differs), first_crank, "it shows in the batch that wrote");
     assert_ne!(Saved::default().update(&mut honest), Saved::default().update(&mut altered));
 }
+
+/// A replica that found the damage itself would halt before its peers could outvote it.
+#[test]
+fn a_batch_never_notices_its_own_altered_write() {
+    let (mut honest, mut saved, mut differed) = (genesis(0, &SANDBOX), Saved::default(), 0);
+    for entry in LOGS[0].iter().take(400) {
+        saved.update(&mut honest);
+        let mut altered = saved.restore(0);
+        altered.diverge(1);
+        differed += u32::from(altered.run(&entry.0).unwrap().hash != entry.1.hash);
+        assert_repeats(&mut honest, entry);
+    }
+    assert!(differed >= 100, "only {differed} batches wrote");
+}
