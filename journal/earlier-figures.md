@@ -282,3 +282,17 @@ shared AMD EPYC that was heavily overloaded, so an idle one is quicker.
 A settlement's event is not in these figures. With it `small` takes 93,000 instructions and 86,000 fuel, so `BATCH_FUEL` is about 90 of them. An idle contract takes about 160 B.
 [The journal](kernel-second-design.md) has the profile, and the figures of `bench-kernel scales` for large rows, maps and joins. `bench/kernel/tests/budget.rs` fails if a settlement's fuel or instructions rise by a tenth. It needs Valgrind.
 `bench-kernel surge` holds each kernel to a budget of fuel, and shows how cold starts, stalls, thin funds and moving firms load a hot firm's kernel. Its figures are the same on any machine.
+
+## Forty small machines, at `6923373c`
+
+An eighth of Tidewater's cluster, with an eighth of its firms and of its peak: 8 kernels of five replicas on 40 virtual machines of two cores, with TLS, tokens and default flags.
+`6923373c`, built with `--quick`, was driven by `bench/fleet` from two more machines. One run each. No request was refused or given up, and every answer was right. [The reports](../bench/results/rehearsal.jsonl) have each second.
+
+| Load | Seconds | p50 ms | p99 ms | Seconds with a p99 over 50 ms | Target for the p99 |
+|---|---|---|---|---|---|
+| 18,750 requests a second, clearing skew, from a cold start | 180 | 13 | 46 | 26 | 35, missed |
+| The same rate, uniform trades | 30 | 26 | 77 | 29 | 100 |
+| Moving firms | 30 | 16 | 43 | 2 | 100 |
+| Plain ids | 30 | 25 | 60 | 27 | 100 |
+| Thin funding | 30 | 26 | 72 | 30 | 100 |
+| 56,250 requests a second | 30 | 15 | 65 | 26 | 50, missed |

@@ -31,12 +31,12 @@ In a closed loop it saturated at 65,000 settlements a second, but fell from 94,0
 
 ## The second rehearsal
 
-[Its figures](../docs/performance.md#forty-small-machines) miss the first row, so the full cluster was not tried. The first deploy took 2.7 s.
+[Its figures](earlier-figures.md#forty-small-machines-at-6923373c) miss the first row, so the full cluster was not tried. The first deploy took 2.7 s.
 
 ### Leads that flee from stolen time
 
 `444cf67b` had a leader give way to a follower whose host took much less of its time, and put the worst followers on standby. It lost. In under nine minutes, leaders stepped down 114 times, 70 of them as too slow, and the p99 was no better.
-It seems that stolen time moves between machines within seconds, and that a machine loses more once it leads, since it then asks for more. The rule is removed, and the build without it has not run on such machines.
+It seems that stolen time moves between machines within seconds, and that a machine loses more once it leads, since it then asks for more. The rule was removed, and later came back [with a longer memory](hops.md#what-was-built).
 Stolen time still counts as contention, which slows the beat.
 
 ### Faults, and the history
@@ -46,11 +46,36 @@ That does **not** show a leader's failure. The two were chosen as preferred lead
 
 The history of all runs, 886,801 batches in 1.28 GB, was exported in 28 s and replayed in 50 s. Every hash and state root matched, and so did 5,757,655 messages between kernels. Signatures were not checked.
 
+## Three more rehearsals
+
+[Their figures](../docs/performance.md#forty-small-machines) meet 35 ms, and miss 50 ms in every second. [The changes between them](hops.md#the-slow-seconds) each removed a cause of the slow seconds before.
+They were built before they were merged: A is `c8e9627b` with its switches off, B has what `2355bde3` adds, and C is `950a574c` with what `e56a5d95` adds. No build ran the 180 s twice.
+The first deploys took 2.0, 2.8 and 3.7 s.
+
+- **The generators matter.** They now have four cores. A had two generators, and B and C four. A's very first run, of 60 s, had a p99 of 41 ms: 27 at one generator, and 53 at the other, whose own host took up to 2.4 of its cores.
+  That machine was replaced. A's 180 s then opened a new market on a cluster that had already traded, while B and C began on new clusters.
+- **Faults now hit leaders,** which `bench/fleet leaders` named just before. A kernel was silent for at most 389 ms, and the p99 of that one second was 590 to 870 ms.
+  The two machines that were lost together were both meant to lead, but one had just handed over. Two of 40 are the share that 16 are of 320, but they cannot show two lost in one group.
+- **B's whole history,** 919,163 batches in 1.6 GB with the faults, was exported in 31 s and replayed in 53 s. Every hash and state root matched, and so did 6,751,220 messages between kernels. The generators found the books exact. Signatures were not checked.
+- **Saturation** is a closed loop of 16,384. One leader fills up first, and its refused requests then hold the loop's places while they back off, so the p99 is 4 s. A settled 150,000 a second for its first five seconds. C sank from 122,000 to 90,000 in 30 s, which is not explained.
+
+## Machines of eight cores
+
+[Eight of them](../docs/performance.md#sizing) carry the rate through the loss of one, but even twelve miss 50 ms. The nodes' own threads took about 30 of 64 cores, so CPU is not the limit.
+Hosts took up to 2.9 cores from a machine, and about one from a generator. Here every machine leads, and a group of three has no spare, so there is less to flee to. That is the likely cause, and it was not isolated.
+The next design would keep all leads off the worst machine, by a decision for the node and not for each kernel.
+
+## How the bottleneck moved
+
+1. On `c45a34cd`, its own remedies for load made it collapse.
+2. Then it was [the leaders' packets](packets.md#how-the-bottleneck-moved). Cutting them saved CPU, and left the tail.
+3. Then it was [what a trade waits for](hops.md): the slower of two followers, fences, and leaders on busy hosts.
+4. Now it is the second or so in which a lead has not yet left such a host. For throughput it is one leader's two cores, of which the kernel has under a third.
+
 ## Not tried
 
-320 machines, the loss of 16 at once, a flood and relays at the peak, and machines of eight cores.
+320 machines, and so the loss of 16 at once and a relay through 12 kernels on small machines.
 
 ## The peak on one large machine
 
 It [is not held](../docs/performance.md#one-large-machine). A settlement took 214 µs there, so the peak needs the whole machine, and it was [profiled only later](the-peak-on-one-machine.md). The p99 was 119 ms in the first 10 s, and about 30 s from then until 180 s.
-The idle CPU that `bench/crowd.py` reports cannot be trusted: it adds up living threads only, and came out below zero.
