@@ -88,7 +88,7 @@ No run found a wrong answer. The three failures:
 
 - **A costly flood held up its neighbours.** All 400 costly notices ran before 20,000 cheap calls had ended, in two runs of two. On `ac66a2ea`, where admission had been mended, 36 did.
 - **An older undo overtook a transfer's,** with no fault at all. Of 36 chains in which each payment spends what the last one brought, 23 stalled. A review found this, and the random plans could not:
-  to rule out stalls, those that may fail credit nothing scarce. The check has not run on a fix.
+  to rule out stalls, those that may fail credit nothing scarce. On `f791e81e`, which fixes it, the first 93 chains were all undone, a third of them under faults.
 - **The check's own proxy collapsed** in two clusters with TLS. Nodes answered clients, but logged for two minutes that handshakes with peers went unanswered. The proxy starts six Python threads for each dial.
   The machine's threads rose from 6,000 to 15,700, until the proxy ran out of its 20,000 files. So this is put down to the busy machine. A proxy with one event loop, in a process of its own, should not do it.
 
