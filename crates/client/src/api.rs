@@ -270,6 +270,11 @@ impl Problem {
         })
     }
 
+    /// Whether a node from before `wait_ms` has refused a line for having it. Clients are upgraded before nodes.
+    pub(crate) fn refuses_wait(&self) -> bool {
+        self.code == "bad_json" && self.detail.contains("unknown field `wait_ms`")
+    }
+
     /// Whether a node has more to do than it can. A full one also ends calls that wait before their time.
     pub(crate) fn is_overload(&self) -> bool {
         matches!(self.status, 202 | 429) || (self.status == 504 && self.code == "timeout")

@@ -200,7 +200,12 @@ impl Client {
     async fn attempt(&self, request: &Request, failures: u32, deadline: Instant) -> Told {
         self.routes.check_cluster()?;
         request.begin_attempt();
-        let told = self.routes.choose(request.actor(), failures).attempt(request, deadline).await;
+        let node = self.routes.choose(request.actor(), failures);
+        let mut told = node.attempt(request, deadline).await;
+        if told.as_ref().is_err_and(Problem::refuses_wait) {
+            let plain = Box::new(request.answered_within(Duration::ZERO));
+            told = Box::pin(node.attempt(&plain, deadline)).await;
+        }
         if told.as_ref().is_err_and(|problem| problem.outcome == Outcome::Refused) {
             request.forget_attempt();
         }

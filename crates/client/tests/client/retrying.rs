@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crank_client::{Client, Config};
+use crank_client::{Client, Config, Request};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -93,4 +93,18 @@ async fn a_request_leaves_a_leader_that_its_peers_have_lost() {
         assert_eq!(client.send(&read()).await.unwrap().decode::<&str>().unwrap(), "follower");
         sleep(Duration::from_millis(1)).await;
     }
+}
+
+/// Clients are upgraded before nodes, and those of format 5 refuse a line with any member that they do not know.
+#[tokio::test]
+async fn a_call_is_sent_without_its_wait_to_a_node_that_knows_none() {
+    let url = serve("a", |asked| {
+        let detail = "fix the JSON: unknown field `wait_ms`, expected one of `type`, `id`";
+        let refusal =
+            json!({"status": 400, "code": "bad_json", "outcome": "refused", "detail": detail});
+        asked.contains("wait_ms").then_some(refusal)
+    });
+    let client = Client::connect(Config::new(&url).unwrap().timeout(PATIENCE)).await.unwrap();
+    let call = Request::call("firm", "f1", "split").answered_within(Duration::from_secs(4));
+    assert_eq!(client.send(&call).await.unwrap().decode::<&str>().unwrap(), "a");
 }
