@@ -53,6 +53,9 @@ fn use_the_wheel(file: &str) {
     run(Command::new(root.join("bin/pip")).args(["install", "--no-index", file])).unwrap();
     let licences = ["-path", "*/crankworks_cli-*.dist-info/licenses"];
     expect_licences(run(Command::new("find").arg(root).args(licences)).unwrap().as_ref());
+    let client = root.join("share/crankworks/clients/python/src");
+    run(Command::new("python3").args(["-c", "from crankworks import Client"]).current_dir(client))
+        .unwrap();
     let path = root.join("bin").display().to_string();
     Installed { program: root.join("bin/crank"), path }.settles_a_trade(root);
 }
@@ -73,6 +76,10 @@ fn use_the_npm_package(file: &str) {
     let crank = Installed { program: bin.join("crank"), path: bin.display().to_string() };
     crank.settles_a_trade(&root);
 
+    let client = concat!("crankworks-client-", env!("CARGO_PKG_VERSION"), ".tgz");
+    let client = root.join("share/crankworks/clients/typescript").join(client);
+    assert!(run(Command::new("tar").arg("-tf").arg(client)).unwrap().contains("dist/index.js"));
+
     let app = crank.new_app(folder.path(), "typescript");
     crank.run(&app, &["build"]);
     let cluster = crank.cluster(&app.join("target/apps/tally.wasm"));
@@ -92,6 +99,19 @@ fn expect_licences(folder: &Path) {
     }
 }
 
+/// Every file that the guide or the operators' pages link to is installed with them.
+fn expect_linked_files(share: &Path) {
+    for folder in ["docs/guide", "docs/operations"].map(|it| share.join(it)) {
+        let pages = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        for page in pages.filter(|path| path.extension().is_some_and(|it| it == "md")) {
+            for link in fs::read_to_string(&page).unwrap().split("](../").skip(1) {
+                let file = link.split([')', '#']).next().unwrap();
+                assert!(folder.join("..").join(file).exists(), "{}: {file}", page.display());
+            }
+        }
+    }
+}
+
 /// An installed `crank`, and the `PATH` that it runs with.
 struct Installed {
     program: PathBuf,
@@ -107,6 +127,7 @@ impl Installed {
     /// Runs the commands of the install page.
     fn settles_a_trade(&self, root: &Path) {
         let share = root.join("share/crankworks");
+        expect_linked_files(&share);
         let cluster = self.cluster(&share.join("tidewater.wasm"));
         let page = fs::read_to_string(share.join("docs/guide/install.md")).unwrap();
         for call in page.lines().filter_map(|line| line.strip_prefix("    crank call ")) {

@@ -11,9 +11,11 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use crank_forge::OldRelease;
 
+use crate::npm::npm;
 use crate::shell::{command, read, root};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
+const TYPESCRIPT_CLIENT: &str = "clients/typescript";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -69,9 +71,26 @@ fn stage(crank: &Path, old: &OldRelease, folder: &Path) -> Result<()> {
     read(command("strip", &["--strip-debug", "-o"]).arg(bin.join("crank")).arg(crank))?;
     read(command("strip", &["-o"]).arg(bin.join("crank-format-5")).arg(old.crank()))?;
     fs::copy(crank_forge::build_app("tidewater", false)?, share.join("tidewater.wasm"))?;
-    read(command("cp", &["-R", "docs", "deploy"]).arg(share))?;
+    read(command("cp", &["-R", "docs", "deploy", "CHANGELOG.md"]).arg(&share))?;
+    copy_tracked(&["examples", "clients/python", "clients/typescript/README.md"], &share)?;
+    pack_typescript_client(&share.join(TYPESCRIPT_CLIENT))?;
     read(command("cp", &["xtask/package/README.md", "LICENSE-APACHE", "LICENSE-MIT"]).arg(folder))?;
     fs::write(folder.join("LICENSE-THIRD-PARTY"), licences::third_party()?)?;
     read(command("chmod", &["-R", "u=rwX,go=rX"]).arg(folder))?;
     Ok(())
+}
+
+/// Copies parts of the repository, without what builds have left in them.
+fn copy_tracked(paths: &[&str], folder: &Path) -> Result<()> {
+    let files = read(command("git", &["ls-files"]).args(paths))?;
+    read(command("cp", &["--parents"]).args(files.lines()).arg(folder)).map(drop)
+}
+
+/// Compiles a copy of the client, and packs it for `npm install`.
+fn pack_typescript_client(destination: &Path) -> Result<()> {
+    let copy = tempfile::tempdir()?;
+    copy_tracked(&[TYPESCRIPT_CLIENT], copy.path())?;
+    let client = copy.path().join(TYPESCRIPT_CLIENT);
+    read(&mut npm(&client, &["ci", "--ignore-scripts", "--no-audit", "--no-fund"]))?;
+    read(npm(&client, &["pack", "--silent", "--pack-destination"]).arg(destination)).map(drop)
 }
