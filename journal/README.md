@@ -145,5 +145,6 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
 - [Small machines on one large one](rig.md): a share of a core and a delay for each node, and what that shows.
 - [The first ten minutes](first-ten-minutes.md): two apps written from the docs alone, and every stumble.
+- [A trial of the packages](package-trial.md): an upgrade, an audit across it, and two apps, from the manual alone.
 - [The first version](first-version.md): the figures that later work is measured against.
 - [The figures of earlier builds](earlier-figures.md), and [the first runs on 320 machines](first-runs-on-320-machines.md).

@@ -78,7 +78,11 @@ impl Lookup {
         let (Self { actor, key, principal, .. }, client) = (&self, self.remote.client().await?);
         let found =
             client.look_up_for(principal.as_deref(), &actor.actor_type, &actor.id, key).await?;
-        print(&found.with_context(|| unused(actor, key))?, report);
+        let answer = found.with_context(|| unused(actor, key))?;
+        if answer.result.is_none() && answer.result_cbor.is_none() {
+            eprintln!("running: the call is saved as this request, and has not ended");
+        }
+        print(&answer, report);
         Ok(())
     }
 }

@@ -89,7 +89,7 @@ enum Command {
     Cancel(cancel::Options),
     /// Read an actor's view
     Read(actors::Read),
-    /// Show the events that actors have emitted
+    /// Show the events that actors have emitted, except those with recipients, which `feed` shows
     Events(events::Options),
     /// List the actors of a type
     Actors(lists::Actors),

@@ -31,7 +31,10 @@ pub struct OtherFormat(pub u16);
 impl OtherFormat {
     fn advice(self) -> String {
         match self.0 {
-            crate::format5::FORMAT => "`crank upgrade` converts a cluster or an export".into(),
+            crate::format5::FORMAT => {
+                "`crank upgrade` converts a cluster or an export, and `crank-format-5` reads one as it is"
+                    .into()
+            }
             other => format!("use a build of format {other} for it"),
         }
     }

@@ -87,7 +87,7 @@ impl Changes {
         let arguments = self.pages.after_argument(self.actor.to_string());
         let changes = |it: Auditor<'_>| it.changes(&self.actor, self.pages.paging());
         if let Some(page) = self.source.ask_or_relay(("changes", &arguments), report, changes)? {
-            report.result(&page, self.pages.list(&page));
+            self.pages.show(&page, report);
         }
         Ok(())
     }
@@ -99,7 +99,7 @@ impl Deliveries {
         let arguments = self.pages.after_argument(format!("--kernel={kernel}"));
         let list = |it: Auditor<'_>| it.deliveries(kernel, self.pages.paging());
         if let Some(page) = self.source.ask_or_relay(("deliveries", &arguments), report, list)? {
-            report.result(&page, self.pages.list(&page));
+            self.pages.show(&page, report);
         }
         Ok(())
     }
@@ -118,6 +118,16 @@ impl Pages {
         words.extend(period.until.map(|until| format!("--until={until}")));
         words.extend(self.latest.then(|| "--latest".to_owned()));
         words
+    }
+
+    fn show(&self, page: &Page, report: Report) {
+        if !self.latest && page.after > self.batches.period().after {
+            eprintln!(
+                "This begins at `crank upgrade`. For what came before, give --until {}",
+                page.after
+            );
+        }
+        report.result(page, self.list(page));
     }
 
     fn list(&self, Page { kernel, after, until, end, deliveries }: &Page) -> String {

@@ -104,7 +104,10 @@ async fn find(
         match timeout_at(deadline, ask).await {
             Ok(Ok(Answer::Key(Ok(state)))) => return Ok(state),
             Ok(Ok(Answer::Key(Err(why @ Unanswered::EarlierFormat(_))))) => {
-                let detail = format!("the key has not been used since, but {why}");
+                let detail = format!(
+                    "{why}, and no later one has this key; \
+                     an auditor can search them with `crank trace SOURCE --actor TYPE/ID --key KEY`"
+                );
                 return Err(ApiError::refused(StatusCode::GONE, "not_indexed", detail));
             }
             Ok(Ok(Answer::Key(Err(unanswered)))) => why = unanswered.to_string(),

@@ -22,5 +22,7 @@ fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
     assert_eq!(quantities(&feed(&new, "ada", &json!("0")).unwrap()), [2]);
     assert_eq!(market.look_up(&new, 2), answer);
     let earlier = new.get(1, &format!("/v1/keys/contract/{}/ref%2F1", market.contract(1)));
-    assert_eq!(body(&earlier.unwrap(), 410)["code"], "not_indexed");
+    let problem = body(&earlier.unwrap(), 410);
+    assert_eq!(problem["code"], "not_indexed");
+    assert!(problem["detail"].as_str().unwrap().contains("crank trace"), "{problem}");
 }

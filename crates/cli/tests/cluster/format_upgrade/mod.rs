@@ -190,6 +190,9 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     let mut list = with_old(&new, &["deliveries", "--latest", "--limit=1"]);
     list.arg(&export).args([format!("--kernel={kernel}"), format!("--until={batch}")]);
     assert_eq!(passes(&mut list)["deliveries"][0]["batch"], *batch);
+    let mut list = with_old(&new, &["deliveries", "--limit=1", "--kernel=0"]);
+    let said = String::from_utf8(list.arg(&export).output().unwrap().stderr).unwrap();
+    assert!(said.contains("For what came before, give --until"), "{said}");
     let (mut forged, file) = (old_answer, new.folder().join("forged"));
     forged["result"] = json!({"status": "unheard of"});
     fs::write(&file, forged.to_string()).unwrap();

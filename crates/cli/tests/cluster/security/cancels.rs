@@ -55,4 +55,13 @@ fn a_client_cancels_its_own_requests_within_its_scopes_and_an_operator_cancels_a
     let trace = passes(&cluster, &["trace", &cluster.node(1).url, &request]);
     assert_eq!(trace["outcome"]["status"], json!("failed"));
     assert!(trace.to_string().contains(": sent twice"), "{trace}");
+
+    // Its key finds a call that still runs, and so what to cancel.
+    crank(
+        &cluster,
+        &["call", "puppet/p", "perform", r#"[{"Sleep": 3600000}]"#, "--key=k", "--async"],
+    );
+    let found =
+        cluster.crank().args(["lookup", "puppet/p", "k", "--timeout-ms=600000"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&found.stderr).contains("running:"), "{found:?}");
 }
