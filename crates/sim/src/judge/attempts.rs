@@ -126,7 +126,7 @@ impl Attempts {
         self.open.insert(node, open).unwrap_or_default()
     }
 
-    /// Checks that a call which wants its result is told less only when its node's clock says that its time is up, or that node may be full.
+    /// Checks that a call which wants its result is told less only when its node's clock says that its time is up, or just as a newcomer may need its place.
     pub fn check_wait(
         &self,
         time: Instant,
@@ -137,11 +137,17 @@ impl Attempts {
     ) {
         let Attempt { operation, due, .. } = &self.attempts[ticket.0 as usize];
         if let (Operation::Call(_, Until::Finished), Reply::Saved(..)) = (operation, reply) {
+            let is_newcomer = |other: &Ticket| {
+                let other = &self.attempts[other.0 as usize];
+                other.due.is_some() && other.taken_at == time
+            };
             // The steps of combined reads have places too.
-            let may_be_full =
-                self.open.get(&node).is_some_and(|it| it.len() >= limits.operations / 4);
+            let may_make_room = self.open.get(&node).is_some_and(|open| {
+                open.len() >= limits.operations / 4
+                    && open.iter().filter(|it| **it != ticket).any(is_newcomer)
+            });
             let is_due = due.is_some_and(|due| time + OVERTIME_MAX >= due);
-            assert!(is_due || may_be_full, "#{} is not finished", ticket.0);
+            assert!(is_due || may_make_room, "#{} is not finished", ticket.0);
         }
     }
 
