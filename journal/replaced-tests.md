@@ -541,7 +541,7 @@ An independent check, by reading. Model-labelled.
 |---|---|
 | The escrow's model lets the home's right to spend be short by one share while a branch is between pages, and lets a merge rest | *Weaker, with reason.* A branch's first rights now come with its last page. The slack is that one share, at the home, in that stage alone. All rights must still add up exactly and no amount may be negative, so an overspend still fails. A merge may rest only while its timer is set |
 | `bench/kernel/tests/budget.rs` records 85,600 and 86,300 fuel, not 81,500 and 82,300, in 343551a7 | *Weaker by 5% in fuel*, and stricter by 4% in instructions. A settlement now emits an event. The old limits would have held |
-| The simulator's judge of losses reads only the kind of a message between parts, in 2dd46f7d | *A little weaker.* Every readable message is classed as before. But one that is not CBOR at all now counts as bookkeeping, where it used to end the run. It has since been made to end the run again, which was not checked independently |
+| The simulator's judge of losses reads only the kind of a message between parts, in 2dd46f7d | *A little weaker.* Every readable message is classed as before. But one that is not CBOR at all now counts as bookkeeping, where it used to end the run. It has since been made to [end the run again](#cancels-transfers-202-and-shorter-fences) |
 | The console's page of a fresh branch must show its status, not its cash, in b358444e | *A little weaker.* Such a branch no longer has an account, so this test no longer sees one on a branch's page. A trade at the branch would restore that |
 
 ### As strict
@@ -566,3 +566,38 @@ An independent check, by reading. Model-labelled.
 | `mimic` and `isolation` step over a byte; `clients` runs past reads at normal priority; `tokens.test.js` lists a new view; `layers` has 23 folders | *As strict*, and the last is stricter. No demand was dropped |
 | `bench-kernel` has lost `lone-keys`, and two runs name the old window | They are measurements, and demand nothing. Those two runs say nothing of a day's keys |
 | Eight planted bugs were renewed | *The same bugs*, and all patches apply. None was run |
+
+## Cancels, transfers, 202 and shorter fences
+
+An independent check of every line that a test, a judge or a golden file has lost since 222e0743. It is by reading, unless a row names a run. Model-labelled.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| The simulator lets a call that wants its result end as `Saved`, in 2d8164f3 | *It excused too much, and now excuses less.* Any such answer passed while a node had a quarter of its places in use, which may be two. It must now also come just as another operation arrives. The 2,500 seeds in [simulator.md](simulator.md#on-the-kernel-with-cancels-and-transfers) pass with that (run). The answer itself is checked against the log, which `Unknown` never was |
+| `checks/promises` takes an unasked 202 after 2.9 s | *As strict* for single calls. A batch's line is timed by the whole batch, so an early 202 beside a slow line would pass. Chaos and the simulator time each call |
+| A trace with four threads may make four restores, not three, in 5211135d | *Weaker by one restore, with reason.* That is the forecast's. The count is still exact, one thread must still make three, and the limit on batches stands |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| The judge of losses, in d1bfd207 | *Stricter.* A message that is not CBOR ends the run again, and every other is classed as before |
+| Chaos takes an unasked 202 after 9 s; its unit test of a 202 without a majority asks for one | *As strict.* That answer was a 504, which promised nothing. Now the call may not be lost, and must end |
+| `http::a_call_that_outlasts…`, the second round of `stories::outages`, and `links::a_stream_that_is_stuck…` expect "saved" for "unknown" | *As strict.* Each is exact about the stronger answer. The first may ask again after a 504, and also demands one request id |
+| `two_damaged_replicas_mend_each_other…` damages pieces of records, in e27f4cfa. It had failed | *As strict.* The first two names had become files of keys, so its set-up no longer kept either replica from loading. No demand changed. Files of keys are damaged in `the_scrub_finds_and_mends_any_file`, but only on one replica |
+| The escrow's model has lost its share of slack, and must reach `ShareAbsorbed` for `Overdrawn` | *Stricter.* An overdraft now breaks a rule |
+| `surge::a_scarce_asset…` allows 24 ms, not 40, and has a second run that splits | *Stricter.* The second run bounds deliveries, and no time |
+| `branches::a_split_firms_totals…`; `packages`; the tests of `crank upgrade` are never skipped | *Stricter.* Totals and the old program are now always demanded |
+| `security::routes` lets clients post a cancel | *As strict* for every route that there was |
+| `combined/tests.rs` gives the leaders' early words, and has leases of 25 and 140 ms; `suspended_leader` ends with n4; the cases in `speed.rs` | *As strict.* Each follows a new rule, and is still exact. One burst must still move no lead |
+| `undo_property` is in functions; the apps of the tests have more types and methods | *As strict.* The old seeds make the same draws |
+| The recordings of format 5 are converted with their own key window | *As strict.* No demand changed |
+| `checks/adapted` is gone | *As strict*, since CI never ran it. The tests that its five bugs name all exist. They are of single parts, where the scripts started clusters |
+| `checks/promises` takes `cancelled` for a trade or a saga | *As strict.* It needs a cancel that got 200, and then demands no effect |
+| The client's tests of the throttle and of hot actors have new types | *As strict*, with the same numbers |
+| The simulator's clients take `too_late` and `already_ended`, and `--probes` passes over the two probes of cancels | *As strict.* Only a cancel gets those answers, `judge/cancels.rs` judges them, and `seeds.rs` demands both probes |
+| `closes::a_trade_that_stays_open…` replays at normal priority; tests name the pages' new paths | *As strict.* No demand was dropped |
+| The generator's bursts are 500 µs apart, not 150 | *As strict.* Waits still count from when an order was due |
+| Two planted bugs were renewed | *The same bugs*, and both are found (run) |

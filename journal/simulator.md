@@ -189,3 +189,24 @@ Both are in [bugs.md](bugs.md). The second is not fixed.
 
 No seed met the bug in relays, since no siege cuts the link between two leaders. Three planted bugs no longer applied, and were written anew. On `0e28572` the simulator found
 `absent-kernel-misses-release` at seed 9, `slow-archive-stops-checkpoints` at 33, `write-off-counts-foreign-reply` at 60 and `stream-ack-before-commit` at 0. Each seed passes without its bug.
+
+## On the kernel with cancels and transfers
+
+An independent check ran all 34 planted bugs on `ac66a2ea`, each until its first failure. To save 33 builds it wrote them by hand into one program, each behind a switch, and did not use `cargo xtask planted`.
+**All were found**, and each of these seeds passes without its bug.
+
+| Seed that found it | Planted bugs |
+|---|---|
+| 0 | `ack-before-sync`, `answer-before-commit`, `checkpoint-omits-keys`, `door-waits-for-ever`, `forgotten-undo-called-failed`, `log-cut-before-history`, `stream-ack-before-commit`, `undo-lost-at-branch`, `wake-up-lost` |
+| Below 50 | `rollback-runs-new-message` (2), `voter-runs-on` (2), `checkpoint-omits-lanes` (3), `gate-ignores-hashes` (4), `joint-counts-one-half` (4), `recalled-rights-counted-twice` (4), `repair-parks-another-vat` (4), `absent-kernel-misses-release` (9), `fence-holds-nothing` (13), `refusal-before-rights-return` (13), `no-stream-deduplication` (15), `dismissed-before-history` (23), `copy-outlives-its-key` (28), `leader-trusts-its-clock` (29), `write-off-counts-foreign-reply` (31), `slow-archive-stops-checkpoints` (33), `wiped-replica-votes` (44) |
+| Later | `read-misses-closing-branch` (60), `forward-taken-twice` (63), `halt-forgotten` (73), `rejoin-trusts-own-members` (229), `deposed-leader-reads` (291), `slow-archive-keeps-whole-log` (334), `held-up-call-is-logged` (424), `names-not-counted-in-batch` (661) |
+
+Seed 13 finds `fence-holds-nothing` only as work that never ends. Seed 16 finds it as a wrong read.
+
+| Sweep on `ac66a2ea` | Failed |
+|---|---|
+| 1,500 from 0; 60 of `--sagas`; 460 with `--cancels`; 460 of `--transfers` | None |
+| 1,000 from 5,000 with `--only kill,pause,partition,one-way,partial-partition,move,reordering,duplication,echo,slow-disk,slow-runs,power-loss`. 746 read a split firm, and 302 had to make a pass again | None |
+
+Three further bugs were planted in the fences that wait for no commit, and were given those faults. `read-shown-unproven` fails the first seed, and is kept. **2,000 seeds missed the other two**: a home's leader that
+proves another term's batch, and a home's answer of another batch than it named. So each has a test of its own: the story `only_the_leader_that_named_the_homes_batch_can_prove_it`, and `fences_wait_neither_for_the_check…` in `combined/tests.rs`.

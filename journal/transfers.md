@@ -55,3 +55,11 @@ among random shops, and five of the largest. The target of 100 ms for 1,000 legs
   The model of a split actor has holds that wait for funds too.
 - `lost_transfers.rs` has each kernel lose its batches from each moment of a transfer on. The undo property test draws transfers and waits, and fails and cancels them.
 - `cargo xtask sim --transfers` judges the books. 400 further seeds passed, from 1,000 on.
+
+## Undos overtook each other
+
+An independent check found, by reading, that a handler which paid from `a` to `b`, then from `b` to `c`, and then failed, stalled half undone. All undos went out at once, newest first. That order had been enough
+while each took one delivery. But a transfer's takes two round trips, so the older one found `b` empty. The property test had missed it, since its ledgers have ample funds.
+
+A transfer's undo now goes out alone. The ids of a failed task's calls tell how far it has come, so no format changed. To send every undo alone would have cost all handlers a round trip for each.
+`undo_property::an_undo_finds_the_amounts_that_a_newer_one_brings_back` fails without the fix. An operator's retry still sends all failed undos at once, so a chain may need one retry for each link.

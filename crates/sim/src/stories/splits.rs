@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{BatchIndex, KernelId, Key, Request};
-use crank_node::{Freshness, NodeId, Operation, Ticket, Until};
+use crank_kernel::{BatchIndex, Code, KernelId, Key, Query, Request};
+use crank_node::{Freshness, NodeId, Operation, Reply, Ticket, Until};
 use serde_json::{Value, json};
 
 use super::{Node, PATIENCE, Stage, call, spell, world};
@@ -156,6 +156,25 @@ fn a_read_does_not_rely_on_the_fence_of_a_leader_that_has_gone() {
             assert!(world.advance(world.now() + ms(1)).is_none());
         }
     });
+}
+
+/// The batch that the old leader named may have been replaced by another of the same number.
+#[test]
+fn only_the_leader_that_named_the_homes_batch_can_prove_it() {
+    let mut floor = Floor::open(Shape::new(3, 3, 3));
+    let (old, stage) = (floor.leader(0), &mut floor.stage);
+    let old_term = stage.world.status(old, HOME).unwrap().term;
+    stage.world.stop(old, Death::Killed);
+    while stage.world.leader(HOME).is_none_or(|leader| leader == old) {
+        stage.wait(ms(1));
+    }
+    let new = stage.world.leader(HOME).unwrap();
+    let new_term = stage.world.status(new, HOME).unwrap().term;
+    let [stale, current] = [old_term, new_term].map(|term| {
+        stage.ask(Node(new), HOME, Operation::Read(Query::Ping, Freshness::InTerm(term)))
+    });
+    assert!(matches!(&stale, Reply::Refused(why) if why.code == Code::Conflict), "{stale:?}");
+    assert!(matches!(current, Reply::Read(..)), "{current:?}");
 }
 
 #[test]
