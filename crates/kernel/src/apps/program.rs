@@ -129,7 +129,8 @@ fn share(module: Hash, manifest: Manifest) -> Arc<Manifest> {
     static SHARED: Mutex<BTreeMap<Hash, Weak<Manifest>>> = Mutex::new(BTreeMap::new());
     let mut shared = SHARED.lock().unwrap_or_else(PoisonError::into_inner);
     shared.retain(|_, it| it.strong_count() > 0);
-    shared.get(&module).and_then(Weak::upgrade).unwrap_or_else(|| {
+    // Two simulations in one process may deploy the same token for different modules.
+    shared.get(&module).and_then(Weak::upgrade).filter(|it| **it == manifest).unwrap_or_else(|| {
         let manifest = Arc::new(manifest);
         shared.insert(module, Arc::downgrade(&manifest));
         manifest
