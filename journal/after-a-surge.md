@@ -40,6 +40,25 @@ In `cold-start-collapse`, a leader with 390 requests a second refused up to 1,30
 That reproduction gives one node 2.5 times the CPU of an average kernel, which has shrunk to 0.03 cores. Its kernel then gets about 0.012, and makes half of the deliveries that it needs, so it showed before this change, and once even its control failed. With 0.06 cores there was one slow second, and nothing was given up.
 **It still shows.** The one run after the change had 37 slow seconds of 40, and gave up 96,507 trades against 15,048 at `222e0743`. The firm was first seen split after 22 s, and not 3. We do not know why.
 
+## A burst that outlasts its clients
+
+In the simulator's story `work_is_as_usual_two_seconds_after_a_stall`, acks seemed to lapse for a second. We suspected the streams, but the trace showed no loss.
+Four seconds of calls arrive as one burst, which a leader takes whole, and went on logging until each call's deadline. Kernel 0 began 0.2 s late, so kernel 1 had nothing to do but cheap first hops, and sent it about 1,000 messages.
+Kernel 0 ran them in two batches of 0.5 and 0.6 s, when most of their clients had gone. The replies were still being run when kernel 1 handed back its lead.
+
+A call whose turn comes with too little time left now gets 429.
+
+| `SURGE_SEED` 0 to 15 | Before | After |
+|---|---|---|
+| Seconds until the last slow call ends, after all nodes have stalled | 1.1 to 2.2 | 0.9 to 1.5 |
+| After two of three have | 1.1 to 1.7 | 0.8 to 1.3 |
+| Calls that finished, in seeds 0 to 2 | 46,808 | 46,814 |
+| And that ended as 202 or `unknown` | 7,300 | 2,359 |
+
+Seeds 16 to 47, which were not looked at before, pass too. One takes 1.7 s, where the lead is handed back at 1.6, and the others 1.5 at most.
+
+At first the rule was half of any patience. That would refuse calls with seconds to spare, so it asks for one second at most. A client that waits ten seconds therefore gains less than the story's, which waits one. That was not measured.
+
 ## A closed loop that sinks
 
 On 40 machines, a closed loop fell from 150,000 to 95,000 settlements a second after 5 s, much as an earlier one had. The meters show seven leaders whose kernels fell from about 0.52 cores to 0.34, and one that stayed at 0.59. Its archive took twice the others' CPU too, so that machine seems to have become slower.

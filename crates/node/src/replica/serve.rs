@@ -67,7 +67,7 @@ impl Replica {
         Some(self.overloaded(cx, overload))
     }
 
-    fn overloaded(&self, cx: &mut Context, overload: Overload) -> Problem {
+    pub(super) fn overloaded(&self, cx: &mut Context, overload: Overload) -> Problem {
         cx.remark(self.id, Remark::Overloaded);
         overload.into()
     }

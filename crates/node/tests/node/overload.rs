@@ -73,6 +73,20 @@ fn calls_whose_door_has_given_up_are_not_logged() {
 }
 
 #[test]
+fn the_part_of_a_burst_that_cannot_be_answered_in_time_is_refused_and_not_left_in_doubt() {
+    let mut group = slow_group();
+    ask(&mut group, 0..2_000);
+    group.wait_until("all have ended", |group| group.replies.len() == 2_000);
+    let finished = group.replies.iter().filter(|it| matches!(it, Reply::Finished(_))).count();
+    let refused = group.replies.iter().filter(is_refusal).count();
+    assert!(finished > 300 && finished + refused == 2_000, "{finished} and {refused}");
+}
+
+fn is_refusal(reply: &&Reply) -> bool {
+    matches!(reply, Reply::Refused(why) if why.code == Code::Overloaded)
+}
+
+#[test]
 fn a_neighbours_calls_do_not_wait_behind_those_to_a_hot_actor() {
     let mut group = slow_group();
     ask(&mut group, 0..300);
@@ -115,8 +129,6 @@ fn a_surge_is_refused_before_the_queue_holds_more_than_can_be_answered_in_time()
         ask(&mut group, 20 * step..20 * (step + 1));
         group.pass(STEP);
     }
-    let is_refusal =
-        |it: &&Reply| matches!(it, Reply::Refused(why) if why.code == Code::Overloaded);
     let taken = 1_000 - group.replies.iter().filter(is_refusal).count();
     assert!(taken < 200, "{taken} were taken, of which 100 run in a second");
 }

@@ -238,13 +238,15 @@ impl Intake {
 
     /// Takes the inputs of the batch that will have this index. However many packets there are, one
     /// client's input comes along if there is a credit. One that `accept` does not accept is dropped, and so is a call whose door has given up.
+    /// Also returns those who are refused, because their turn came too late.
     pub fn take(
         &mut self,
         batch: BatchIndex,
         max_bytes: usize,
         now: Instant,
         mut accept: impl FnMut(&Input, &Waiter) -> bool,
-    ) -> Vec<Input> {
+    ) -> (Vec<Input>, Vec<(Origin, Overload)>) {
+        let mut refused = Vec::new();
         let (mut inputs, mut bytes) =
             (Vec::with_capacity(self.packets.len() + self.room.len().min(64)), 0);
         while bytes < max_bytes
@@ -257,8 +259,16 @@ impl Intake {
         let packets = inputs.len();
         let most = self.credits.free().min(self.credits.for_flows(self.room.flows()));
         while inputs.len() - packets < most
-            && let Some(Queued { input, bytes: input_bytes, waiter }) = self.room.pop(now)
+            && let Some(turn) = self.room.pop(now)
         {
+            let Queued { input, bytes: input_bytes, waiter } = match turn {
+                Ok(queued) => queued,
+                Err(refusal) => {
+                    self.refusals.count_by_leader();
+                    refused.push(refusal);
+                    continue;
+                }
+            };
             let is_late = waiter.origin.until < now && matches!(input, Input::Request(_));
             if is_late || !accept(&input, &waiter) {
                 continue;
@@ -272,7 +282,7 @@ impl Intake {
         }
         self.credits.lend(batch, inputs.len() - packets);
         self.full_batch = (bytes >= max_bytes).then_some((inputs.len() - packets).max(1));
-        inputs
+        (inputs, refused)
     }
 
     /// Passes a notice of a released batch on to whoever waits for it, with its receipt.

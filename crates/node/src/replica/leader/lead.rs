@@ -313,7 +313,7 @@ impl Replica {
             let inputs = vec![Input::Command(Command::Reopen { era })];
             self.consensus.propose(Batch { time, inputs, ..Batch::default() }.encode());
         }
-        let (mut too_old, mut wake) = (Vec::new(), None);
+        let (mut too_old, mut refused, mut wake) = (Vec::new(), Vec::new(), None);
         loop {
             let last = self.consensus.last().index;
             let unrun = last.0.saturating_sub(self.gate.ran().0);
@@ -352,7 +352,8 @@ impl Replica {
                 too_old.extend((!is_fresh).then_some(waiter.origin));
                 is_fresh
             };
-            let inputs = lead.intake.take(last.next(), limits.batch_bytes, now, accept);
+            let (inputs, overdue) = lead.intake.take(last.next(), limits.batch_bytes, now, accept);
+            refused.extend(overdue);
             lead.stopwatch.cut(last.next(), inputs.len(), now);
             let fuel =
                 cx.beat.fuel(&limits, &lead.backlog, inputs.iter().map(messages_in).sum(), now);
@@ -376,6 +377,10 @@ impl Replica {
         }));
         for origin in too_old {
             self.respond(cx, origin, Response::TooOld(time));
+        }
+        for (origin, overload) in refused {
+            let problem = self.overloaded(cx, overload);
+            self.respond(cx, origin, Response::Reply(Reply::Refused(problem)));
         }
     }
 

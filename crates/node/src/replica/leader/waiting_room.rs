@@ -4,6 +4,9 @@
 //! Usually the next batch takes everything, and inputs only line up. Once there are more than that, they wait in a
 //! [`FairQueue`], so the rule refuses whoever causes the excess. The pace is known only once the queue has stood for a
 //! moment. So a burst is taken whole, up to the limits on memory, and it is load that lasts which is refused.
+//!
+//! A burst can still be more than its clients have time for, as after a stall. So a call whose turn in the crowd comes with
+//! too little time left is refused then. Logged, it would keep other kernels busy long after its client had stopped waiting.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use crank_kernel::{DRAIN_TIME_MS, Input};
 
 use super::fair_queue::FairQueue;
-use super::intake::Waiter;
+use super::intake::{Origin, Waiter};
 use super::sender::{flow_of, flow_of_input};
 use crate::{Instant, Limits, Operation, Overload};
 
@@ -19,6 +22,8 @@ use crate::{Instant, Limits, Operation, Overload};
 const DRAIN_TIME: Duration = Duration::from_millis(DRAIN_TIME_MS / 2);
 /// What comes within this time is one burst. A node reads 10,000 lines of a stream in less.
 const BURST: Duration = Duration::from_millis(50);
+/// What a call from the crowd needs for its hops, since those are crowded too. It is never more than half of its patience.
+const TIME_TO_RUN: Duration = Duration::from_secs(1);
 /// Those who have not filled the memory may make it this much fuller.
 const FULLNESS_MAX: f64 = 1.5;
 
@@ -27,6 +32,14 @@ pub struct Queued {
     pub input: Input,
     pub bytes: usize,
     pub waiter: Waiter,
+}
+
+impl Queued {
+    fn is_overdue(&self, now: Instant) -> bool {
+        let Waiter { since, origin, .. } = self.waiter;
+        let needed = TIME_TO_RUN.min((origin.until - since) / 2);
+        matches!(self.input, Input::Request(_)) && now + needed > origin.until
+    }
 }
 
 /// How many clients' inputs the next batch can take, and how many are in batches that are not yet released.
@@ -116,17 +129,22 @@ impl WaitingRoom {
         }
     }
 
-    /// Takes out the input whose turn it is.
-    pub fn pop(&mut self, now: Instant) -> Option<Queued> {
-        let (drained, since) = self.drained;
+    /// Takes out the input whose turn it is, or says who is refused because that has come too late.
+    pub fn pop(&mut self, now: Instant) -> Option<Result<Queued, (Origin, Overload)>> {
+        let ((drained, since), was_crowded) = (self.drained, self.is_crowded());
         let queued = self.line.pop_front().or_else(|| self.crowd.pop())?;
+        self.bytes -= queued.bytes;
+        if was_crowded && queued.is_overdue(now) {
+            let has_more = self.crowd.has(flow_of_input(&queued.input));
+            let overload = if has_more { Overload::Sender } else { Overload::Kernel };
+            return Some(Err((queued.waiter.origin, overload)));
+        }
         // What is older counts for less and less.
         self.drained = match now - since {
             span if span > 4 * DRAIN_TIME => (drained / 2 + 1, since + span / 2),
             _ => (drained + 1, since),
         };
-        self.bytes -= queued.bytes;
-        Some(queued)
+        Some(Ok(queued))
     }
 
     pub fn into_waiters(mut self) -> impl Iterator<Item = Waiter> {
