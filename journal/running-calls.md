@@ -19,6 +19,7 @@ Only the chosen forms were built, and none is on the path of a call that ends wi
 
 A program that takes any 2xx for a result is now misled where it used to get an error, and so is the Rust client of c45a34cd. The changelog has the step.
 A call that is stuck behind a dead kernel no longer counts as `unknown` in a node's metrics, since nothing there tells it from one that waits on purpose.
+It counts as `ok`, and is not timed. Other alerts catch a kernel without a leader, but none was left for one that has a leader and takes no messages. `CrankStreamStuck` now does.
 
 ## Wrong at first
 
@@ -26,9 +27,9 @@ Chaos sends a third of its trades only once. A thin trade that got only a 202 co
 
 The TypeScript client gave each waiting call one of its 128 connections, so 3,000 of them kept others from being sent. They now share batches, which have their own connections.
 
-## Still open
+## A slow recovery that it brought out
 
-The story `work_is_as_usual_two_seconds_after_a_stall` fails since this change, whose messages shift its timings. Over `SURGE_SEED` 0 to 15, the last slow call after a stall of all nodes ends:
+The story `work_is_as_usual_two_seconds_after_a_stall` failed after this change, whose messages shifted its timings. Over `SURGE_SEED` 0 to 15, the last slow call after a stall of all nodes ends:
 
 | | Seconds after the stall | Seeds that fail |
 |---|---|---|
@@ -36,4 +37,4 @@ The story `work_is_as_usual_two_seconds_after_a_stall` fails since this change, 
 | With it | 1.1 to 1.8, and once 2.2 | 0, which is the test's own |
 | And a leader that has lately refused for load waits three times as long to hand back its lead | Median 1.2 against 1.7, but once 3.0 | 5 and 9, so it was taken out again |
 
-In seed 0, kernel 0 changes its leader 0.2 s into the recovery, and 1,215 calls are sent again. Its acks then lapse for about a second, for a reason that was not found. At 1.7 s kernel 1 hands its lead to the same node.
+[The cause was older](after-a-surge.md#a-burst-that-outlasts-its-clients).

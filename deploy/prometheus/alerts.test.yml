@@ -158,6 +158,20 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="CrankKernelUnseen"}'}
 
+  - name: a stream is stuck for a moment, and later for good
+    interval: 1m
+    input_series:
+      - {series: 'crank_replica_stuck_streams{job="crank", instance="a", kernel="0"}', values: 0 1 0 0 1x3}
+      - {series: 'crank_replica_stuck_streams{job="crank", instance="b", kernel="0"}', values: 0x7}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankStreamStuck"}'}
+
   - name: a kernel does not get where it should be
     interval: 1m
     input_series:

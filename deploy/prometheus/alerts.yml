@@ -115,6 +115,15 @@ groups:
           summary: "No replica at all answers for {{ $value }} of the kernels"
           action: "`crank status` names them and their nodes. Bring those back."
 
+      # Calls that wait for such a kernel are answered 202, and count as neither slow nor turned away.
+      - alert: CrankStreamStuck
+        expr: max by (job) (crank_replica_stuck_streams) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A kernel takes no messages from another, so calls that need both do not end"
+          action: "`crank status` names both, and says why."
+
       - alert: CrankKernelMoving
         expr: max by (job, kernel) (crank_replica_moving) == 1
         for: 30m

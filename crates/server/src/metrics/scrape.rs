@@ -197,6 +197,9 @@ impl Scrape<'_> {
         gauge("unacknowledged_messages", "Sent to other kernels, with no ack yet.", &|it| {
             it.unacknowledged
         });
+        gauge("stuck_streams", "Kernels that have sent it no ack for seconds.", &|it| {
+            it.stuck_streams.len() as u64
+        });
 
         // The control plane's history stays on its disks, and `stored` moves only from checkpoint to checkpoint.
         let is_shared =
