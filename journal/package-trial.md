@@ -19,10 +19,10 @@ No answer was wrong.
 | A look-up of an old key gave 410, and no way on | It names `crank trace --key`, which finds the call |
 | A look-up of a running call printed only an id | It says that the call still runs |
 | An auditor with an old export was told to convert it, which makes `--keys` fail | The error names `crank-format-5` too |
+| A feed that was read from a time before the upgrade began at the upgrade, in silence | It gets 410 |
 | Feeds begin at the upgrade; `crank events` omits events with recipients; `crank tasks` lists `#escrow` | The manual says so |
 
 ## Still awkward
 
 - A key from just before an upgrade can be repeated, but not looked up. The index could begin with the keys that were converted.
-- A feed that is read from a time before the upgrade begins at the upgrade, where a 410 would be plainer.
 - A handler's natural first line, `status = "open"`, makes it too late to cancel unless it has an undo. The refusal gives the rule, but not the handler or the change.

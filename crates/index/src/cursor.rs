@@ -53,6 +53,11 @@ impl Place {
         Self { time, kernel: KernelId(0), batch: BatchIndex(0), position: 0 }
     }
 
+    /// Whether a client gave it as a time, and not as `0` or as a cursor that it was sent.
+    pub(crate) fn is_chosen_time(self) -> bool {
+        self != Self::START && self == Self::before(self.time)
+    }
+
     /// After all that a kernel had emitted at a mark, and before all that it emits later.
     pub(crate) fn at(kernel: KernelId, mark: &Mark) -> Self {
         Self { time: mark.time, kernel, batch: mark.batch, position: u32::MAX }

@@ -115,6 +115,10 @@ impl View {
         if after < at(&self.start) && !self.starts_at_origin() {
             return Ok(Err(Unanswered::Gap(self.start.time)));
         }
+        // Whoever asks from an earlier time must not take that for all since then.
+        if after < at(&self.start) && after.is_chosen_time() && self.start.batch > BatchIndex(0) {
+            return Ok(Err(Unanswered::Expired(at(&self.start))));
+        }
         let start = if needs_runs { &self.start } else { self.recent[0].after() };
         let mut page = PageBuilder::new(self.kernel, start, after, room_bytes);
         if let Some(disk) = self.runs().filter(|_| needs_runs)

@@ -20,6 +20,7 @@ fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
 
     let answer = market.trade(&new, 2);
     assert_eq!(quantities(&feed(&new, "ada", &json!("0")).unwrap()), [2]);
+    assert_eq!(feed(&new, "ada", &json!("2001-01-01T00:00:00Z")).unwrap_err(), "cursor_expired");
     assert_eq!(market.look_up(&new, 2), answer);
     let earlier = new.get(1, &format!("/v1/keys/contract/{}/ref%2F1", market.contract(1)));
     let problem = body(&earlier.unwrap(), 410);
