@@ -368,9 +368,11 @@ fn a_secure_folder_with_a_gap_in_its_history_is_upgraded_once_that_is_accepted()
             let paths: Vec<_> = files.flatten().map(|file| file.path()).collect();
             paths.iter().min().filter(|_| paths.len() > 2).cloned()
         };
-        old.all().into_iter().map(first).collect::<Option<Vec<_>>>()
+        let firsts: Vec<_> = old.all().into_iter().map(first).collect::<Option<_>>()?;
+        // A node that has just joined may still be fetching earlier ones, which would fill the gap.
+        firsts.iter().all(|it| it.file_name() == firsts[0].file_name()).then_some(firsts)
     };
-    let lost = old.wait_for("three segments on every node", first_segments).unwrap();
+    let lost = old.wait_for("the first segments on every node", first_segments).unwrap();
     old.close().unwrap();
     lost.iter().for_each(|file| fs::remove_file(file).unwrap());
 
