@@ -40,6 +40,18 @@ In `cold-start-collapse`, a leader with 390 requests a second refused up to 1,30
 That reproduction gives one node 2.5 times the CPU of an average kernel, which has shrunk to 0.03 cores. Its kernel then gets about 0.012, and makes half of the deliveries that it needs, so it showed before this change, and once even its control failed. With 0.06 cores there was one slow second, and nothing was given up.
 **It still shows.** The one run after the change had 37 slow seconds of 40, and gave up 96,507 trades against 15,048 at `222e0743`. The firm was first seen split after 22 s, and not 3. We do not know why.
 
+Nineteen further runs, on quick builds and a machine whose load went from about 20 to 100, met neither again:
+
+| Build | Runs whose control failed | Slow seconds in the others, where 6 are allowed | Given up |
+|---|---|---|---|
+| `222e0743` | 1 of 6 | 2, 9, 9, 15, 18 | 10 to 9,586 |
+| `950a574c`, with the changes above | 1 of 2 | 5 | 849 |
+| `0da72945`, which also keeps thin firms whole | 2 of 6 | 0, 7, 8, 11 | 0 to 9,472 |
+| With the next section's change too | 4 of 5 | 1 | 9 |
+
+Every cold firm had split by second 5. So the cold start seems no worse, but **the control may be**: it must have no slow second, and the last row's had one or two.
+That row's change should act only on a call that has waited nine seconds. We neither counted those, nor found why some runs recover late.
+
 ## A burst that outlasts its clients
 
 In the simulator's story `work_is_as_usual_two_seconds_after_a_stall`, acks seemed to lapse for a second. We suspected the streams, but the trace showed no loss.
