@@ -1,7 +1,7 @@
 //! Calls to the outside that lost batches of format 5 may have made.
 
 use crank_abi::HttpResponse;
-use crank_kernel::{Code, Command, Incident, Outcome, Remedy};
+use crank_kernel::{Code, Command, Incident, Key, Outcome, Remedy, Request};
 use probe_actors::Step;
 
 use crate::cluster::{Cluster, Ticket, encode};
@@ -88,6 +88,25 @@ fn reads_and_new_requests_go_out_and_an_operator_can_end_the_withholding() {
         (sent(&cluster).len(), notice(&cluster), incident(&cluster, "/pay")),
         (5, None, None)
     );
+}
+
+#[test]
+fn a_key_from_a_fast_clock_may_be_that_of_a_lost_request() {
+    let (mut cluster, puppet, []) = restore("relics", []);
+    let pay = |cluster: &mut Cluster| {
+        let made_ms = cluster.time.0 + 5 * 60_000;
+        let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
+        let script = encode(&[fetch("POST", "pay")]);
+        let request = cluster.request(&format!("puppet/{puppet}"), "perform", script);
+        cluster.submit(Request { key, ..request });
+        cluster.drain();
+    };
+    pay(&mut cluster);
+    assert!(sent(&cluster).is_empty() && incident(&cluster, "/pay").is_some());
+
+    cluster.pass_time(11 * 60_000);
+    pay(&mut cluster);
+    assert_eq!(sent(&cluster).len(), 1);
 }
 
 #[test]

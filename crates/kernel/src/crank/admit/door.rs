@@ -15,9 +15,10 @@ use crate::crank::work::Work;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::state::State;
+use crate::streams::era::Withholding;
 use crate::{
     Attempt, BatchIndex, Code, Fault, Finished, Key, KeyDigest, NAME_BYTES_MAX, Notice, Problem,
-    Request, RequestId, Source, VALUE_BYTES_MAX,
+    Request, RequestId, Source, Time, VALUE_BYTES_MAX,
 };
 
 impl State {
@@ -69,7 +70,7 @@ impl State {
         let client = xxh3_64(principal.as_bytes());
         let trail = self.mail.backpressure.trail(self.id, request);
         // An older UUIDv7 may have been sent to the cluster that was lost, and gives the same lineage.
-        let is_old = claim.made.is_some_and(|made| made < self.eras.restored_by);
+        let is_old = claim.made.is_some_and(|made| self.may_predate_restore(made));
         let mark = if is_old { 0 } else { self.eras.mark };
         let origin = Origin { trail, mark, ..Account::new(client, envelope, claim.digest).into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
@@ -81,6 +82,15 @@ impl State {
             &mut work.scratch,
         ));
         Ok(())
+    }
+
+    /// Where a repeat could pay twice, this allows for a client's clock that is fast.
+    fn may_predate_restore(&self, made: Time) -> bool {
+        let restored = self.eras.restored_by;
+        match self.eras.withholding {
+            Withholding::Off => made < restored,
+            _ => !self.keys.is_too_far_ahead(made, restored),
+        }
     }
 
     /// Returns whether a key is unspent and may be used. If not, the attempt has had its notice.
