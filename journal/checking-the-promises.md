@@ -107,6 +107,51 @@ Scripts for one use tried the following on `07b0d4f6`, and the amounts were righ
 
 One result may surprise: a failure in the very crank that hears of a transfer takes it back, despite `point_of_no_return`. The request is then `failed` if that was called in the same crank, and `stalled` if earlier.
 
+## The run on 94113f37
+
+This was a quick build, with data on a real disk, on 32 shared cores at a load of up to 250. The seed was 7134, and the result **73 passed, 3 failed**. No rule saw a wrong answer or lost data.
+Sixteen clusters reached their end. `52b17e8d` came later, and was not in the run.
+
+`recovers`, `commands-once` and `rollbacks` failed because `meddled`, which has TLS, stuck as it had on `ac66a2ea`. After a storm's restarts its nodes did not meet for two minutes. **The check's proxy is the likely cause, but that is not shown.**
+
+- Nodes still answered clients. But a plain 503 took the check's process about 200 ms, so that process was slow.
+- Connections from the proxy were silent for 3 s, though a node speaks as soon as it has dialled. At the end a node logged only one in about ten seconds, where its peers redial about every three.
+- On the same disks, with no proxy, the cluster served after 2 s. That was a restart, so it does not rule out a fault in a node's memory.
+- Three more runs of `meddled`, with that seed and a probe through the proxy, tried to bring it back, and none did. Two had only two cores, and one of those also had 3 s of delay on every link for 12 s. Both reached their end, and no rule objected.
+  In the third, busy threads starved the proxy for 30 s. Its three round trips then took 0.9 s, and 0.1 s afterwards. That run was stopped early.
+
+So `meddled` has stuck in both of the last two full runs. Next, give the proxy one event loop in its own process, and record such a probe.
+
+### A payment that could still repeat
+
+A review of `9a69f38e` had the old program pay after an export's cut, upgraded and restored that export, and sent each request again. All five runs agreed.
+
+| The request's key | The payment |
+|---|---|
+| A UUIDv7 from a right clock | Was withheld |
+| A UUIDv7 from a clock that was five minutes fast | **Was made again under a new key, with no incident.** `52b17e8d` fixes this, by reading and by its own test |
+| Text | **The same.** No restore can tell such a request from a new one, and the page on upgrading now says so |
+
+By reading, two narrower cases remain. A fast clock's UUIDv7 still passes for new after a *forced recovery* in format 5, since `keys_lost_until` has no such allowance.
+And format 5 admitted keys from a whole window ahead, which is more than the 15 minutes allowed for if a longer window was chosen.
+
+### Promises that the list lacks
+
+PROMISES.md was compared with most pages of the guide and of operations. It has no row for these:
+
+- Old code never loses a field that newer code added, and adding an optional field needs no migration.
+- A call to another server keeps its key through a restore within a format. A repair that may repeat lost work gets `may_repeat`.
+- A restore revokes all earlier tokens. A client never reaches another cluster unnoticed.
+- A node that is short of memory refuses requests that grow the state, and goes on.
+- A feed is read only within a scope, and as `authorize_feed` allows. One from a time before the upgrade gets 410.
+- A snapshot can be read, checked offline and restored. The index can be deleted and is rebuilt.
+- The list of actors is complete, or fails.
+
+### The reproductions
+
+Of the 39 Python scripts for the bugs of `c45a34cd`, all but `cold-start-collapse` were run on this build. In 24 the bug is gone, and none shows.
+Fourteen prove nothing, since [their sources no longer build](rerunning-reproductions.md). `ts-locale-ignored` passes because its source is refused, which is that bug's fix.
+
 ## The wait of 42 seconds
 
 The storm gives up on a call after 25 s, so it can report an answer after 42 s only if its own process has stood still for at least 17. Its log shows that: steps that take a second took a minute,

@@ -601,3 +601,16 @@ An independent check of every line that a test, a judge or a golden file has los
 | `closes::a_trade_that_stays_open…` replays at normal priority; tests name the pages' new paths | *As strict.* No demand was dropped |
 | The generator's bursts are 500 µs apart, not 150 | *As strict.* Waits still count from when an order was due |
 | Two planted bugs were renewed | *The same bugs*, and both are found (run) |
+
+## The last changes before format 6 froze
+
+An independent check of 0da72945, and of the changes to code and tests from 668667d4 to 52b17e8d, but for the new recordings. It is by reading. Model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `a_secure_folder_with_a_gap…` waits until every node has the same first segment, in 94113f37. It had failed | *As strict*, since no demand changed. The conversion walks back by digests to batch 0, and fails at the first segment that nobody has, so it cannot miss a gap. The failed run must have had none. Why it had none was not checked: its folder was not seen |
+| The drill for divergence passes over the escrow's own rows, in 0da72945. Chaos had failed | *The test is as strict, but its fault is narrower.* A replica that finds such a row malformed is right to halt as damaged. Chaos still demands a reported divergence. No drill now garbles those rows, so that halt has lost this cover, and deserves its own test |
+| `overload.rs` has a new test, and shares `is_refusal`, in 3e49a0b0 | *Stricter.* The late 429 is true: that attempt was never logged, and a door passes it on only if no earlier try may be saved. The story of the stall is unchanged |
+| `format_upgrade::feeds` demands 410 for an earlier time, in c0b6869e | *Stricter.* No cursor that a node sends has the form of a chosen time |
+| The alerts have a case for `CrankStreamStuck`, in a4085b93 | *Stricter.* It feeds the rule made-up series, so it does not try the gauge |
+| `withheld_calls` has a key from a fast clock, in 52b17e8d | *Stricter.* It also demands that a later key's call is sent |
