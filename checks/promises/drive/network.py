@@ -1,32 +1,25 @@
-"""A proxy on every ordered pair of nodes, so that any direction of any link can be cut."""
+"""A proxy on every ordered pair of nodes, so that any direction of any link can be cut or slowed."""
 
-import contextlib
-import socket
+import json
+import subprocess
+import sys
 import threading
-
-
-def _spawn(function, *arguments):
-    threading.Thread(target=function, args=arguments, daemon=True).start()
-
-
-def _hang_up(*sockets):
-    for each in sockets:
-        with contextlib.suppress(OSError):
-            each.shutdown(socket.SHUT_RDWR)
+from pathlib import Path
 
 
 class Network:
     """A cut link either holds its bytes, to deliver them late, or breaks its connections."""
 
+    is_elastic = False
+
     def __init__(self, peers):
         self._peers = peers
-        self._changed = threading.Condition()
-        self._held, self._broken, self._connections = set(), set(), {}
-        self._ports = {}
-        for link in ((a, b) for a in peers for b in peers if a != b):
-            listener = socket.create_server(("127.0.0.1", 0))
-            self._ports[link] = listener.getsockname()[1]
-            _spawn(self._accept, listener, link)
+        self._lock = threading.Lock()
+        self._held, self._broken, self._delays_s = set(), set(), {}
+        command = [sys.executable, "-I", Path(__file__).with_name("proxy.py")]
+        self._proxy = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        ports = self._ask(peers=list(peers.items()), is_elastic=self.is_elastic)
+        self._ports = {(a, b): port for a, b, port in json.loads(ports)}
 
     def detours_of(self, node):
         """That node's `--via`."""
@@ -38,45 +31,38 @@ class Network:
         links = {(a, b) for a in senders for b in receivers if a != b}
         if not one_way:
             links |= {(b, a) for a, b in links}
-        with self._changed:
+        with self._lock:
             self._held |= links
             if breaking:
                 self._broken |= links
-                for sockets, link in self._connections.items():
-                    if link in links:
-                        _hang_up(*sockets)
+            self._apply()
 
     def heal(self):
-        with self._changed:
+        with self._lock:
             self._held, self._broken = set(), set()
-            self._changed.notify_all()
+            self._apply()
 
-    def _accept(self, listener, link):
-        while True:
-            _spawn(self._carry, listener.accept()[0], link)
+    def _apply(self):
+        self._ask(held=list(self._held), broken=list(self._broken), delays_s=list(self._delays_s.items()))
 
-    def _carry(self, near, link):
-        host, port = self._peers[link[1]].rsplit(":", 1)
-        with near, contextlib.suppress(OSError), socket.create_connection((host, int(port))) as far:
-            with self._changed:
-                if link in self._broken:
-                    return
-                self._connections[near, far] = link
-            back = threading.Thread(target=self._pump, args=(far, near, link[::-1]), daemon=True)
-            back.start()
-            self._pump(near, far, link)
-            back.join()
-            with self._changed:
-                del self._connections[near, far]
+    def _ask(self, **message):
+        print(json.dumps(message), file=self._proxy.stdin, flush=True)
+        answer = self._proxy.stdout.readline()
+        assert answer, "the proxy has ended"
+        return answer
 
-    def _pump(self, source, sink, link):
-        with contextlib.suppress(OSError):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while True:
-                data = source.recv(1 << 16)
-                with self._changed:
-                    self._changed.wait_for(lambda: link not in self._held)
-                if not data:
-                    break
-                sink.sendall(data)
-        _hang_up(source, sink)
+
+class SlowNetwork(Network):
+    """A link can also take a while to deliver, at its full rate."""
+
+    is_elastic = True
+
+    def delay(self, link, delay_s):
+        with self._lock:
+            self._delays_s[link] = delay_s
+            self._apply()
+
+    def end_delays(self):
+        with self._lock:
+            self._delays_s.clear()
+            self._apply()

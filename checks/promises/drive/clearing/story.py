@@ -28,9 +28,9 @@ def slow_every_link(stage: Stage) -> None:
     """A trade then lasts long enough for a cancel to meet it at any step."""
     for _ in range(8):
         for link in itertools.permutations(stage.nodes, 2):
-            stage.network.delays_s[link] = stage.chance.choice([0, 0, 0.005, 0.02, 0.08, 0.2])
+            stage.network.delay(link, stage.chance.choice([0, 0, 0.005, 0.02, 0.08, 0.2]))
         stage.linger(4)
-    stage.network.delays_s.clear()
+    stage.network.end_delays()
 
 
 def meddle_with_purses_too(stage: Stage) -> None:

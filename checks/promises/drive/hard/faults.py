@@ -61,11 +61,11 @@ def command_over_a_slow_link(stage):
         slow, vat = stage.chance.choice(stage.others([leader])), stage.traffic.market.name_on("drill", kernel)
         insist_on(stage, "pause", vat, [leader])
         stage.record.add("fault", what="slow link", node=slow, far=leader, delay_s=delay_s)
-        stage.network.delays_s[slow, leader] = delay_s
+        stage.network.delay((slow, leader), delay_s)
         _command(stage, slow, "resume", vat)
         insist_on(stage, "pause", vat, [leader])
         time.sleep(delay_s + 1)
-        stage.network.delays_s.clear()
+        stage.network.end_delays()
         stage.record.observe("commands-once", "the last command stands", {"paused": True}, _is_paused(stage, vat))
         insist_on(stage, "resume", vat)
 

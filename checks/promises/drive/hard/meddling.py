@@ -41,9 +41,9 @@ def upgrade_and_roll_back(app, module, old):
 def _slow_a_link(stage):
     link, delay_s = tuple(stage.chance.sample(stage.nodes, 2)), stage.chance.choice([0.02, 0.1, 0.4, 1.5])
     stage.record.add("fault", what="slow link", node=link[0], far=link[1], delay_s=delay_s)
-    stage.network.delays_s[link] = delay_s
+    stage.network.delay(link, delay_s)
     stage.linger(2)
-    del stage.network.delays_s[link]
+    stage.network.delay(link, 0)
 
 
 def meddle_in_a_storm(stage):

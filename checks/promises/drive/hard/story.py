@@ -12,6 +12,7 @@ from ..cluster import Cluster
 from ..record import Record
 from ..stage import Stage
 from ..story import Story, ignore_interruptions, leave_on_interruption
+from ..network import SlowNetwork
 from . import faults, losses, meddling, sieges, tools, vouches
 from .crowd import KEY_WINDOW_S, Crowd
 
@@ -84,7 +85,7 @@ def tell(story, programs, folder, seed, clients=Crowd):
 
     try:
         cluster.programs = programs = tools.build(programs, folder)
-        cluster.found(story, tools.SlowNetwork)
+        cluster.found(story, SlowNetwork)
         for module in (programs.teller, programs.clerk):
             record.wait("commands", f"{module.name} is deployed", lambda: cluster.crank("deploy", module)["exit"] == 0)
         cluster.move_behind_proxies()

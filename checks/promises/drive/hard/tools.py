@@ -1,16 +1,9 @@
-"""What the hard cases need beyond the ordinary programs: two versions of the clerk, a full disk, and slow links."""
+"""What the hard cases need beyond the ordinary programs: two versions of the clerk, and a full disk."""
 
-import contextlib
-import queue
 import shutil
-import socket
 import subprocess
-import threading
-import time
 from pathlib import Path
 from types import SimpleNamespace
-
-from ..network import Network
 
 HERE = Path(__file__).resolve().parent
 # The next clerk sends its tags in a new field. The first one, given such a message, would count the wrong tag.
@@ -37,34 +30,3 @@ def build(programs, folder):
     subprocess.run(["cc", "-shared", "-fPIC", "-O", "-o", full_disk, HERE / "full_disk.c"], check=True)
     clerks = {name: build_typescript(programs.crank, "clerk", folder / name, changes) for name, changes in [("clerk", ()), ("next_clerk", NEXT_CLERK)]}
     return SimpleNamespace(**vars(programs) | clerks | {"app": programs.eager_app, "machine": f"{programs.machine}:{full_disk}"})
-
-
-class SlowNetwork(Network):
-    """A link can also take a while to deliver, at its full rate."""
-
-    def __init__(self, peers):
-        self.delays_s = {}
-        super().__init__(peers)
-
-    def _pump(self, source, sink, link):
-        near, far = socket.socketpair()
-        on_the_way = queue.SimpleQueue()
-
-        def take():
-            with contextlib.suppress(OSError):
-                while data := source.recv(1 << 16):
-                    on_the_way.put((time.monotonic() + self.delays_s.get(link, 0), data))
-            on_the_way.put(None)
-
-        def give():
-            with near, contextlib.suppress(OSError):
-                for due, data in iter(on_the_way.get, None):
-                    time.sleep(max(0, due - time.monotonic()))
-                    near.sendall(data)
-
-        for work in (take, give):
-            threading.Thread(target=work, daemon=True).start()
-        with far:
-            super()._pump(far, sink, link)
-        with contextlib.suppress(OSError):
-            source.shutdown(socket.SHUT_RDWR)
