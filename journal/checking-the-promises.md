@@ -152,6 +152,17 @@ PROMISES.md was compared with most pages of the guide and of operations. It has 
 Of the 39 Python scripts for the bugs of `c45a34cd`, all but `cold-start-collapse` were run on this build. In 24 the bug is gone, and none shows.
 Fourteen prove nothing, since [their sources no longer build](rerunning-reproductions.md). `ts-locale-ignored` passes because its source is refused, which is that bug's fix.
 
+## The run on 52b17e8d
+
+This was a quick build, with [the new proxy](replaced-tests.md#the-proxy-of-the-full-check) and the seed that had failed, 7134. It ran once, and the result was **76 passed, 0 failed**.
+An independent check read its records and logs. All 17 clusters reached their end, and no node panicked. In `meddled`, none of the check's waits took over 10 s.
+
+The link faults did bite. While a node was cut off, deaf or dumb, all 445 answers that it gave to new requests were 503, and the other nodes gave 2,666 with 200. The nodes of `meddled` logged 62 silent peers and 115 lost connections.
+Slow links raised the median call in `calm` from 40 to 107 ms. In `command_over_a_slow_link` the leader found the slow node silent each time, but the resume was answered in under half a second, probably through a relay.
+
+**One pass does not prove that the old proxy was the cause.** The old one had also passed that seed when `meddled` ran alone. And the load here averaged about 45, where it had reached 250 and 410 in the two runs that stuck.
+The check still records no probe through the proxy, so another such failure would be as hard to explain.
+
 ## The wait of 42 seconds
 
 The storm gives up on a call after 25 s, so it can report an answer after 42 s only if its own process has stood still for at least 17. Its log shows that: steps that take a second took a minute,

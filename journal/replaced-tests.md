@@ -614,3 +614,17 @@ An independent check of 0da72945, and of the changes to code and tests from 6686
 | `format_upgrade::feeds` demands 410 for an earlier time, in c0b6869e | *Stricter.* No cursor that a node sends has the form of a chosen time |
 | The alerts have a case for `CrankStreamStuck`, in a4085b93 | *Stricter.* It feeds the rule made-up series, so it does not try the gauge |
 | `withheld_calls` has a key from a fast clock, in 52b17e8d | *Stricter.* It also demands that a later key's call is sent |
+
+## The proxy of the full check
+
+0a05b425 gives the proxy of `checks/promises` one event loop in its own process, after [`meddled` had stuck twice](checking-the-promises.md#the-run-on-94113f37).
+An independent check read it, and ran the old and the new proxy between small loopback servers. Model-labelled.
+
+*It is as strict, but for one narrow case.* No rule, limit, workload or seed changed. Both proxies hold bytes and a close until the heal, cut one way alone, break old and new connections,
+and delay one direction at its full rate and in order. A held link pushes back after about 3 MB in both, and the links of the hard cases push back in neither.
+
+*It is weaker when a sender resets its connection while the link is held,* as a killed node may. Of six small writes, the old proxy delivered all six late, and the new one only the first three,
+since asyncio's reader drops what it has buffered at an error. The same happened after a close with bytes held both ways, where the old one delivered all six in two tries, and none in a third.
+So the ordinary clusters may see fewer late messages from a dead node. The links of the hard cases still deliver all six. **This is not yet mended:** the proxy should give what it has read before it ends.
+
+On Python 3.11 the new proxy also prints a harmless traceback if it ends with a connection open.
