@@ -625,6 +625,7 @@ and delay one direction at its full rate and in order. A held link pushes back a
 
 *It is weaker when a sender resets its connection while the link is held,* as a killed node may. Of six small writes, the old proxy delivered all six late, and the new one only the first three,
 since asyncio's reader drops what it has buffered at an error. The same happened after a close with bytes held both ways, where the old one delivered all six in two tries, and none in a third.
-So the ordinary clusters may see fewer late messages from a dead node. The links of the hard cases still deliver all six. **This is not yet mended:** the proxy should give what it has read before it ends.
+So the ordinary clusters may see fewer late messages from a dead node. The links of the hard cases still deliver all six.
+The proxy now takes a reset for an end, and the same script shows all six. After a close with bytes held both ways it still gives three. Nobody else has read that last change.
 
 On Python 3.11 the new proxy also prints a harmless traceback if it ends with a connection open.

@@ -15,6 +15,21 @@ Link = tuple[int, int]
 CHUNK_BYTES = 1 << 16
 
 
+class Reader(asyncio.StreamReader):
+    """Takes a reset for an end, so that what a killed node had sent is still delivered."""
+
+    def set_exception(self, exc: BaseException) -> None:
+        self.feed_eof()
+
+
+async def connect(host: str, port: int) -> tuple[Reader, asyncio.StreamWriter]:
+    loop, reader = asyncio.get_running_loop(), Reader()
+    transport, protocol = await loop.create_connection(
+        lambda: asyncio.StreamReaderProtocol(reader), host, port
+    )
+    return reader, asyncio.StreamWriter(transport, protocol, reader, loop)
+
+
 class Proxy:
     def __init__(self, peers: dict[int, str], is_elastic: bool) -> None:
         self._peers = peers
@@ -29,8 +44,8 @@ class Proxy:
         ports = []
         for link, is_open in self._open.items():
             is_open.set()
-            server = await asyncio.start_server(
-                functools.partial(self._carry, link), "127.0.0.1", 0
+            server = await asyncio.get_running_loop().create_server(
+                functools.partial(self._accept, link), "127.0.0.1", 0
             )
             ports.append((*link, server.sockets[0].getsockname()[1]))
         return ports
@@ -46,12 +61,15 @@ class Proxy:
             if link in broken:
                 has_ended.set()
 
+    def _accept(self, link: Link) -> asyncio.StreamReaderProtocol:
+        return asyncio.StreamReaderProtocol(Reader(), functools.partial(self._carry, link))
+
     async def _carry(
         self, link: Link, from_near: asyncio.StreamReader, to_near: asyncio.StreamWriter
     ) -> None:
         host, port = self._peers[link[1]].rsplit(":", 1)
         with contextlib.closing(to_near), contextlib.suppress(OSError):
-            from_far, to_far = await asyncio.open_connection(host, int(port))
+            from_far, to_far = await connect(host, int(port))
             with contextlib.closing(to_far):
                 if link in self._broken:
                     return
