@@ -296,3 +296,18 @@ An eighth of Tidewater's cluster, with an eighth of its firms and of its peak: 8
 | Plain ids | 30 | 25 | 60 | 27 | 100 |
 | Thin funding | 30 | 26 | 72 | 30 | 100 |
 | 56,250 requests a second | 30 | 15 | 65 | 26 | 50, missed |
+
+## The cost of a settlement, at `e382340b`
+
+`c45a34cd` against `e382340b`, both built with `--quick`, in three alternating runs on one quiet machine of 32 cores. Each was driven by its own `bench/run`, on three nodes. Every answer was right.
+Only the later build emits an event for each settlement, and indexes its key.
+
+| | `c45a34cd` | `e382340b` | Ratio of medians | Target |
+|---|---|---|---|---|
+| `saturate-wide --seconds 12`: thousands settled a second | 84, 81, 81 | 130, 152, 144 | 1.8 | 3.5, missed |
+| The same: µs of CPU a settlement | 351, 363, 359 | 190, 172, 183 | 0.51 | 0.25, missed |
+| `saturate-wide --protocol nine --seconds 8`: thousands a second | 26, 28, 28 | 47, 49, 50 | 1.8 | 3, missed |
+| `hot-actor`: thousands of deliveries a second | 116, 97, 101 | 177, 188, 171 | 1.8 | 3, missed |
+| `bench-kernel node --settlements 300000 --contracts 500000`: µs a settlement | 69, 70, 65 | 31, 29, 28 | 0.43 | 0.2, missed |
+| `single`: p50 in ms | 2.7, 2.5, 2.9 | 2.6, 2.7, 2.9 | 0.99 | No worse |
+| `relay`: p50 in ms | 20.5, 20.5, 17.9 | 18.9, 18.6, 19.8 | 0.92 | No worse |

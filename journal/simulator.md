@@ -210,3 +210,8 @@ Seed 13 finds `fence-holds-nothing` only as work that never ends. Seed 16 finds 
 
 Three further bugs were planted in the fences that wait for no commit, and were given those faults. `read-shown-unproven` fails the first seed, and is kept. **2,000 seeds missed the other two**: a home's leader that
 proves another term's batch, and a home's answer of another batch than it named. So each has a test of its own: the story `only_the_leader_that_named_the_homes_batch_can_prove_it`, and `fences_wait_neither_for_the_check…` in `combined/tests.rs`.
+
+## 24,000 fresh seeds on `02115f9e`
+
+None failed: 20,000 from 81000000, 1,500 with `--sagas --cancels` from 82000000, 1,500 with `--transfers` from 83000000, and 1,000 with `--sagas` from 84000000.
+But `--probes` failed, since none of them reached `loss_known_only_in_memory`. Why not was not looked into.

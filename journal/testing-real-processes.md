@@ -39,3 +39,7 @@ Two first drafts were wrong:
 - The test of `min_batch` left a follower alone just after a settlement, and demanded an answer. It got 503. The test had
   not waited for that follower to reach the batch, and acks add later batches, which a lone replica cannot get attested.
   Either is a right reason to refuse. It now uses a call that sends nothing, and waits until the follower has its hash.
+
+## One failure that is not explained
+
+`a_principal_has_only_so_many_bytes_of_answers_unread` once waited in vain for an answer to be withheld, on `950a574c` at a load of about 400 on 32 cores. Probably its reads were refused for load, so that too few large answers piled up. It was not changed.
