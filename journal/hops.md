@@ -106,6 +106,7 @@ The simulator still finds a fence that holds nothing, within three seeds, and a 
 
 ## Wrong guesses
 
+- That a pass need not wait for its check at all. Chaos twice saw a read of a firm that had just merged name every kernel, though its amounts were right. The fences still do not wait for the check, but the answer does.
 - That waking a virtual core is the cost, so that keeping it awake would help. It was the worst of all designs.
 - That hand-overs matter. Removing three of a commit's four gained 2%.
 - That stolen time wanders too quickly to follow.

@@ -96,8 +96,11 @@ impl Pass {
         spare: &mut Vec<(KernelId, Position)>,
     ) -> Progress {
         match (step, reply) {
-            (Step::Check, Reply::Read(Answer::NeedsBranches(_), _)) if self.batches.is_some() => {
-                Progress::Wait
+            (Step::Check, Reply::Read(Answer::NeedsBranches(_), batch))
+                if self.batches.is_some() =>
+            {
+                self.checked = Some(batch);
+                self.end_if_proven().unwrap_or(Progress::Wait)
             }
             (Step::Check, Reply::Read(Answer::NeedsBranches(read), batch)) => {
                 if !self.read.covers(&read) {
@@ -149,8 +152,10 @@ impl Pass {
         std::mem::take(&mut self.fences)
     }
 
+    /// It waits for the check too. If the actor has merged, the answer must name no other kernel.
     fn end_if_proven(&mut self) -> Option<Progress> {
-        self.unproven.take_if(|_| self.missing == 0).map(|it| Progress::End(Reply::Combined(it)))
+        let is_proven = self.missing == 0 && self.checked.is_some();
+        self.unproven.take_if(|_| is_proven).map(|it| Progress::End(Reply::Combined(it)))
     }
 
     fn advance(&mut self) -> Progress {

@@ -297,6 +297,24 @@ fn a_merged_actor_is_answered_although_a_kernel_is_down() {
 }
 
 #[test]
+fn a_check_that_answers_last_still_says_whether_the_actor_is_whole() {
+    for is_whole in [true, false] {
+        let mut rig = Rig::warm();
+        rig.join(1);
+        let steps = rig.poll_after(0);
+        steps[1..].iter().for_each(|step| rig.hear(step, part(b"0", 9)));
+        let home = rig.poll_after(0).pop().unwrap();
+        rig.hear(&home, result(b"sum", 20));
+        rig.poll_after(0).iter().for_each(|lift| rig.hear(lift, pong()));
+        assert_eq!(rig.replies(), []);
+
+        rig.hear(&steps[0], if is_whole { result(b"sum", 20) } else { needs(3) });
+        let [(_, reply)] = rig.replies().try_into().unwrap();
+        assert_eq!(matches!(reply, Reply::Combined(_)), !is_whole);
+    }
+}
+
+#[test]
 fn a_branch_that_has_merged_is_not_waited_for() {
     let mut rig = Rig::warm();
     rig.join(1);
