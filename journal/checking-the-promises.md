@@ -226,3 +226,8 @@ The fault whose links flap was not tried on older code. It judges no time, so it
 The hard cases are not in the quick run, which stays as long as it was. Some of them wait out a key window, and they have not been run often enough to say that they never fail by chance.
 
 The check forces none of the bugs that are still open, so a run that passes says nothing of those. Their own tests show them.
+
+## The run on 0a256747
+
+After the last change to the product, a fresh seed, 667785, gave **68 passed, 8 failed**. All eight come from `spread`, which stuck on [a new bug](bugs/repaired-halt-comes-back.md) and so did not reach its end.
+No rule saw a wrong answer or lost data. It was not run again, and no independent check has read its records.

@@ -215,3 +215,5 @@ proves another term's batch, and a home's answer of another batch than it named.
 
 None failed: 20,000 from 81000000, 1,500 with `--sagas --cancels` from 82000000, 1,500 with `--transfers` from 83000000, and 1,000 with `--sagas` from 84000000.
 But `--probes` failed, since none of them reached `loss_known_only_in_memory`. Why not was not looked into.
+
+On `0a256747`, after the last change to the product, [one](bugs/no-reopening-in-mid-move.md) of 20,000 more from 85000000 failed.
