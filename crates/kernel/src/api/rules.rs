@@ -18,22 +18,64 @@ pub const FIRST_RULES: u8 = 1;
 /// that already exist.
 pub const FORMAT: u8 = 6;
 
-/// What differs between versions of the rules.
+/// What differs between versions of the rules. Code that a field turns off stays, so that older histories replay.
 pub(crate) struct Rules {
-    /// What a batch pays for moving one timer, sleep or timeout into its lane.
+    /// What a batch pays for moving one timer, sleep or timeout into its lane, so that many which fall due together do not
+    /// make it outlast its budget.
     pub alarm_fuel: u64,
+
+    /// An actor that is destroyed and made anew is another actor, and work acts only on the one that it began with.
+    pub tells_successors_apart: bool,
+    /// An undo is sent exactly if its change was made and its request failed.
+    pub undoes_exactly: bool,
+    /// Isolation holds across a forward, and between the arms of a join.
+    pub isolates_forwards_and_joins: bool,
+
+    /// Rows are written only to the maps that an actor's type declares.
+    pub checks_map_names: bool,
+
+    /// No deploy or rollback changes a stored value, or drops a write.
+    pub keeps_stored_values: bool,
+    /// Replaced code runs only for work that was under way.
+    pub retires_replaced_code: bool,
+
+    /// What lost batches may have done is done again only with an operator's consent.
+    pub repeats_need_consent: bool,
+    /// Every change to amounts marks its work as a trade, which a close must not cut.
+    pub marks_every_trade: bool,
+
+    /// All growth of state, tasks and messages is judged, in whichever step of a request it comes.
+    pub bounds_all_growth: bool,
+
+    /// An event goes only into the feeds of its own app's actors.
+    pub guards_feeds: bool,
 }
 
-const VERSIONS: [Rules; 2] = [
-    Rules { alarm_fuel: 0 },
-    // Many timers that fall due together no longer make a batch outlast its budget.
-    // That gain was not measured. Kernels are born under version 1, so that any test can cross
-    // over. Turn this on with `crank rules 2` once every node knows it; there is no way back. See
-    // journal/levers.md.
-    Rules { alarm_fuel: 1_000 },
-];
+const VERSIONS: [Rules; 3] = [Rules::version(1), Rules::version(2), Rules::version(3)];
 
 impl Rules {
+    const fn version(version: u8) -> Self {
+        Self {
+            alarm_fuel: if version >= 2 { 1_000 } else { 0 },
+
+            tells_successors_apart: version >= 3,
+            undoes_exactly: version >= 3,
+            isolates_forwards_and_joins: version >= 3,
+
+            checks_map_names: version >= 3,
+
+            keeps_stored_values: version >= 3,
+            retires_replaced_code: version >= 3,
+
+            repeats_need_consent: version >= 3,
+            marks_every_trade: version >= 3,
+
+            bounds_all_growth: version >= 3,
+
+            guards_feeds: version >= 3,
+        }
+    }
+
     /// One version, if this build knows it.
     pub fn of(version: u8) -> Option<&'static Self> {
         VERSIONS.get(usize::from(version.checked_sub(FIRST_RULES)?))
