@@ -10,9 +10,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use crank_abi::{VatId, VatRule, Vats};
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, Command, Event, Finished, Hash, Input, Kernel, KernelId, Key,
-    Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox, Search,
-    Settings, StreamPosition, Time,
+    ActorId, Answer, Attempt, Batch, Command, Event, FIRST_RULES, Finished, Hash, Input, Kernel,
+    KernelId, Key, Notice, Optimize, Outputs, Packet, Problem, Query, RULES, Request, RequestId,
+    Sandbox, Search, Settings, StreamPosition, Time,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -133,7 +133,18 @@ impl Cluster {
     }
 
     pub fn with_settings(settings: &Settings, apps: &[&str], weather: Weather, seed: u64) -> Self {
-        println!("{settings:?}, {weather:?}, seed {seed}");
+        Self::under_rules(RULES, settings, apps, weather, seed)
+    }
+
+    /// Each kernel's first input is to adopt this version of the rules.
+    pub fn under_rules(
+        rules: u8,
+        settings: &Settings,
+        apps: &[&str],
+        weather: Weather,
+        seed: u64,
+    ) -> Self {
+        println!("rules {rules}, {settings:?}, {weather:?}, seed {seed}");
         let member = |id| Member {
             kernel: Kernel::new(KernelId(id), settings.clone(), SANDBOX.clone()),
             log: Vec::new(),
@@ -159,6 +170,9 @@ impl Cluster {
             waiting: BTreeMap::new(),
             finished: BTreeMap::new(),
         };
+        for kernel in (0..cluster.members.len()).filter(|_| rules > FIRST_RULES) {
+            cluster.submit_to(kernel, Input::Command(Command::AdoptRules { rules }));
+        }
         for app in apps {
             cluster.deploy(&crank_forge::app(app)).unwrap();
         }
