@@ -106,6 +106,19 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="CrankCertificateNotRenewed", instance="a"}'}
 
+  - name: an upgraded cluster has yet to switch its rules
+    interval: 1m
+    input_series:
+      - {series: 'crank_rules_outdated{job="crank", instance="a"}', values: 1x5 0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankRulesOutdated"}'}
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+
   - name: a shut replica is not called one that catches up
     interval: 1m
     input_series:

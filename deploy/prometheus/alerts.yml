@@ -166,6 +166,13 @@ groups:
           summary: "The shared store is down, or refuses"
           action: "Nothing is lost, but disks fill. `cannot archive` in a log says why."
 
+      - alert: CrankRulesOutdated
+        expr: max by (job) (crank_rules_outdated) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "An upgrade is not finished, so the kernels still have the bugs of their old rules"
+          action: "Upgrade every node, and then run the `crank rules` command that `crank status` gives."
+
   - name: crank-requests
     rules:
       - alert: CrankCallsSlow

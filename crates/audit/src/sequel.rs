@@ -1,14 +1,15 @@
 //! The batch with which each kernel of a restored cluster begins.
 //!
 //! It says that another future begins here, so that what readers remember of the old one is not mistaken for it.
-//! It also finishes a deploy. The steps of one go through a door and not in packets, so a consistent cut may have a
+//! That future runs under the latest rules, as any new cluster does.
+//! The batch also finishes a deploy. The steps of one go through a door and not in packets, so a consistent cut may have a
 //! release on one kernel whose module another lacks. To cut before the release would lose more, and for good if
 //! that other kernel had lost the module in a recovery.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use crank_kernel::{Batch, BatchIndex, Command, Hash, Input, Kernel, Release};
+use crank_kernel::{Batch, BatchIndex, Command, Hash, Input, Kernel, RULES, Release};
 
 use crate::sweep::in_turns;
 use crate::{Auditor, Finding};
@@ -45,7 +46,7 @@ impl Sequel {
     /// The next batch of a kernel that stands at the end of the history. It runs no crank.
     pub fn batch_for(&self, kernel: &Kernel) -> Batch {
         let kept = kernel.versions();
-        let mut commands = vec![Command::Restored { mark: self.mark }];
+        let mut commands = Vec::new();
         for (&(number, module), (app, file)) in &self.released {
             let mut known = kept.iter().filter(|it| it.app == *app).map(|it| it.release);
             if known.all(|it| (it.number, it.module) < (number, module)) {
@@ -53,6 +54,9 @@ impl Sequel {
                 commands.push(Command::Follow(Release { module, number }));
             }
         }
+        // The deploy was begun under the old rules, so those judge its module.
+        commands.push(Command::AdoptRules { rules: RULES });
+        commands.push(Command::Restored { mark: self.mark });
         let inputs = commands.into_iter().map(Input::Command).collect();
         Batch { time: kernel.pressure().time, inputs, ..Batch::default() }
     }

@@ -68,7 +68,7 @@ impl Options {
 
 impl fmt::Display for Tables<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Cluster { nodes, kernels, control, outage, .. } = self.cluster;
+        let Cluster { nodes, kernels, control, outage, rules, latest_rules, .. } = self.cluster;
         let rows =
             self.worth_showing(nodes, |node| u8::from(state(node) != "up") + u8::from(!node.up));
         let rows = rows.into_iter().map(|node| self.node_row(node));
@@ -112,6 +112,13 @@ impl fmt::Display for Tables<'_> {
         }
         if *outage {
             writeln!(out, "so many nodes are down that none is healed around; bring them back")?;
+        }
+        if rules < latest_rules {
+            writeln!(
+                out,
+                "the upgrade is not finished: the kernels run under rules {rules}, which have known \
+                 bugs\n  once every node is upgraded, switch with: crank rules {latest_rules}"
+            )?;
         }
         Ok(())
     }

@@ -61,6 +61,12 @@ pub struct Cluster {
     /// So many nodes are down that none is healed around.
     #[serde(default)]
     pub outage: bool,
+    /// The version of the rules that the cluster has switched to.
+    #[serde(default)]
+    pub rules: u8,
+    /// The latest version that the answering node knows.
+    #[serde(default)]
+    pub latest_rules: u8,
 }
 
 /// One node of a [`Cluster`].

@@ -36,13 +36,15 @@ pub(crate) fn control_size(nodes: usize) -> usize {
 }
 
 impl Map {
-    /// Numbers the founders from 1, in this order, and deals the replicas out among them.
+    /// Numbers the founders from 1, in this order, and deals the replicas out among them. The cluster
+    /// runs under the latest rules that they all know.
     ///
     /// # Panics
     /// If there are fewer founders than replicas.
     pub fn found(charter: Charter, founders: Vec<Profile>, replicas: usize) -> Self {
         let (mut map, control) = (Self::empty(charter.clone()), charter.kernel.control());
-        let mut facts = vec![Fact::Policy(Policy::default())];
+        let rules = founders.iter().map(|founder| founder.rules).min().expect("it has founders");
+        let mut facts = vec![Fact::Policy(Policy { rules, ..Policy::default() })];
         for kernel in (0..=control.0).map(KernelId) {
             let size = if kernel == control { control_size(founders.len()) } else { replicas };
             facts.push(Fact::Group(kernel, Group { size, ..Group::default() }));

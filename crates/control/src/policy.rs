@@ -18,7 +18,7 @@ pub struct Policy {
     pub balance: bool,
     /// Whether a halted replica is rebuilt without waiting for an operator.
     pub repair_halted: bool,
-    /// The version of the rules that every node must know.
+    /// The version of the rules that every node must know, and that leaders bring their kernels to.
     pub rules: u8,
 }
 

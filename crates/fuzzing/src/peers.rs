@@ -118,8 +118,16 @@ impl World {
         let placement = Placement::spread(&NODES, KERNELS, NODES.len());
         let limits = Limits { checkpoint_bytes: 500, ..Limits::default() };
         let (boot, shard, timing) = (self.serial, Shard::whole(), Timing::default());
-        let config =
-            Config { me, boot, build: Default::default(), shard, placement, timing, limits };
+        let config = Config {
+            me,
+            boot,
+            build: Default::default(),
+            shard,
+            placement,
+            rules: crank_kernel::FIRST_RULES,
+            timing,
+            limits,
+        };
         let archive = |(kernel, store): (u32, &MemoryStore)| {
             let (settings, sandbox, tuning) = (settings(), SANDBOX.clone(), Tuning::tiny());
             let config = ArchiveConfig { kernel: KernelId(kernel), settings, sandbox, tuning };

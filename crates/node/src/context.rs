@@ -7,6 +7,7 @@ use crank_kernel::{KernelId, Memory, Time};
 use rand_pcg::Pcg64Mcg;
 
 use crate::beat::Beat;
+use crate::cluster_rules::ClusterRules;
 use crate::date::KernelTimes;
 use crate::message::{Body, Response, Slip};
 use crate::outbox::Outbox;
@@ -26,6 +27,7 @@ pub struct Context {
     pub routes: Routes,
     pub kernel_times: KernelTimes,
     pub revocations: Revocations,
+    pub rules: ClusterRules,
     /// The nodes that had been removed from the cluster when an operator last vouched.
     pub removed: BTreeSet<NodeId>,
     pub disk_full: bool,
@@ -52,6 +54,7 @@ impl Context {
             routes: Routes::new(&config),
             kernel_times: KernelTimes::default(),
             revocations: Revocations::default(),
+            rules: ClusterRules::new(config.rules, now.steady),
             config,
             now,
             woke_at: None,

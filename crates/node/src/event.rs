@@ -35,6 +35,8 @@ pub enum Event {
     PeerSuperseded(NodeId),
     /// The door now refuses the tokens of all revocations up to this one. The numbers rise, alike on all nodes.
     Revoked(u64),
+    /// Every node knows this version of the rules, and every kernel is to run under it. Every shard is to hear it.
+    Rules(u8),
     /// This [`Write`](crate::Write), and all before it, are on disk and synced.
     Written(WriteId),
     /// The process has used so much of its machine since the last of these. Every shard is to hear it.

@@ -9,6 +9,7 @@ mod beat;
 mod build_id;
 mod by_node;
 mod client;
+mod cluster_rules;
 mod combined;
 mod config;
 mod consensus;

@@ -7,6 +7,7 @@ use crank_kernel::{BatchIndex, Hash, KernelId, Query};
 use rand_core::Rng;
 
 use crate::archive::{Order, Recorded};
+use crate::cluster_rules::ClusterRules;
 use crate::context::Context;
 use crate::date::Arrival;
 use crate::door::Door;
@@ -110,6 +111,7 @@ impl Node {
             Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
             Event::Removed(nodes) => self.cx.removed.extend(nodes),
             Event::DiskFull(full) => self.cx.disk_full = full,
+            Event::Rules(version) => self.cx.rules = ClusterRules::new(version, now.steady),
             Event::Memory(memory) => self.cx.memory = memory,
             Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),
             Event::Fetched { kernel, term, fetched } => {

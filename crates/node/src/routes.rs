@@ -347,7 +347,16 @@ fn a_node_that_misses_every_leader_of_a_large_cluster_asks_little_more_than_for_
         let nodes = Vec::from_iter((1..=320).map(NodeId));
         let (build, timing, limits) = Default::default();
         let (placement, shard) = (crate::Placement::spread(&nodes, 64, 5), crate::Shard::whole());
-        let config = Config { me: nodes[0], boot: 1, build, placement, shard, timing, limits };
+        let config = Config {
+            me: nodes[0],
+            boot: 1,
+            build,
+            placement,
+            shard,
+            rules: crank_kernel::RULES,
+            timing,
+            limits,
+        };
         let mut routes = Routes::new(&config);
         let asked = (0..10_000).step_by(5).map(|ms| {
             let now = Instant(Duration::from_millis(ms));

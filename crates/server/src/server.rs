@@ -276,8 +276,16 @@ fn start(
     for (shard, mail) in shards.iter().zip(mail) {
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
-        let config =
-            Config { me, boot, build, placement: placement.clone(), shard, timing, limits };
+        let config = Config {
+            me,
+            boot,
+            build,
+            placement: placement.clone(),
+            shard,
+            rules: control.map().policy().rules,
+            timing,
+            limits,
+        };
         Driver::start(config, logs, mail, Arc::clone(&hands), Arc::clone(&metrics))?;
     }
 

@@ -42,7 +42,8 @@ impl App {
         let module = Bytes::from(module);
 
         let mut kernel = Kernel::new(KernelId(0), Settings::new(1), sandbox.clone());
-        let inputs = deploy(&module).map(Input::Command).into();
+        let commands = [Command::AdoptRules { rules: crank_kernel::RULES }].into_iter();
+        let inputs = commands.chain(deploy(&module)).map(Input::Command).collect();
         let batch = Batch { inputs, fuel: u64::from(u32::MAX), ..Batch::default() };
         for notice in kernel.run(&batch).expect("a new kernel is sound").notices {
             if let Notice::Refused(_, problem) = notice {

@@ -23,6 +23,8 @@ pub struct Shape {
     pub placement: Placement,
     /// What the kernels are born with.
     pub settings: Settings,
+    /// The version of the rules that the cluster is founded under.
+    pub rules: u8,
     /// The nodes' timeouts.
     pub timing: Timing,
     /// The nodes' limits.
@@ -64,6 +66,7 @@ impl Shape {
             shards: 1,
             placement: Placement::spread(&ids, kernels, replicas),
             settings: Settings::new(kernels),
+            rules: crank_kernel::RULES,
             timing: Timing::default(),
             limits: Limits::default(),
             tuning: Tuning::default(),
@@ -138,6 +141,11 @@ impl Shape {
             shards: chance.pick(&[1, 1, 2, 3]).min(kernels as usize),
             // No draw of its own, which would give the seeds that once failed other faults.
             is_contended: heartbeat.as_millis().is_multiple_of(2),
+            // Some are as if upgraded, so that kernels switch one by one amid the faults.
+            rules: match heartbeat.as_millis() % 5 {
+                0 => crank_kernel::FIRST_RULES,
+                _ => crank_kernel::RULES,
+            },
             ..Self::new(nodes, kernels, replicas)
         }
     }

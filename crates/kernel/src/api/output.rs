@@ -62,6 +62,8 @@ pub struct Pressure {
     pub unacknowledged: u64,
     /// The kernel's era.
     pub era: Era,
+    /// The version of the rules in force.
+    pub rules: u8,
     /// The number of its last cut.
     pub cut: u64,
     /// It was reopened, and runs nothing until every peer has answered.

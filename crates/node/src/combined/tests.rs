@@ -24,6 +24,7 @@ impl Rig {
             build: Default::default(),
             placement: Placement::spread(&[NodeId(1)], 3, 1),
             shard: Shard::whole(),
+            rules: crank_kernel::RULES,
             timing: Timing::default(),
             limits: Limits::default(),
         };

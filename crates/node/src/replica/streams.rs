@@ -459,6 +459,7 @@ mod tests {
             build: Default::default(),
             placement,
             shard: Shard::whole(),
+            rules: crank_kernel::RULES,
             timing,
             limits,
         };

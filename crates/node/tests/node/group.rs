@@ -135,6 +135,7 @@ impl Group {
             build: self.builds.get(&me).copied().unwrap_or_default(),
             placement: if self.is_control { placement.with_control(KERNEL) } else { placement },
             shard: Shard::whole(),
+            rules: crank_kernel::FIRST_RULES,
             timing: Timing::default(),
             limits: self.limits,
         };

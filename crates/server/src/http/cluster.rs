@@ -60,6 +60,7 @@ pub fn schema() -> Value {
     }));
     object(json!({
         "id": text(), "name": text(), "version": number(), "outage": switch,
+        "rules": number(), "latest_rules": number(),
         "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
     }))
 }
@@ -107,6 +108,8 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
         "name": map.charter().name,
         "version": map.version(),
         "outage": is_outage(map, |node| survey.is_up(node)),
+        "rules": map.policy().rules,
+        "latest_rules": crank_kernel::RULES,
         "nodes": map.nodes().map(node).collect::<Value>(),
         "kernels": kernels,
         "control": control,

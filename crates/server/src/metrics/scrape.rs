@@ -224,6 +224,11 @@ impl Scrape<'_> {
                 "Kernels, not counting the control plane's.",
                 map.control().0.into(),
             ),
+            (
+                "crank_rules_outdated",
+                "1 if the cluster has yet to switch to the latest rules that this node knows.",
+                (map.policy().rules < crank_kernel::RULES).into(),
+            ),
             ("crank_control_leads", "1 if it leads the control plane.", leads.into()),
         ] {
             page.single(name, help, sample);

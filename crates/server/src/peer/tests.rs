@@ -109,6 +109,7 @@ impl Member {
             build: Default::default(),
             placement,
             shard: shard.clone(),
+            rules: map.policy().rules,
             timing: settings.timing,
             limits: settings.limits,
         };

@@ -111,7 +111,13 @@ impl Rehearsal {
         let drawn = Shape::draw(&mut chance.fork());
         // Tight quotas and tiny files are a test of us, and would only make an app's test slow.
         let settings = Settings::new(drawn.settings.kernels);
-        let shape = Shape { settings, tuning: Tuning::default(), encodes: false, ..drawn };
+        let shape = Shape {
+            settings,
+            tuning: Tuning::default(),
+            encodes: false,
+            rules: crank_kernel::RULES,
+            ..drawn
+        };
         let mut world = World::new(app.abridged(), shape, chance.fork(), Tracing::Off);
         world.serve_outside(outside);
         Self {

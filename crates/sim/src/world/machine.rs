@@ -97,6 +97,7 @@ impl Machine {
             build: Default::default(),
             placement: self.placement.clone(),
             shard: Shard::whole(),
+            rules: shape.rules,
             timing,
             limits,
         };

@@ -52,6 +52,7 @@ impl Sharded {
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
             Event::Removed(nodes) => return to_all(&|| Event::Removed(nodes.clone())),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
+            Event::Rules(version) => return to_all(&|| Event::Rules(*version)),
             Event::Memory(memory) => return to_all(&|| Event::Memory(*memory)),
             Event::Place(kernel, wanted) => {
                 return to_all(&|| Event::Place(*kernel, wanted.clone()));

@@ -66,6 +66,8 @@ pub struct Lead {
     wake: Option<Instant>,
     /// Whether it has cut a batch.
     has_cut: bool,
+    /// The version of the rules that it has logged by itself, or 0.
+    logged_rules: u8,
     /// Whether it has had a call made to the outside.
     pub has_called_out: bool,
     has_named_members: bool,
@@ -139,6 +141,7 @@ impl Replica {
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
+            logged_rules: 0,
             has_called_out: false,
             has_named_members: false,
         }));
@@ -301,7 +304,7 @@ impl Replica {
         }
         let time = self.group_time(cx);
         let blocked = self.obstacle(cx, true).is_some();
-        let is_owed = self.owes_checkpoint(cx);
+        let (is_owed, rules_due) = (self.owes_checkpoint(cx), self.rules_due(cx));
         let lead = self.role.lead_mut().expect("it leads");
         let Some(time) = time.filter(|_| !blocked && !lead.transfer.is_under_way()) else {
             return;
@@ -309,8 +312,12 @@ impl Replica {
 
         let (limits, pressure, now) = (cx.config.limits, self.executor.pressure(), cx.now.steady);
         let era = era_of(lead.term);
-        if !std::mem::replace(&mut lead.has_cut, true) && pressure.era < era {
-            let inputs = vec![Input::Command(Command::Reopen { era })];
+        let reopens = !std::mem::replace(&mut lead.has_cut, true) && pressure.era < era;
+        if reopens || rules_due.is_some() {
+            lead.logged_rules = rules_due.unwrap_or(lead.logged_rules);
+            let adopt = rules_due.map(|rules| Command::AdoptRules { rules });
+            let commands = adopt.into_iter().chain(reopens.then_some(Command::Reopen { era }));
+            let inputs = commands.map(Input::Command).collect();
             self.consensus.propose(Batch { time, inputs, ..Batch::default() }.encode());
         }
         let (mut too_old, mut refused, mut wake) = (Vec::new(), Vec::new(), None);
@@ -392,6 +399,14 @@ impl Replica {
         last.saturating_sub(self.gate.ran().0) < BATCHES_AHEAD
             && (has_work || self.owes_checkpoint(cx))
             || self.clock.kept(cx.now).is_none()
+            || self.rules_due(cx).is_some()
+    }
+
+    /// The [cluster's rules](crate::cluster_rules), if it is time to log them.
+    fn rules_due(&self, cx: &Context) -> Option<u8> {
+        let lead = self.role.lead()?;
+        let in_force = self.executor.pressure().rules.max(lead.logged_rules);
+        cx.rules.due(in_force, !lead.has_cut, cx.now.steady)
     }
 
     /// Starts a round of heartbeats for the reads that no batch is coming to confirm.

@@ -97,7 +97,11 @@ impl Control {
         self.map.send_if_modified(|map| {
             let (known, is_news) = (map.version(), map.is_moved_by(&delta));
             if is_news {
+                let rules = map.policy().rules;
                 Arc::make_mut(map).apply(delta);
+                if map.policy().rules != rules {
+                    self.inbox.announce(|| Event::Rules(map.policy().rules));
+                }
                 for (kernel, _) in map.groups().filter(|(kernel, _)| map.epoch(*kernel) > known.0) {
                     self.inbox.announce(|| Event::Place(kernel, wanted(map, kernel)));
                 }
