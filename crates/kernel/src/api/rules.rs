@@ -34,11 +34,6 @@ pub(crate) struct Rules {
     /// Rows are written only to the maps that an actor's type declares.
     pub checks_map_names: bool,
 
-    /// No deploy or rollback changes a stored value, or drops a write.
-    pub keeps_stored_values: bool,
-    /// Replaced code runs only for work that was under way.
-    pub retires_replaced_code: bool,
-
     /// What lost batches may have done is done again only with an operator's consent.
     pub repeats_need_consent: bool,
     /// Every change to amounts marks its work as a trade, which a close must not cut.
@@ -63,9 +58,6 @@ impl Rules {
             isolates_forwards_and_joins: version >= 3,
 
             checks_map_names: version >= 3,
-
-            keeps_stored_values: version >= 3,
-            retires_replaced_code: version >= 3,
 
             repeats_need_consent: version >= 3,
             marks_every_trade: version >= 3,

@@ -189,7 +189,9 @@ impl Cluster {
 
     /// Goes on with kernels that were converted from an earlier format.
     pub fn of_kernels(kernels: Vec<Kernel>, time: Time) -> Self {
-        let mut cluster = Self { time, ..Self::new(kernels.len() as u32, &[], Weather::Calm, 1) };
+        let settings = Settings::new(kernels.len() as u32);
+        let mut cluster =
+            Self { time, ..Self::under_rules(FIRST_RULES, &settings, &[], Weather::Calm, 1) };
         for (member, kernel) in cluster.members.iter_mut().zip(kernels) {
             (member.seam, member.kernel) = (kernel.batch().0, kernel);
         }

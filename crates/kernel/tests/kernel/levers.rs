@@ -80,7 +80,8 @@ fn quotas_and_a_vats_own_limit_decide_what_is_admitted() {
 
 #[test]
 fn kernels_switch_rules_one_by_one_where_their_logs_say_so() {
-    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let (staged, [a, b, _]) = stage(Calm, 0);
+    let mut cluster = Cluster::under_rules(1, &staged.settings, &["probe"], Calm, 0);
     // With one unit of fuel, a batch that is not charged for its timers still runs one crank.
     let cranks_beside_timers = |cluster: &mut Cluster| {
         cluster.tell(&a, &vec![After(1000, vec![Call(b.clone(), vec![Add(1)])]); 10]);
