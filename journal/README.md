@@ -148,3 +148,5 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [A trial of the packages](package-trial.md): an upgrade, an audit across it, and two apps, from the manual alone.
 - [The first version](first-version.md): the figures that later work is measured against.
 - [The figures of earlier builds](earlier-figures.md), and [the first runs on 320 machines](first-runs-on-320-machines.md).
+
+[third-rules.md](third-rules.md) says how clusters come to run under the latest rules.

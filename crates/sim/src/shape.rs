@@ -57,7 +57,7 @@ pub struct Pace {
 }
 
 impl Shape {
-    /// A cluster with the production defaults, on ordinary machines.
+    /// A cluster with the production defaults, on ordinary machines. Its leaders log no switch of the rules.
     pub fn new(nodes: u64, kernels: u32, replicas: usize) -> Self {
         let ids: Vec<NodeId> = (1..=nodes).map(NodeId).collect();
         let millisecond = Duration::from_millis(1);
@@ -66,7 +66,7 @@ impl Shape {
             shards: 1,
             placement: Placement::spread(&ids, kernels, replicas),
             settings: Settings::new(kernels),
-            rules: crank_kernel::RULES,
+            rules: crank_kernel::FIRST_RULES,
             timing: Timing::default(),
             limits: Limits::default(),
             tuning: Tuning::default(),

@@ -37,7 +37,7 @@ fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
     crank(&cluster, &["vat", "resume", &hottest]);
 
     crank(&cluster, &["quotas", "--window-messages", "64"]);
-    assert_eq!(column(&crank(&cluster, &["rules"])["kernels"], "rules"), [1; 3]);
+    assert_eq!(column(&crank(&cluster, &["rules"])["kernels"], "rules"), [RULES; 3]);
     crank(&cluster, &["rules", &RULES.to_string()]);
     trading.goes_on(&mut cluster);
     trading.finish();
