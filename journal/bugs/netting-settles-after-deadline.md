@@ -1,0 +1,11 @@
+# In the manual's example of settlement instructions, one firm without cash stops a whole batch
+
+**Open.** An independent check of the manual found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/user/netting-settles-after-deadline.py) is expected to fail.
+
+In the manual's example of settlement instructions, one firm without cash stops a whole batch. A fully funded instruction between two
+other firms neither settles nor expires, and cannot be cancelled. It then settles long after its deadline, once that firm's entries have run out.
+
+Promise: N232; examples/instructions/src/lib.rs, "One that has not settled by its deadline ends as `expired`"; batch.rs, "The first cycle
+to end after this is its last". Takes: plain use, with 500 entries of a firm that is short.
+Cause: `Batch::net` in examples/instructions/src/batch.rs takes the same first `TRADES_MAX` entries in every cycle, and looks at a
+deadline only after it has tried that entry.
