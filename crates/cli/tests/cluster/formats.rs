@@ -169,7 +169,7 @@ fn what_was_recorded_in_this_format_is_read_exactly() {
 
     switch_rules(&cluster);
     assert_eq!(books(&cluster), expected["books"]);
-    cluster.send(&actors::settle("c1".to_owned(), Trade { qty: 1, price: 3 })).unwrap();
+    body(&post(&cluster, 1, "contract/c1/settle", &[], r#"{"qty": 1, "price": 3}"#), 200);
     assert_ne!(books(&cluster), expected["books"]);
     cluster.audit(&export).unwrap();
     replay(&cluster, &export, &["--from-start"]);
