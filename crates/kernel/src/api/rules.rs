@@ -23,13 +23,49 @@ pub(crate) struct Rules {
     /// What a batch pays for moving one timer, sleep or timeout into its lane, so that many which fall due together do not
     /// make it outlast its budget.
     pub alarm_fuel: u64,
+
+    /// An actor that is destroyed and made anew is another actor, and work acts only on the one that it began with.
+    pub tells_successors_apart: bool,
+    /// An undo is sent exactly if its change was made and its request failed.
+    pub undoes_exactly: bool,
+    /// Isolation holds across a forward, and between the arms of a join.
+    pub isolates_forwards_and_joins: bool,
+
+    /// Rows are written only to the maps that an actor's type declares.
+    pub checks_map_names: bool,
+
+    /// What lost batches may have done is done again only with an operator's consent.
+    pub repeats_need_consent: bool,
+    /// Every change to amounts marks its work as a trade, which a close must not cut.
+    pub marks_every_trade: bool,
+
+    /// All growth of state, tasks and messages is judged, in whichever step of a request it comes.
+    pub bounds_all_growth: bool,
+
+    /// An event goes only into the feeds of its own app's actors.
+    pub guards_feeds: bool,
 }
 
 const VERSIONS: [Rules; 3] = [Rules::version(1), Rules::version(2), Rules::version(3)];
 
 impl Rules {
     const fn version(version: u8) -> Self {
-        Self { alarm_fuel: if version >= 2 { 1_000 } else { 0 } }
+        Self {
+            alarm_fuel: if version >= 2 { 1_000 } else { 0 },
+
+            tells_successors_apart: version >= 3,
+            undoes_exactly: version >= 3,
+            isolates_forwards_and_joins: version >= 3,
+
+            checks_map_names: version >= 3,
+
+            repeats_need_consent: version >= 3,
+            marks_every_trade: version >= 3,
+
+            bounds_all_growth: version >= 3,
+
+            guards_feeds: version >= 3,
+        }
     }
 
     /// One version, if this build knows it.
