@@ -345,8 +345,16 @@
   (i32.store8 offset=8 (global.get $WIRE) (i32.const 1))
   (i32.const 0))
 
-;; The C library asks once, for its stack's canary, and on this error takes a constant.
-(func (export "random_get") (param i32 i32) (result i32) (i32.const 52))
+;; It is asked only as the app is built, for the stack's canary and the keys of the engine's hashes. A build must repeat, so
+;; the bytes are always the same. They are well mixed, since some become multipliers.
+(func (export "random_get") (param $bytes i32) (param $left i32) (result i32)
+  (local $state i32)
+  (loop $each (if (local.get $left) (then
+    (local.set $state (i32.add (i32.mul (local.get $state) (i32.const 1664525)) (i32.const 1013904223)))
+    (local.set $left (i32.sub (local.get $left) (i32.const 1)))
+    (i32.store8 (i32.add (local.get $bytes) (local.get $left)) (i32.shr_u (local.get $state) (i32.const 24)))
+    (br $each))))
+  (i32.const 0))
 
 ;; Every replica is in UTC.
 (func (export "host_get_timezone_offset") (param i32 i32) (result i32) (i32.const 0))

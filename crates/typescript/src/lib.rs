@@ -15,6 +15,7 @@
 mod build;
 mod link;
 mod outline;
+mod patches;
 mod tools;
 
 pub use build::{Error, build, lay_sdk, tests};

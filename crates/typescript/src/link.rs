@@ -14,8 +14,8 @@ use wasm_encoder::{
 };
 use wasmparser::Operator;
 
-use crate::Error;
 use crate::outline::Outline;
+use crate::{Error, patches};
 
 const GLUE: &str = concat!("(module\n", include_str!("glue.wat"), include_str!("plain.wat"), ")");
 const EXPORT_BOOT: &str = "crank_boot";
@@ -61,6 +61,7 @@ struct Linker<'a> {
 
 impl Engine {
     pub fn link(quickjs: &[u8]) -> Result<Self, Error> {
+        patches::check_fit(quickjs)?;
         let glue = wat::parse_str(GLUE).expect("the glue is well formed");
         let mut linker = Linker {
             quickjs: Outline::read(quickjs)?,
@@ -192,7 +193,7 @@ impl<'a> Linker<'a> {
         entries.into_iter().map(|(place, source)| Ok((place, self.number(source)?))).collect()
     }
 
-    /// A function's code, with its calls numbered anew and the glue's named constants written out.
+    /// A function's code, with its patches made, its calls numbered anew and the glue's named constants written out.
     fn body(&mut self, source: Source) -> Result<Vec<u8>, Error> {
         let (outline, index) = self.home(source);
         let Some(index) = index.checked_sub(outline.imports.len()) else { return Ok(TRAP.into()) };
@@ -202,6 +203,15 @@ impl<'a> Linker<'a> {
         let mut out = bytes[..operators.original_position() - start].to_vec();
         while !operators.eof() {
             let (operator, at) = operators.read_with_offset()?;
+            if let (Source::QuickJs(_), Some(patch)) = (source, patches::replacement(at)) {
+                for mut instruction in patch {
+                    if let Instruction::Call(function) = &mut instruction {
+                        *function = self.number(Source::QuickJs(*function))?;
+                    }
+                    instruction.encode(&mut out);
+                }
+                continue;
+            }
             let replacement = match (source, operator) {
                 (Source::QuickJs(_), Operator::Call { function_index }) => {
                     Instruction::Call(self.number(Source::QuickJs(function_index))?)

@@ -12,7 +12,7 @@ use crate::rig::{Delivery, probe};
 
 const NONE: &Value = &Value::Null;
 
-fn load(wasm: &[u8], optimize: Optimize) -> Module {
+pub fn load(wasm: &[u8], optimize: Optimize) -> Module {
     crank_code_cache::sandbox(optimize).unwrap().load(wasm).unwrap()
 }
 

@@ -3,6 +3,7 @@
 
 mod actor;
 mod deliveries;
+mod engine;
 mod errands;
 mod frozen;
 mod messages;
