@@ -1,12 +1,23 @@
-# In a TypeScript actor, `==` says that two equal strings differ, if one was joined with `+` from a part of over 512 characters
+# In TypeScript, `==` said that two equal long strings differed
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/ts-long-strings-are-unequal.py) is expected to fail.
+**Fixed.** It was found by an independent check of apps. The fix reaches only apps that are built again.
 
-In a TypeScript actor, `==` says that two equal strings differ, if one was joined with `+` from a part of over 512 characters.
+## How it showed
 
-An inbox refuses a letter that it has just had: `ensure(this.last != from + text)`. A repeat of 600 characters gets 200, and is counted twice.
-The control, of 400 characters, is refused. `===` is right for both, and so is Node.js.
+A repeated letter of 600 characters passed a check for duplicates.
 
-Promises: N62, N63 (an actor and its packages run as the language says), D121 (a stored value comes back equal).
-Takes: nothing but plain use.
-Cause: the engine that crates/typescript/tools/package.json pins, quickjs-wasi 3.11.1. By its behaviour, `js_eq_slow` does not know that a rope is a string.
+## Cause
+
+QuickJS keeps a long joined string in pieces, under another tag, and `js_eq_slow` compared contents only under equal tags. Likewise, `js_relational_slow` rounded such a string to compare it with a `bigint`.
+
+## Fix
+
+Two patches have these functions treat both kinds of string alike. See [patches to the engine](../engine-patches.md).
+
+## Test
+
+`a_joined_string_equals_the_same_in_one_piece` and `a_joined_string_is_ordered_exactly_among_bigints`, in `crates/typescript/tests/typescript/engine.rs`.
+
+## Cost
+
+Each TypeScript app must be built and deployed again. A module that was built earlier keeps the fault, and can still be deployed.

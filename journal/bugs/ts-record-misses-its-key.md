@@ -1,10 +1,23 @@
-# A TypeScript method adds to an entry of a record, under a key that it has joined from two strings
+# In TypeScript, a record did not find a key that it had just been given
 
-**Open.** An independent check of the manual found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/user/ts-record-misses-its-key.py) is expected to fail.
+**Fixed.** It was found by an independent check of a user's tasks. The fix reaches only apps that are built again.
 
-A TypeScript method adds to an entry of a record, under a key that it has joined from two strings. The call gets 200, but a look-up
-of an equal key in the same method finds nothing, so a second addition starts from 0 and the first is lost.
+## How it showed
 
-Promise: N62, N63. Takes: plain use, though rare: a function returns a string that it has used as a property's name, and the caller appends to it.
-Cause: the pinned engine, quickjs-wasi 3.11.1 (crates/typescript/tools/package.json), is quickjs-ng 0.18.0, whose `JS_ConcatString2`
-appends in place to an interned string. Upstream mended that in 5da8258, which is in 0.19.0 and so in quickjs-wasi 3.12.0.
+Adding 100 and then 7 under one key gave 7.
+
+## Cause
+
+QuickJS 0.18 appended in place to a string that had been a property's name.
+
+## Fix
+
+The engine is now QuickJS 0.19, from `quickjs-wasi` 3.12.0. See [patches to the engine](../engine-patches.md).
+
+## Test
+
+`a_record_finds_a_key_that_began_as_the_name_of_a_deleted_member`, in `crates/typescript/tests/typescript/engine.rs`.
+
+## Cost
+
+Each TypeScript app must be built and deployed again. A module that was built earlier keeps the fault, and can still be deployed.

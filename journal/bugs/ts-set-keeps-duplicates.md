@@ -1,10 +1,23 @@
-# A TypeScript method drops repeated instructions with a `Set` of `payee + text`
+# In TypeScript, a `Set` did not find an equal long string
 
-**Open.** An independent check of the manual found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/user/ts-set-keeps-duplicates.py) is expected to fail.
+**Fixed.** It was found by an independent check of a user's tasks. The fix reaches only apps that are built again.
 
-A TypeScript method drops repeated instructions with a `Set` of `payee + text`. If the text is long, the `Set` does not find an equal
-string, and the same instruction is paid again behind a 200. There is no `==`, so this is not ts-long-strings-are-unequal. A `Map` does the same.
+## How it showed
 
-Promise: N62, N63. Takes: plain use, with a key that is joined by `+` or a template from a part of over 512 characters.
-Cause: the pinned engine, quickjs-wasi 3.11.1 (crates/typescript/tools/package.json), is quickjs-ng 0.18.0, whose `map_hash_key` hashes
-a rope otherwise than the equal flat string. Upstream mended that in 4441fba, which is in 0.19.0 and so in quickjs-wasi 3.12.0.
+Twenty instructions that were each sent twice were all paid twice.
+
+## Cause
+
+QuickJS 0.18 hashed a joined string otherwise than the same string in one piece.
+
+## Fix
+
+The engine is now QuickJS 0.19, from `quickjs-wasi` 3.12.0. See [patches to the engine](../engine-patches.md).
+
+## Test
+
+`a_set_finds_a_joined_string`, in `crates/typescript/tests/typescript/engine.rs`.
+
+## Cost
+
+Each TypeScript app must be built and deployed again. A module that was built earlier keeps the fault, and can still be deployed.
