@@ -100,8 +100,10 @@ export function objectIn<T>(text: string, ...members: (keyof T & string)[]): T {
 }
 
 /** An error that names no outcome is a proxy's, which cannot know what the node did. */
-export function problemIn(text: string): Problem {
+export function problemIn(text: string, isProxied = false): Problem {
   const problem = objectIn<Problem>(text, "outcome");
+  // The proxy may have sent the request to another node first. This speaks only for one copy.
+  if (isProxied && [429, 503].includes(problem.status)) return { ...problem, outcome: "unknown" };
   return OUTCOMES.includes(problem.outcome) ? problem : unanswered(text.slice(0, 200));
 }
 

@@ -54,7 +54,9 @@ export async function exchange<T>(
   tell: (index: number, told: Answer<T> | Setback) => void,
 ): Promise<void> {
   const headers = { "content-type": "application/x-ndjson" };
-  const message = { method: "POST", target: "/v1/batch", headers, body: lines.join("") } as const;
+  let isProxied = false;
+  const onProxy = () => void (isProxied = true);
+  const message = { method: "POST", target: "/v1/batch", headers, body: lines.join(""), onProxy } as const;
   const url = nodes.current;
   const untold = new Set(lines.keys());
   const fail = (indices: Iterable<number>, problem: Problem) => {
@@ -66,7 +68,7 @@ export async function exchange<T>(
     for await (const text of nodes.attempt(message, silenceMs, "\n")) {
       type Numbered = Answer<T> & { index: number; status: number };
       const { index, status, ...answer } = objectIn<Numbered>(text, "index");
-      if (status !== 200) fail([index], status === 202 ? running(answer.request) : problemIn(text));
+      if (status !== 200) fail([index], status === 202 ? running(answer.request) : problemIn(text, isProxied));
       else if (untold.delete(index)) tell(index, answer);
     }
     if (untold.size > 0) fail(untold, unanswered(`${url} ended the stream before it answered`));

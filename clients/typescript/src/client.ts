@@ -132,10 +132,7 @@ export class Client {
   async cancel(request: Receipt | string, { note = "" } = {}): Promise<void> {
     const name = typeof request === "string" ? request : request.request;
     if (name === undefined) throw new TypeError("only a call can be cancelled");
-    const key = newKey();
-    const headers = { "idempotency-key": key, "content-type": "application/json" };
-    const message: Message = { method: "POST", target: path("requests", name, "cancel"), headers, body: stringify({ note }) };
-    await this.#retry<Receipt>(message, "request", this.#effort({ key }));
+    await this.#command<Receipt>(path("requests", name, "cancel"), { note }, "request");
   }
 
   /**
@@ -196,8 +193,7 @@ export class Client {
 
   /** A close is refused with `trades_open` unless the trades under way end within 300 ms. */
   takeSnapshot({ close = false } = {}): Promise<Snapshot> {
-    const headers = { "idempotency-key": newKey(), "content-type": "application/json" };
-    return this.#retry<Snapshot>({ method: "POST", target: path("snapshots"), headers, body: stringify({ close }) }, "id");
+    return this.#command<Snapshot>(path("snapshots"), { close }, "id");
   }
 
   /** Every delivery that a request caused, as `crank trace --json` gives it. For auditors. */
@@ -225,6 +221,12 @@ export class Client {
   async kernels(): Promise<number[]> {
     const { kernels } = await this.#retry<{ kernels: number }>(get("apps"), "kernels");
     return [...Array(kernels).keys()];
+  }
+
+  #command<T>(target: string, order: object, member: keyof T & string): Promise<T> {
+    const key = newKey();
+    const headers = { "idempotency-key": key, "content-type": "application/json" };
+    return this.#retry<T>({ method: "POST", target, headers, body: stringify(order) }, member, this.#effort({ key }));
   }
 
   #poll<T>(message: Message, timeoutMs: number, isPatient = false): Promise<Answer<T>> {

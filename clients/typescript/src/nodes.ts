@@ -6,7 +6,7 @@
 import * as http from "node:http";
 import * as https from "node:https";
 import { type Problem, problemIn, Setback, unanswered, unsent, willPass } from "./answer.js";
-import { CLUSTER, clusterOf, CONNECT_LIMIT_MS, Probes } from "./probe.js";
+import { CLUSTER, clusterOf, CONNECT_LIMIT_MS, hasPassedAProxy, Probes } from "./probe.js";
 
 /** A node allows each principal 256. More requests than this wait their turn. Streams of events never do. */
 export const CONNECTIONS_MAX = 128;
@@ -19,6 +19,8 @@ export interface Message {
   signal?: AbortSignal;
   /** Whether it may keep its connection for ever, and so must not take one that requests wait for. */
   isEndless?: boolean;
+  /** Called before the first line of a batch's response, if that has passed a proxy. */
+  onProxy?: () => void;
 }
 
 export class Nodes {
@@ -33,14 +35,14 @@ export class Nodes {
   #isClosed = false;
 
   constructor(urls: readonly string[], token: string | undefined, ca: string | undefined, timeoutMs: number) {
-    this.#urls = urls.map((url) => url.trim().replace(/\/$/, ""));
+    this.#urls = [...new Set(urls.map((url) => url.trim().replace(/\/$/, "")))];
     if (urls.length === 0 || !this.#urls.every((url) => /^https?:\/\/[^/]+$/.test(url))) {
       throw new TypeError("give the nodes' URLs, as in https://alpha:7401, or set CRANK_URL");
     }
-    this.current = this.#urls[Math.floor(Math.random() * urls.length)]!;
+    this.current = this.#urls[Math.floor(Math.random() * this.#urls.length)]!;
     this.#bearer = token ? { authorization: `Bearer ${token.trim()}` } : {};
     // A node that falls silent must leave time to try another.
-    this.#attemptLimitMs = urls.length > 1 ? timeoutMs / 2 : Infinity;
+    this.#attemptLimitMs = this.#urls.length > 1 ? timeoutMs / 2 : Infinity;
     const agents = (pool: http.AgentOptions) => ({
       plain: new http.Agent(pool),
       secure: new https.Agent({ ...pool, ca }),
@@ -132,6 +134,8 @@ export class Nodes {
         request.end(Buffer.from(message.body ?? ""));
       });
       this.#cluster ??= clusterOf(response);
+      const isProxied = hasPassedAProxy(response);
+      if (isProxied) message.onProxy?.();
       const isGood = response.statusCode === 200 || response.statusCode === 202;
       let unread = "";
       for await (const chunk of response.setEncoding("utf8")) {
@@ -145,7 +149,7 @@ export class Nodes {
         }
         allow(silenceMs);
       }
-      if (!isGood) throw new Setback(problemIn(unread));
+      if (!isGood) throw new Setback(problemIn(unread, isProxied));
       if (end === undefined) yield unread;
     } catch (error) {
       message.signal?.throwIfAborted();

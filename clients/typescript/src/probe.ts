@@ -7,13 +7,20 @@ import { type Problem, Setback, unsent } from "./answer.js";
 export const CLUSTER = "crank-cluster";
 /** A machine that is gone does not even refuse a connection. */
 export const CONNECT_LIMIT_MS = 3000;
-/** Once one address has answered, the others are awaited this much longer. */
-const STRAGGLER_LIMIT_MS = 250;
+/** Once one address has answered, the others are awaited this much longer, since one may lead to the cluster that is meant. */
+const STRAGGLER_LIMIT_MS = 5000;
+/** The same once most of them have. */
+const MINORITY_LIMIT_MS = 1000;
 /** A probe outlives the request that began it, whose own limit may be too short for one. */
 const PROBE_LIMIT_MS = 30_000;
 
 export function clusterOf(response: IncomingMessage): string | undefined {
   return response.headers[CLUSTER]?.toString();
+}
+
+/** A node sends a `Connection` option with each error and batch, and proxies remove that. */
+export function hasPassedAProxy(response: IncomingMessage): boolean {
+  return clusterOf(response) !== undefined && !response.headers.connection?.includes("crank-direct");
 }
 
 /** What the addresses have said so far. */
@@ -39,7 +46,7 @@ export class Probes {
   /** The URLs that answer, and their cluster's id. Throws if none does, or if they disagree. */
   async wait(limitMs: number, signal?: AbortSignal): Promise<{ answering: string[]; cluster?: string }> {
     for (const url of this.urls) {
-      if (!this.#running.has(url) && !this.#clusters.has(url)) void this.#ask(url, this.probe(url));
+      if (!this.#running.has(url) && !this.#clusters.has(url)) void this.#ask(url, this.probe(url), limitMs);
     }
     if (!this.#isDecided) await this.#change(limitMs, signal);
     this.check();
@@ -70,7 +77,7 @@ export class Probes {
     signal?.throwIfAborted();
   }
 
-  async #ask(url: string, request: ClientRequest): Promise<void> {
+  async #ask(url: string, request: ClientRequest, limitMs: number): Promise<void> {
     this.#running.set(url, request);
     const giveUp = () => request.destroy(new Error("it did not answer in time"));
     const timers = [
@@ -85,7 +92,8 @@ export class Probes {
       // A proxy may keep `/healthz` to itself, and says 5xx if it has no node.
       if (response.statusCode! >= 500) throw new Error(`status ${response.statusCode}`);
       this.#note(url, clusterOf(response));
-      setTimeout(() => this.#conclude(), STRAGGLER_LIMIT_MS).unref();
+      const waitMs = 2 * this.#clusters.size > this.urls.length ? MINORITY_LIMIT_MS : STRAGGLER_LIMIT_MS;
+      setTimeout(() => this.#conclude(), Math.min(waitMs, limitMs / 2)).unref();
     } catch (error) {
       this.#failure = unsent(`${url}: ${error}`);
     }

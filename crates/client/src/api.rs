@@ -276,6 +276,12 @@ impl Problem {
         })
     }
 
+    /// A proxy may have sent the request to another node first. A refusal that will pass speaks only for the last copy.
+    pub(crate) fn through_a_proxy(self) -> Self {
+        let is_in_doubt = matches!(self.status, 429 | 503) && !self.is_of_the_address();
+        Self { outcome: if is_in_doubt { Outcome::Unknown } else { self.outcome }, ..self }
+    }
+
     /// Whether a node from before `wait_ms` has refused a line for having it. Clients are upgraded before nodes.
     pub(crate) fn refuses_wait(&self) -> bool {
         self.code == "bad_json" && self.detail.contains("unknown field `wait_ms`")

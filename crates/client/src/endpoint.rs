@@ -196,6 +196,12 @@ impl Endpoint {
     }
 }
 
+/// Whether a node's probe or error lacks the `Connection` option that it sends with those, and that proxies remove.
+pub(crate) fn has_passed_a_proxy(headers: &HeaderMap) -> bool {
+    let mut options = headers.get_all(header::CONNECTION).iter().filter_map(|it| it.to_str().ok());
+    headers.contains_key(CLUSTER) && !options.any(|it| it.contains("crank-direct"))
+}
+
 /// Adds to the commonest failure of a handshake what to do about it.
 fn advise(error: std::io::Error) -> std::io::Error {
     use rustls::CertificateError::UnknownIssuer;
@@ -232,7 +238,11 @@ impl Response {
                 let code = "too_large".to_owned();
                 return Err(Problem { status: 413, code, ..Problem::unsent(detail) });
             }
-            return Err(problem);
+            return Err(if has_passed_a_proxy(&self.headers) {
+                problem.through_a_proxy()
+            } else {
+                problem
+            });
         }
         serde_json::from_slice(&self.body)
             .map_err(|error| Problem::unanswered(format!("the answer made no sense: {error}")))

@@ -9,11 +9,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::Problem;
-use crate::endpoint::CLUSTER;
+use crate::endpoint::{CLUSTER, has_passed_a_proxy};
 use crate::{Endpoint, Response};
 
-/// Once one address has answered, the others are awaited this much longer.
-const STRAGGLER_LIMIT: Duration = Duration::from_millis(250);
+/// Once one address has answered, the others are awaited this much longer, since one may lead to the cluster that is meant.
+const STRAGGLER_LIMIT: Duration = Duration::from_secs(5);
+/// The same once most of them have.
+const MINORITY_LIMIT: Duration = Duration::from_secs(1);
 /// A node that owes a response is probed this often, and is given up if a probe takes this long.
 const WATCH_PAUSE: Duration = Duration::from_secs(1);
 const WATCH_LIMIT: Duration = Duration::from_secs(5);
@@ -53,10 +55,9 @@ impl Probe {
         if status >= 500 {
             return Err(Problem::unsent(format!("{endpoint} answers with status {status}")));
         }
-        // A node sends a `Connection` option, which proxies remove. Some answer this path themselves.
-        let mut options = headers.get_all(header::CONNECTION).iter();
+        // Some proxies answer this path themselves.
         let is_direct = match cluster {
-            Some(_) => options.any(|option| option == "crank-direct"),
+            Some(_) => !has_passed_a_proxy(&headers),
             None => status == 200 && !headers.contains_key(header::SERVER),
         };
         Ok(Self { cluster, is_direct, latency: began.elapsed() })
@@ -72,11 +73,14 @@ impl Probe {
         for (place, endpoint) in endpoints.iter().cloned().enumerate() {
             probes.spawn(async move { (place, Self::of(&endpoint, limit).await) });
         }
-        let mut results = vec![None; endpoints.len()];
+        let (mut results, mut answers) = (vec![None; endpoints.len()], 0);
         let mut deadline = Instant::now() + limit + STRAGGLER_LIMIT;
         while let Ok(Some(Ok((place, result)))) = timeout_at(deadline, probes.join_next()).await {
             if result.is_ok() {
-                deadline = deadline.min(Instant::now() + STRAGGLER_LIMIT);
+                answers += 1;
+                let wait =
+                    if 2 * answers > endpoints.len() { MINORITY_LIMIT } else { STRAGGLER_LIMIT };
+                deadline = deadline.min(Instant::now() + wait.min(limit / 2));
             }
             results[place] = Some(result);
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crank_kernel::{BatchIndex, BranchBooks, KernelId, KeyDigest, Time};
+use crank_kernel::{ActorId, BatchIndex, BranchBooks, KernelId, KeyDigest, RequestId, Time};
 use crank_node::excerpt::Excerpt;
 use crank_node::sizes::INDEX_RUN_BYTES;
 use parking_lot::Mutex;
@@ -70,6 +70,11 @@ impl Index {
         key: KeyDigest,
     ) -> Result<KeyState, Unanswered> {
         self.read((kernel, at_least), Place::START, |view| view.find(key))
+    }
+
+    /// The actor and method that a request has called, unless it was indexed by a release that did not keep them.
+    pub fn handler(&self, request: RequestId) -> Result<Option<(ActorId, String)>, Unanswered> {
+        self.read((request.kernel, request.batch), Place::START, |view| view.handler(request))
     }
 
     /// A kernel's next events for an audience, up to about so many bytes, once it has the given batch.

@@ -4,7 +4,7 @@ use crank_kernel::KernelId;
 
 use crate::{Cursor, Entry, Page, Place};
 
-/// About how much a merge holds of all kernels together.
+/// About how much a merge holds of all kernels together, unless it is told otherwise.
 const HELD_BYTES: usize = 8 << 20;
 const PAGE_BYTES: [usize; 2] = [16 << 10, 512 << 10];
 
@@ -15,6 +15,7 @@ pub struct Merge {
     cursor: Cursor,
     is_confirmed: bool,
     pages: Vec<Option<Page>>,
+    held_bytes: usize,
 }
 
 /// The cursor is of batches that have been given up.
@@ -24,7 +25,27 @@ pub struct Forked;
 impl Merge {
     /// Goes on from a cursor, over so many kernels.
     pub fn new(cursor: Cursor, kernels: u32) -> Self {
-        Self { cursor, is_confirmed: false, pages: vec![None; kernels as usize] }
+        Self {
+            cursor,
+            is_confirmed: false,
+            pages: vec![None; kernels as usize],
+            held_bytes: HELD_BYTES,
+        }
+    }
+
+    /// Has it hold about so many bytes. A page has at least one event, so large events make that more.
+    pub fn holding(self, held_bytes: usize) -> Self {
+        Self { held_bytes, ..self }
+    }
+
+    /// Drops all that it holds, and goes on from a cursor.
+    pub fn restart(&mut self, cursor: Cursor) {
+        *self = Self::new(cursor, self.pages.len() as u32).holding(self.held_bytes);
+    }
+
+    /// The memory that its events take.
+    pub fn weight(&self) -> usize {
+        self.pages.iter().flatten().flat_map(Page::entries).map(Entry::weight).sum()
     }
 
     /// How far it has come.
@@ -39,7 +60,7 @@ impl Merge {
 
     /// How large a page should be.
     pub fn page_bytes(&self) -> usize {
-        (HELD_BYTES / self.pages.len()).clamp(PAGE_BYTES[0], PAGE_BYTES[1])
+        (self.held_bytes / self.pages.len()).clamp(PAGE_BYTES[0], PAGE_BYTES[1])
     }
 
     /// The kernels for whose next page there is room, each with the place after which that must begin.

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::{
-    BatchIndex, BranchBooks, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time,
+    ActorId, BatchIndex, BranchBooks, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time,
 };
-use crank_node::excerpt::{Excerpt, Tag};
+use crank_node::excerpt::{Excerpt, Tag, decode_handler, decode_request};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::Span;
 use crate::key_search::KeySearch;
 use crate::layout::Keys;
 use crate::page::PageBuilder;
-use crate::run::{Unpacker, bucket_of, pages_of};
+use crate::run::{RequestRow, Unpacker, bucket_of, pages_of};
 use crate::store::Snapshot;
 use crate::{Audience, Entry, Page, Place, StoreError, rfc3339};
 
@@ -76,16 +76,8 @@ impl View {
     }
 
     pub fn find(&self, key: KeyDigest) -> Answered<KeyState> {
-        let (tag, mut search) = (Tag::of_key(key), KeySearch::new(self.kernel, key));
-        let in_memory = self.recent.iter().rev().find_map(|excerpt| {
-            let Mark { batch, hash, .. } = *excerpt.until();
-            let mut records = excerpt.requests().rev().filter(|record| record.tag == tag);
-            records.find_map(|record| search.meet((batch, hash, record.bytes.into())))
-        });
-        let found = match (in_memory, self.runs()) {
-            (None, Some(disk)) => self.find_on(disk, tag, &mut search)?,
-            (found, _) => found,
-        };
+        let mut search = KeySearch::new(self.kernel, key);
+        let found = self.search(key, |row| search.meet(row))?;
         let has_read_all = self.start.batch == BatchIndex(0) || self.starts_at_origin();
         Ok(match found.or(search.finish().filter(|_| has_read_all)) {
             Some(state) => Ok(state),
@@ -93,6 +85,33 @@ impl View {
             None if self.starts_at_origin() => Err(Unanswered::EarlierFormat(self.start.time)),
             None => Err(Unanswered::Gap(self.start.time)),
         })
+    }
+
+    pub fn handler(&self, request: RequestId) -> Answered<Option<(ActorId, String)>> {
+        let found = self.search(request.key, |(batch, _, record)| {
+            let is_its = batch == request.batch && decode_request(record)?.0 == request.key;
+            decode_handler(record).filter(|_| is_its)
+        })?;
+        let is_in_gap = request.batch <= self.start.batch && !self.starts_at_origin();
+        Ok(if is_in_gap { Err(Unanswered::Gap(self.start.time)) } else { Ok(found) })
+    }
+
+    /// Shows the records that may be a key's, newest first, until one gives an answer.
+    fn search<T>(
+        &self,
+        key: KeyDigest,
+        mut meet: impl FnMut(RequestRow<'_>) -> Option<T>,
+    ) -> Result<Option<T>, StoreError> {
+        let tag = Tag::of_key(key);
+        let in_memory = self.recent.iter().rev().find_map(|excerpt| {
+            let Mark { batch, hash, .. } = *excerpt.until();
+            let mut records = excerpt.requests().rev().filter(|record| record.tag == tag);
+            records.find_map(|record| meet((batch, hash, record.bytes.into())))
+        });
+        match (in_memory, self.runs()) {
+            (None, Some(disk)) => self.find_on(disk, tag, meet),
+            (found, _) => Ok(found),
+        }
     }
 
     pub fn branch_books(&self, batch: BatchIndex) -> Result<Option<BranchBooks>, StoreError> {
@@ -146,12 +165,12 @@ impl View {
         self.start.batch == self.disk.as_ref().map_or(BatchIndex(0), |it| it.coverage().origin())
     }
 
-    fn find_on(
+    fn find_on<T>(
         &self,
         disk: &Snapshot,
         tag: Tag,
-        search: &mut KeySearch,
-    ) -> Result<Option<KeyState>, StoreError> {
+        mut meet: impl FnMut(RequestRow<'_>) -> Option<T>,
+    ) -> Result<Option<T>, StoreError> {
         let keys = disk.keys();
         let (mut unpacker, mut lists) = (Unpacker::new()?, 0);
         for entry in disk.range(keys.bucket(bucket_of(tag))).rev() {
@@ -160,7 +179,7 @@ impl View {
             lists += 1;
             for number in pages_of(tag, &list).filter(|_| run > self.start.batch) {
                 let page = disk.require(keys.request_page(run, number))?;
-                if let Some(state) = unpacker.last_request(&page, |row| search.meet(row))? {
+                if let Some(state) = unpacker.last_request(&page, &mut meet)? {
                     return Ok(Some(state));
                 }
             }

@@ -1,5 +1,6 @@
 //! What goes into a kernel and what comes out of it.
 
+pub mod admissions;
 pub mod batch;
 pub mod event_log;
 pub mod fault;

@@ -152,9 +152,12 @@ impl Kernel {
             Query::Ping => Answer::Pong,
             Query::Cut => Answer::Cut(state.head.cut, state.last_cut.clone()),
             Query::Actors(filter) => Answer::Actors(state.list_actors(filter, fuel)),
-            Query::Tasks(filter) => Answer::Tasks(state.list_tasks(filter)?),
-            Query::Callees(calls) => Answer::Callees(state.find_callees(calls)?),
+            Query::Tasks(filter) => Answer::Tasks(state.list_tasks(filter, fuel)?),
+            Query::Callees(calls) => Answer::Callees(state.find_callees(calls, fuel)?),
             Query::Logs(filter) => Answer::Logs(state.logs.page(filter)),
+            Query::Request(request, principal) if request.batch.0 == 0 => {
+                state.key_state(request.key, principal)?
+            }
             Query::Request(request, principal) => {
                 Answer::Request(state.request_state(*request, principal)?)
             }

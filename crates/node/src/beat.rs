@@ -221,6 +221,7 @@ mod tests {
             packets: Vec::new(),
             events: Vec::new(),
             emitted: Default::default(),
+            admitted: Default::default(),
             fetches: Vec::new(),
             deliveries: 1,
             fuel_used: flood_fuel + others_fuel,

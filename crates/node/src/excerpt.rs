@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use crank_abi::Address;
 use crank_kernel::{
-    BatchIndex, BranchBooks, Event, KeyDigest, Mark, Notice, Outcome, Outputs, RequestId,
+    ActorId, Admissions, BatchIndex, BranchBooks, Event, KeyDigest, Mark, Notice, Outcome, Outputs,
+    RequestId,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -54,7 +55,7 @@ pub struct Record<'a> {
 impl Excerpt {
     /// The excerpt of the batch that has moved a kernel from one mark to the next.
     pub fn of(outputs: &Outputs, [after, until]: [Mark; 2], is_checkpoint: bool) -> Self {
-        let Outputs { notices, decisions, emitted, .. } = outputs;
+        let Outputs { notices, decisions, emitted, admitted, .. } = outputs;
         let events = emitted.iter();
         let room = (notices.len() + events.len()) * REQUEST_BYTES_USUAL + emitted.bytes().len();
         let mut excerpt = Self {
@@ -66,6 +67,10 @@ impl Excerpt {
             requests: 0,
             branch_books: None,
         };
+        let mut admitted = admitted.iter().peekable();
+        let mut handler = |request: RequestId| {
+            admitted.next_if(|(key, _)| *key == request.key).map_or(&[][..], |(_, handler)| handler)
+        };
         for (place, notice) in notices.iter().enumerate() {
             let ends_next = |request| matches!(notices.get(place + 1), Some(Notice::Finished(it)) if it.request == request);
             // A repeat is told of an earlier batch.
@@ -73,16 +78,21 @@ impl Excerpt {
                 &Notice::Saved(_, request)
                     if request.batch == until.batch && !ends_next(request) =>
                 {
-                    excerpt.add_request(request, None, false);
+                    excerpt.add_request(request, None, false, handler(request));
                 }
                 Notice::Finished(finished) if finished.batch == until.batch => {
-                    excerpt.add_request(finished.request, Some(&finished.outcome), false);
+                    excerpt.add_request(
+                        finished.request,
+                        Some(&finished.outcome),
+                        false,
+                        handler(finished.request),
+                    );
                 }
                 _ => {}
             }
         }
         for decision in decisions {
-            excerpt.add_request(decision.request, Some(&decision.outcome), true);
+            excerpt.add_request(decision.request, Some(&decision.outcome), true, &[]);
         }
         for (position, event) in (0..).zip(events) {
             let bytes = excerpt.encode(event.bytes(), &event.origin());
@@ -138,8 +148,17 @@ impl Excerpt {
         Record { tag: *tag, position: *position, bytes }
     }
 
-    fn add_request(&mut self, request: RequestId, outcome: Option<&Outcome>, is_decision: bool) {
-        let bytes = self.encode(&request.key.0, &(request.batch, outcome, is_decision));
+    /// Only the record that admits a request ends with its handler.
+    fn add_request(
+        &mut self,
+        request: RequestId,
+        outcome: Option<&Outcome>,
+        is_decision: bool,
+        handler: &[u8],
+    ) {
+        let mut bytes = self.encode(&request.key.0, &(request.batch, outcome, is_decision));
+        self.bytes.extend_from_slice(handler);
+        bytes.end += handler.len() as u32;
         let position = self.requests as u32;
         self.slots.push(Slot { tag: Tag::of_key(request.key), position, bytes });
         self.requests += 1;
@@ -173,6 +192,12 @@ impl Tag {
 pub fn decode_request(record: &[u8]) -> Option<(KeyDigest, BatchIndex, Option<Outcome>, bool)> {
     let (key, admitted, outcome, is_decision) = postcard::from_bytes(record).ok()?;
     Some((KeyDigest(key), admitted, outcome, is_decision))
+}
+
+/// The actor and method that a request calls, if its record says.
+pub fn decode_handler(record: &[u8]) -> Option<(ActorId, String)> {
+    type State = ([u8; size_of::<KeyDigest>()], BatchIndex, Option<Outcome>, bool);
+    Admissions::decode(postcard::take_from_bytes::<State>(record).ok()?.1)
 }
 
 /// The event in a record.

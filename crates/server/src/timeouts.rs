@@ -418,8 +418,8 @@ pub mod outbound_attempts {
     pub const PATIENCE: Duration = Duration::from_secs(30);
     /// The most that an actor may say, since its task waits meanwhile.
     pub const PATIENCE_MAX: Duration = Duration::from_secs(600);
-    /// An attempt gets half of its call's patience, so that one dead connection does not use it all; but at least this.
-    pub const ATTEMPT_LIMIT_MIN: Duration = Duration::from_secs(5);
+    /// An attempt that is silent for half of its call's patience, but at least for this, gets another beside it.
+    pub const SILENCE_MIN: Duration = Duration::from_secs(5);
     /// Time for TCP to send a lost SYN again, and for TLS.
     pub const CONNECT_LIMIT: Duration = Duration::from_secs(3);
     /// Pauses between attempts double from this.

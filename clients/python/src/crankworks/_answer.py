@@ -133,10 +133,13 @@ def build(kind: type[T], members: dict[str, Any]) -> T:
         raise Setback(unanswered(f"this is no {kind.__name__}: {members!r:.200}")) from None
 
 
-def problem_in(members: dict[str, Any]) -> Problem:
+def problem_in(members: dict[str, Any], is_proxied: bool = False) -> Problem:
     """An error that names no outcome is a proxy's, which cannot know what the node did."""
     if members.get("status") == 202 and "request" in members:
         return running(members["request"])
     if members.get("outcome") not in get_args(Outcome):
         return unanswered(f"an error that is not a node's: {members!r:.200}")
+    if is_proxied and members.get("status") in (429, 503):
+        # The proxy may have sent the request to another node first. This speaks only for one copy.
+        members = members | {"outcome": "unknown"}
     return build(Problem, members)

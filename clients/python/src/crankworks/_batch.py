@@ -8,6 +8,7 @@ from ._answer import Answer, Error, Problem, Setback, build, parse, problem_in, 
 from ._connections import Message, pieces
 from ._effort import Effort
 from ._nodes import Nodes
+from ._probe import has_passed_a_proxy
 from ._request import Call, Read, as_line, key_of
 
 # A node stops reading while its answers go unread, and nothing is read here until all is sent. So
@@ -62,7 +63,7 @@ def _attempt(nodes: Nodes, lines: list[Line]) -> float:
                 if members["status"] == 200:
                     lines[members["index"]].end = build(Answer, members)
                 else:
-                    problems[members["index"]] = problem_in(members)
+                    problems[members["index"]] = problem_in(members, has_passed_a_proxy(response))
     except Setback as setback:
         of_the_rest = setback.problem
 

@@ -101,13 +101,10 @@ class Client:
         It is refused with `too_late` if the call goes on, and with `already_ended` if that has
         ended otherwise. The note is for the call's trace.
         """
-        name, key = request if isinstance(request, str) else request.request, new_key()
+        name = request if isinstance(request, str) else request.request
         if name is None:
             raise ValueError("only a call can be cancelled")
-        headers = {b"idempotency-key": key.encode(), b"content-type": b"application/json"}
-        body = json.dumps({"note": note}).encode()
-        message = Message("POST", path("requests", name, "cancel"), headers, body)
-        self._retry(message, Effort(self._timeout_s, is_command=True), dict)
+        self._command(path("requests", name, "cancel"), {"note": note}, dict)
 
     def look_up(
         self, type: str, id: str, key: str, *, principal: str | None = None
@@ -174,11 +171,7 @@ class Client:
 
     def take_snapshot(self, *, close: bool = False) -> Snapshot:
         """A close is refused with `trades_open` unless the trades under way end within 300 ms."""
-        key = new_key()
-        headers = {b"idempotency-key": key.encode(), b"content-type": b"application/json"}
-        message = Message("POST", path("snapshots"), headers, json.dumps({"close": close}).encode())
-        effort = Effort(self._timeout_s)
-        return self._retry(message, effort, lambda members: build(Snapshot, members))
+        return self._command(path("snapshots"), {"close": close}, lambda it: build(Snapshot, it))
 
     def snapshots(self) -> list[Snapshot]:
         """All snapshots, oldest first."""
@@ -188,6 +181,7 @@ class Client:
         """Reads a view as it was at a snapshot."""
         text = None if args is None else json.dumps(args, allow_nan=False)
         return build(Answer, self._get("actors", type, id, view, snapshot=snapshot, args=text))
+
     def feed(
         self,
         type: str,
@@ -215,6 +209,11 @@ class Client:
     def _get(self, *segments: str, **parameters: str | int | None) -> dict[str, Any]:
         message = Message("GET", path(*segments) + query(**parameters))
         return self._retry(message, Effort(self._timeout_s), dict)
+
+    def _command(self, target: str, order: object, take: Callable[[dict[str, Any]], T]) -> T:
+        headers = {b"idempotency-key": new_key().encode(), b"content-type": b"application/json"}
+        message = Message("POST", target, headers, json.dumps(order).encode())
+        return self._retry(message, Effort(self._timeout_s, is_command=True), take)
 
     def _poll(self, message: Message, timeout_s: float) -> Answer:
         return self._retry(message, Effort(timeout_s, is_saved=True), answer_in)

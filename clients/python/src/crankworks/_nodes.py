@@ -11,14 +11,14 @@ from pathlib import Path
 
 from ._answer import Problem, Setback, parse, problem_in
 from ._connections import Connections, Message
-from ._probe import CLUSTER, Probes
+from ._probe import CLUSTER, Probes, has_passed_a_proxy
 
 
 class Nodes:
     def __init__(
         self, urls: Sequence[str], token: str | None, ca_cert: str | None, timeout_s: float
     ) -> None:
-        self._urls = [url.strip().rstrip("/") for url in urls]
+        self._urls = list(dict.fromkeys(url.strip().rstrip("/") for url in urls))
         if not urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
             raise ValueError("give the nodes' URLs, as in https://alpha:7401, or set CRANK_URL")
         token = (token or "").lstrip("\ufeff").strip()
@@ -60,7 +60,7 @@ class Nodes:
                     yield response
                     return
                 body = response.read()
-            raise Setback(problem_in(parse(body)))
+            raise Setback(problem_in(parse(body), has_passed_a_proxy(response)))
         except Setback as setback:
             self.blame(url, setback.problem)
             raise

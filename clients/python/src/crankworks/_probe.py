@@ -5,14 +5,18 @@ import threading
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from http.client import HTTPResponse
 
 from ._answer import Problem, Setback, unsent
 from ._connections import Connections, Message
 
 # Every response names its cluster in this header. A node refuses a request that names another.
 CLUSTER = "crank-cluster"
-# Once one address has answered, the others are awaited this much longer.
-STRAGGLER_LIMIT_S = 0.25
+# Once one address has answered, the others are awaited this much longer, since one may lead to the
+# cluster that is meant.
+STRAGGLER_LIMIT_S = 5.0
+# The same once most of them have.
+MINORITY_LIMIT_S = 1.0
 # A probe outlives the request that began it, whose own limit may be too short for one.
 PROBE_LIMIT_S = 30.0
 HEALTH = Message("GET", "/healthz", is_endless=True)
@@ -51,10 +55,10 @@ class Probes:
                 running.urls.add(url)
                 # As a daemon, or a silent address would hold up the program's exit.
                 threading.Thread(target=self._ask, args=[url, running], daemon=True).start()
-            while running.urls and (now := time.monotonic()) < self._decided_at():
+            while running.urls and (now := time.monotonic()) < self._decided_at(limit_s):
                 if now >= deadline:
                     raise Setback(unsent(f"there is no answer from {', '.join(running.urls)}"))
-                running.changed.wait(min(deadline, self._decided_at()) - now)
+                running.changed.wait(min(deadline, self._decided_at(limit_s)) - now)
             self.check()
             if not self._clusters:
                 raise Setback(self._failure or unsent("no address answers"))
@@ -62,8 +66,10 @@ class Probes:
             ours = next(filter(None, self._clusters.values()), None)
             return [url for url, cluster in self._clusters.items() if cluster == ours], ours
 
-    def _decided_at(self) -> float:
-        return self._first_answer_at + STRAGGLER_LIMIT_S
+    def _decided_at(self, limit_s: float) -> float:
+        have_most = 2 * len(self._clusters) > len(self._urls)
+        wait_s = MINORITY_LIMIT_S if have_most else STRAGGLER_LIMIT_S
+        return self._first_answer_at + min(wait_s, limit_s / 2)
 
     def _ask(self, url: str, running: Running) -> None:
         result = _probe(self._connections, url)
@@ -94,3 +100,9 @@ def _probe(connections: Connections, url: str) -> Problem | str | None:
     if response.status >= 500:
         return unsent(f"{url} answers with status {response.status}")
     return response.getheader(CLUSTER)
+
+
+def has_passed_a_proxy(response: HTTPResponse) -> bool:
+    """A node sends a `Connection` option with each error and batch, and proxies remove that."""
+    is_direct = "crank-direct" in response.getheader("connection", "")
+    return response.getheader(CLUSTER) is not None and not is_direct

@@ -67,7 +67,7 @@ fn call(cluster: &Cluster, (actor_type, id): (&str, &str), method: &str, args: V
     cluster.send(&Request::call(actor_type, id, method).args(&args).unwrap()).unwrap();
 }
 
-fn wait_until_forgotten(cluster: &mut Cluster, answer: &Value) {
+pub fn wait_until_forgotten(cluster: &mut Cluster, answer: &Value) {
     let request = format!("/v1/requests/{}", answer["request"].as_str().unwrap());
     let is_forgotten = |cluster: &Cluster| {
         // Keys age only while their kernel is in use.

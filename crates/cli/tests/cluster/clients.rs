@@ -12,6 +12,7 @@ use crank_forge::run;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
+use crate::client_cases::{self, complaint_of};
 use crate::stage::{crank, setup};
 
 fn start() -> Cluster {
@@ -92,6 +93,7 @@ fn the_python_wheel_is_typed_and_outlasts_killed_nodes() {
     fs::write(client.join("readme.py"), readme_code(&client, "python")).unwrap();
     check(&mut python("-m mypy tests readme.py"));
 
+    client_cases::check(|urls, what| complaint_of(python("tests/ask.py").args([urls, what])));
     obey(&mut cluster, &mut python("readme.py"));
     assert_eq!(obey(&mut cluster, &mut python("-m unittest discover -v -s tests")), 3);
 }
@@ -114,6 +116,9 @@ fn the_npm_package_is_typed_and_outlasts_killed_nodes() {
     fs::write(tests.join("readme.ts"), readme_code(&client, "ts")).unwrap();
     check(&mut command(&tests, "node ../node_modules/typescript/bin/tsc"));
 
+    client_cases::check(|urls, what| {
+        complaint_of(command(&tests, "node dist/ask.js").args([urls, what]))
+    });
     let node = "node --test-reporter=spec --test-reporter-destination=stderr";
     obey(&mut cluster, command(&tests, node).arg("dist/readme.js"));
     obey(&mut cluster, command(&tests, node).arg("dist/attempts.js"));

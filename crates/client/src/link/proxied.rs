@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Line, TICK};
 use crate::api::Problem;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, Told};
 
 /// Lines that may gather for one request. By default, nginx takes a body of 1 MiB.
 pub const UNSENT_BYTES_MAX: usize = 512 << 10;
@@ -63,7 +63,8 @@ async fn post(
 ) -> Option<Connection> {
     let body = Full::new(pipeline.take_unsent());
     let pipeline = Mutex::new(pipeline);
-    let answer = |index, told| pipeline.lock().answer(index, told);
+    let answer =
+        |index, told: Told| pipeline.lock().answer(index, told.map_err(Problem::through_a_proxy));
     let expired = async {
         while pipeline.lock().is_waiting() {
             sleep(TICK).await;
@@ -72,7 +73,7 @@ async fn post(
     };
     let ended = tokio::select! {
         biased;
-        ended = line.exchange(&mut connection, body, answer) => ended,
+        ended = line.exchange(&mut connection, body, answer) => ended.map_err(Problem::through_a_proxy),
         () = expired => return None,
     };
     let reusable = ended.is_ok().then_some(connection);

@@ -8,6 +8,7 @@ mod charges;
 mod claim;
 mod directory;
 mod file;
+mod foresight;
 mod holdings;
 mod home;
 mod items;

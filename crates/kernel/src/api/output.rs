@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::{
-    ActorId, Attempt, BatchIndex, Era, EventLog, Fetch, Hash, Packet, Problem, RequestId, Time,
+    ActorId, Admissions, Attempt, BatchIndex, Era, EventLog, Fetch, Hash, Packet, Problem,
+    RequestId, Time,
 };
 
 /// Everything that one batch produced.
@@ -31,6 +32,8 @@ pub struct Outputs {
     pub events: Vec<Event>,
     /// For the index: all events.
     pub emitted: EventLog,
+    /// For the index too, and no part of the hash.
+    pub admitted: Admissions,
     /// Calls to make to the world outside.
     pub fetches: Vec<Fetch>,
     /// How many cranks ran.

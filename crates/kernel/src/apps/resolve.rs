@@ -99,6 +99,11 @@ impl Apps {
         recent.or_else(|| self.types.get(actor_type).map(|entry| entry.vats))
     }
 
+    /// The app that a type belongs to.
+    pub fn app_of(&self, actor_type: &str) -> Option<&str> {
+        self.types.get(actor_type).map(|entry| &*entry.app)
+    }
+
     /// A vat's name, if it is in a pool or `actor` is its own.
     pub fn name_vat(&self, id: VatId, actor: Option<Address<'_>>) -> Vat {
         let own = actor.filter(|actor| self.vat_of(*actor) == Some(id));

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::api::rules::{BYTE_FUEL, RECIPIENTS_MAX};
 use crate::guest::{Halt, check_size};
+use crate::state::State;
 use crate::tasks::effects::Effects;
 use crate::{DeliveryId, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
@@ -23,6 +24,18 @@ pub(crate) fn emit(
     let emitter = Address { id: home_id(emitter.id), ..emitter };
     effects.events.add(delivery.position, emitter, (topic, data), recipients);
     Ok(BYTE_FUEL * (recipients.len().saturating_sub(1) * data.len()) as u64)
+}
+
+/// Fails unless both types are of one app. A recipient's code does not run, so it could not refuse another app's event.
+pub(crate) fn check_app(state: &State, emitter: &str, recipient: &str) -> Result<(), Halt> {
+    if !state.head.rules()?.guards_feeds
+        || state.apps.app_of(emitter) == state.apps.app_of(recipient)
+    {
+        return Ok(());
+    }
+    Err(Halt::violation(format!(
+        "a `{emitter}` may not emit to a `{recipient}`, which is not of its app; call a method that emits the event"
+    )))
 }
 
 /// An actor that is named twice gets the event once.

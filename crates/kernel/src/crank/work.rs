@@ -12,7 +12,7 @@ use crate::messages::message::Message;
 use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
-use crate::{Batch, EventLog, Fetch, Memory, Notice, Packet};
+use crate::{Admissions, Batch, EventLog, Fetch, Memory, Notice, Packet};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;
@@ -32,6 +32,7 @@ pub(crate) struct Work {
     pub memory: Memory,
     pub chain: Chain,
     pub notices: Vec<Notice>,
+    pub admitted: Admissions,
     pub events: EventLog,
     pub fetches: Vec<Fetch>,
     /// Packets that were made before the end of the batch.
@@ -68,6 +69,7 @@ impl Work {
             memory: _,
             chain: _,
             notices,
+            admitted: _,
             events,
             fetches,
             packets,

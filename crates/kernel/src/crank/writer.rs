@@ -13,7 +13,7 @@ use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTE
 use crate::apps::Program;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
-use crate::crank::emit::{emit, recipients};
+use crate::crank::emit::{check_app, emit, recipients};
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::{check_new_map, check_old_writes, has_newer_root};
 use crate::crank::parts::branches::refuse_branch;
@@ -164,6 +164,7 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::EmitTo { actor_type, ids, topic, data } => {
                 let (from, to) = ((self.crank.id, self.actor), recipients(actor_type, &ids)?);
+                check_app(self.crank.state, self.actor.actor_type, actor_type)?;
                 return Ok(
                     EFFECT_FUEL + emit(&mut self.crank.work.effects, from, (topic, data), &to)?
                 );

@@ -30,6 +30,9 @@ pub enum Query {
         argument: Bytes,
     },
     /// What has become of a request? Only the principal that sent it is told.
+    ///
+    /// Batch 0 admits nothing, and stands for whichever request a call with this key would repeat if it were sent now.
+    /// Then `Absent` means that the key was never used, and [`Code::KeyExpired`](crate::Code) that the kernel cannot tell.
     Request(RequestId, String),
     /// Which apps are active?
     Apps,

@@ -96,12 +96,18 @@ pub enum CallStage {
 
 /// How many of a task's open calls are listed.
 const WAITS_MAX: usize = 8;
+/// What a look at one task or message counts for among a reader's views.
+const LOOK_FUEL: u64 = 3_000;
 
 impl State {
     /// The oldest tasks first.
-    pub fn list_tasks(&self, filter: &TaskFilter) -> Result<Vec<ListedTask>, Fault> {
-        let mut tasks = Vec::new();
-        for task in self.tasks.values().filter(|task| (task.began, task.id.0) >= filter.from) {
+    pub fn list_tasks(
+        &self,
+        filter: &TaskFilter,
+        fuel: &mut u64,
+    ) -> Result<Vec<ListedTask>, Fault> {
+        let (all, mut tasks) = (self.tasks.values().inspect(|_| *fuel += LOOK_FUEL), Vec::new());
+        for task in all.filter(|task| (task.began, task.id.0) >= filter.from) {
             let is_wanted = match &filter.principal {
                 Some(principal) => open_start(&task.start)?.caller == Caller::Client(principal),
                 None => !rests_in_transfer(task)?,
@@ -176,7 +182,11 @@ impl State {
     }
 
     /// Those of these calls that this kernel has the handle of.
-    pub fn find_callees(&self, calls: &BTreeSet<(TaskName, CallId)>) -> Result<Vec<Callee>, Fault> {
+    pub fn find_callees(
+        &self,
+        calls: &BTreeSet<(TaskName, CallId)>,
+        fuel: &mut u64,
+    ) -> Result<Vec<Callee>, Fault> {
         let wanted = |Handle { vat, waiter }| match waiter {
             Waiter::Task(task, call) => calls.get(&((vat, task.0), call.id)).copied(),
             Waiter::Client(_) | Waiter::Repair(..) => None,
@@ -185,12 +195,14 @@ impl State {
         let mut found =
             Vec::from_iter(self.fetches.handles()?.into_iter().filter_map(wanted).map(outside));
         for task in self.tasks.values() {
+            *fuel += LOOK_FUEL;
             for call in task.owed().filter_map(wanted) {
                 let handler = Some(handler(open_start(&task.start)?.envelope));
                 found.push(Callee { call, handler, stage: CallStage::Running });
             }
         }
         self.visit_messages(&mut |message, _| {
+            *fuel += LOOK_FUEL;
             if let Body::Start(Start { manner: Manner::Call(handle), envelope, .. }) =
                 message.open()?.body
                 && let Some(call) = wanted(handle)

@@ -15,7 +15,8 @@ use crate::crank::parts::totals::{MADE, OWNED};
 use crate::guest::check_size;
 use crate::state::State;
 use crate::{
-    Answer, Code, Fault, NAME_BYTES_MAX, Problem, RequestId, RequestState, VALUE_BYTES_MAX,
+    Answer, Code, Fault, KeyDigest, NAME_BYTES_MAX, Problem, RequestId, RequestState,
+    VALUE_BYTES_MAX,
 };
 
 impl State {
@@ -76,6 +77,20 @@ impl State {
                 finished(request, known).map_or(RequestState::Running, RequestState::Finished)
             }
             None => RequestState::Absent,
+        })
+    }
+
+    /// The state of the request that a call would repeat, if it set out now with this key.
+    pub fn key_state(&self, key: KeyDigest, principal: &str) -> Result<Answer, Fault> {
+        let now = self.head.time;
+        Ok(match self.keys.find(key, now)? {
+            Some(known) if self.keys.outlasts_a_repeat(&known, now) => Answer::Request(
+                self.request_state(self.request_id(key, known.admitted), principal)?,
+            ),
+            None if self.keys.are_young(now) => Answer::Request(RequestState::Absent),
+            _ => {
+                Answer::Refused(Problem::new(Code::KeyExpired, "this key may have been forgotten"))
+            }
         })
     }
 

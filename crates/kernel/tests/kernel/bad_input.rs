@@ -222,6 +222,18 @@ fn an_event_with_recipients_stays_out_of_its_kernels_feed() {
 }
 
 #[test]
+fn an_event_cannot_go_into_the_feed_of_another_apps_actor() {
+    let foreign = Ask::EmitTo { actor_type: "puppet", ids: vec!["a"], topic: "paid", data: b"" };
+    for (rules, events) in [(2, 1), (3, 0)] {
+        let settings = crank_kernel::Settings::new(1);
+        let mut cluster = Cluster::under_rules(rules, &settings, &["probe"], Calm, 0);
+        cluster.deploy(&mimic()).unwrap();
+        act(&mut cluster, &[say(&foreign), answer(b"")]);
+        assert_eq!(cluster.outputs().map(|it| it.emitted.iter().len()).sum::<usize>(), events);
+    }
+}
+
+#[test]
 fn a_reply_handle_is_spent_once() {
     let mut cluster = mimics();
     let forward = say(&Ask::Forward(to_victim(&telltale())));

@@ -203,3 +203,29 @@ fn a_queue_that_one_principal_keeps_too_long_takes_every_call_of_another() {
     let answers = group.replies.iter().filter(|it| format!("{it:?}").contains("client modest"));
     assert_eq!(answers.count(), 10);
 }
+
+#[test]
+fn a_reader_does_not_wait_for_a_burst_of_lists_of_tasks() {
+    let mut group = with_puppets(Limits::default());
+    for number in 0..1000 {
+        let Operation::Call(sleep, _) = call(|it| {
+            (it.actor, it.method) = (ActorId::new("puppet", number.to_string()), "perform".into());
+            it.argument = Bytes::from_static(b"\x81\xa1\x65Sleep\x1a\x01\x00\x00\x00");
+        }) else {
+            unreachable!("it is a call")
+        };
+        let saved = group.perform(NODES[0], Operation::Call(sleep, crank_node::Until::Saved));
+        assert!(matches!(saved, Reply::Saved(..)), "{saved:?}");
+    }
+    group.replies.clear();
+    let (principal, from) = (Some("greedy".into()), Default::default());
+    let list = Query::Tasks(crank_kernel::TaskFilter { principal, from, most: 1 });
+    for _ in 0..BURST {
+        group.ask(NODES[0], Operation::Read(list.clone(), Freshness::Linearizable));
+    }
+    group.ask(NODES[0], peek("modest", NOTHING, Freshness::Linearizable));
+    group.wait_until("the view has its answer", has_cheap_answer);
+    let is_list = |reply: &&Reply| matches!(reply, Reply::Read(Answer::Tasks(_), _));
+    let ahead = group.replies.iter().take_while(is_list).count();
+    assert!(ahead < usize::from(BURST) / 2, "{ahead} went first");
+}

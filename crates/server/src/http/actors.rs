@@ -7,24 +7,25 @@ use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
-use axum::http::{HeaderMap, header};
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use crank_kernel::{ActorId, BatchIndex, Key, Query, Request, RequestId};
+use crank_kernel::{ActorId, BatchIndex, KernelId, Key, Query, Request, RequestId};
 use crank_node::{Freshness, Operation, Until};
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::answer::{Success, interpret, interpret_state, request_of, unknown_request, withheld};
+use super::answer::{Success, interpret, interpret_state, request_of, unknown_request};
 use super::body::{self, JSON_BYTES_MAX};
+use super::earlier_use::EarlierUse;
 use super::error::ApiError;
-use super::guard::{Places, SMALL_ANSWER_BYTES, Visit};
-use super::key::{KEY_BYTES_MAX, key_in};
+use super::guard::{SMALL_ANSWER_BYTES, Visit};
+use super::key::{GivenKey, KEY_BYTES_MAX, key_in};
 use super::preferences::Preferences;
 use super::route::{Route, number, shared, text};
 use super::trace_context::TRACEPARENT;
-use super::{ApiState, Pass, Shared, snapshots};
+use super::{ApiState, Pass, Shared, request_scope, snapshots};
 use crate::absence::Arrival;
 use crate::past_reads::PastReads;
 use crank_json::Argument;
@@ -46,7 +47,7 @@ pub struct ActorRequest {
 pub enum Action {
     // `until_saved` gains an earlier answer. Off because that has no result. Turn it on when it is
     // enough to know that the call is saved. No gain was measured, and there is no journal entry.
-    Call { method: String, key: Key, until_saved: bool },
+    Call { method: String, key: GivenKey, until_saved: bool },
     // `min_batch` gains an answer from any replica, even one without a majority. Off because the
     // read is then not linearizable. Turn it on when an older state will do. No gain was measured,
     // and there is no journal entry.
@@ -65,16 +66,16 @@ pub fn routes() -> Vec<Route> {
     let runs = "The request is saved, and runs.";
     let key = format!("A key of 1 to {KEY_BYTES_MAX} bytes, bare or in double quotes.");
     vec![
-Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method").fails_with(&FAILURES)
+Route::post(ANY_ACTOR, Need::Call, call).light().named("call", "Call a method").fails_with(&FAILURES)
  .header("Idempotency-Key", &key, text())
  .parameter(json!({"name": "traceparent", "in": "header", "schema": {"type": "string"}}))
  .parameter(json!({"name": "Prefer", "in": "header", "schema": {"type": "string", "examples": ["respond-async", "wait=2"]}}))
  .takes_as("application/json", json!({}))
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
-Route::get(ANY_ACTOR, Need::Read, read).named("read", "Read a view").fails_with(&FAILURES)
+Route::get(ANY_ACTOR, Need::Read, read).light().named("read", "Read a view").fails_with(&FAILURES)
  .parameter(json!({"name": "args", "in": "query", "content": {"application/json": {"schema": {}}}}))
  .query("min_batch", number()).query("snapshot", text()).answers("The view's result.", shared("Answer")),
-Route::get("/v1/requests/{request}", Need::Call, request).named("request", "Ask what became of a request of one's own").fails_with(&FAILURES)
+Route::get("/v1/requests/{request}", Need::Call, request).light().named("request", "Ask what became of a request of one's own").fails_with(&FAILURES)
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
 ]
 }
@@ -100,7 +101,7 @@ async fn call(
     let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
     let answer = perform(&api, &pass, request, (came, arrival), preferences.wait).await;
     let request = request_of(&answer);
-    let mut response = respond((&visit, &pass), answer, request);
+    let mut response = respond(answer, request);
     // Only for the span's sake, since an extension costs an allocation.
     if let Some(request) = request.filter(|_| headers.contains_key(TRACEPARENT)) {
         response.extensions_mut().insert(request);
@@ -111,7 +112,6 @@ async fn call(
 async fn read(
     State(api): Shared,
     pass: Pass,
-    Extension(visit): Extension<Arc<Visit>>,
     target: Target,
     parameters: Result<extract::Query<ReadParameters>, QueryRejection>,
 ) -> Result<Response, ApiError> {
@@ -140,25 +140,16 @@ async fn read(
         None => error.advising("bad_argument", "a view's argument goes in `?args=`, as JSON"),
         Some(_) => error,
     });
-    Ok(respond((&visit, &pass), answer, None))
+    Ok(answer.into_response())
 }
 
-/// The response with an answer, unless that is large and too many such are unread. `call` is the request, if it answers one.
-pub fn respond(
-    (visit, pass): (&Visit, &Pass),
-    answer: Result<Success, ApiError>,
-    call: Option<RequestId>,
-) -> Response {
+/// The response to a call. A large one names its request, in case the guard must withhold it.
+fn respond(answer: Result<Success, ApiError>, call: Option<RequestId>) -> Response {
     let mut response = answer.into_response();
-    let (bytes, mut held) = (response.size_hint().lower() as usize, Places::default());
-    if bytes <= SMALL_ANSWER_BYTES {
-        return response;
+    if let Some(call) = call.filter(|_| response.size_hint().lower() > SMALL_ANSWER_BYTES as u64) {
+        response.extensions_mut().insert(call);
     }
-    if !visit.hold_unread(pass, bytes, &mut held) {
-        return withheld(call).into_response();
-    }
-    response.headers_mut().insert(header::CONTENT_LENGTH, bytes.into());
-    response.map(|body| body::holding(body, held))
+    response
 }
 
 fn argument(json: &[u8]) -> Result<Argument, ApiError> {
@@ -174,18 +165,23 @@ fn argument(json: &[u8]) -> Result<Argument, ApiError> {
 async fn request(
     State(api): Shared,
     pass: Pass,
-    Extension(visit): Extension<Arc<Visit>>,
     request: Result<Path<String>, PathRejection>,
 ) -> Result<Response, ApiError> {
     let request = request?.parse::<RequestId>().ok();
-    let request = request.filter(|request| request.kernel.0 < api.settings.kernel.kernels);
+    let request =
+        request.filter(|it| it.kernel.0 < api.settings.kernel.kernels && it.batch > BatchIndex(0));
     let request = request.ok_or_else(unknown_request)?;
+    let deadline = Instant::now() + api.settings.request_timeout;
     let operation = Operation::Read(
         Query::Request(request, pass.principal().to_owned()),
         Freshness::Linearizable,
     );
     let reply = api.inbox.perform(request.kernel, operation, api.settings.request_timeout).await;
-    Ok(respond((&visit, &pass), interpret_state(request, reply), None))
+    let answer = interpret_state(request, reply);
+    if request_of(&answer).is_some() && !pass.reaches_all_of(None) {
+        request_scope::check(&api, &pass, request, deadline).await?;
+    }
+    Ok(answer.into_response())
 }
 
 async fn perform(
@@ -198,11 +194,15 @@ async fn perform(
     request.check(pass)?;
     let vats = api.catalog.vats(&request.actor.actor_type, came).await?;
     let kernel = api.kernel_of(&request.actor, vats);
-    // The token may have been revoked while the body or the catalog was awaited.
+    let earlier_use = request.earlier_use(api, kernel);
+    let mut operation = request.into_operation(pass);
+    if let Some(search) = earlier_use {
+        Box::pin(search.settle(api, &mut operation, came + wait)).await?;
+    }
+    // The token may have been revoked while any of that was awaited.
     pass.check()?;
     let patience = wait.saturating_sub(came.elapsed());
-    let reply =
-        api.inbox.perform_for(arrival, kernel, request.into_operation(pass), patience).await;
+    let reply = api.inbox.perform_for(arrival, kernel, operation, patience).await;
     api.metrics.reply(&reply, came.elapsed());
     pass.allowance().charge_for_refusal(&reply);
     interpret(kernel, reply).map_err(|error| {
@@ -237,12 +237,18 @@ impl ActorRequest {
         pass.meets(need)?;
         pass.reaches(&self.actor, name)?;
         let key_bytes = match &self.action {
-            Action::Call { key: Key::Text(key), .. } => key.len(),
-            Action::Call { key: Key::Uuid(key), .. } => key.len(),
+            Action::Call { key: GivenKey { key: Key::Text(key), .. }, .. } => key.len(),
+            Action::Call { key: GivenKey { key: Key::Uuid(key), .. }, .. } => key.len(),
             Action::Read { .. } => return Ok(()),
         };
         let names = self.actor.actor_type.len() + self.actor.id.len() + name.len();
         pass.allowance().charge_for_history(key_bytes + names + self.argument.0.len())
+    }
+
+    /// The search that must come first, if this is a call that needs one.
+    pub fn earlier_use(&self, api: &ApiState, kernel: KernelId) -> Option<EarlierUse> {
+        let Action::Call { key, .. } = &self.action else { return None };
+        EarlierUse::of(api, kernel, key)
     }
 
     /// What the node is to do, in the sender's name.
@@ -250,7 +256,7 @@ impl ActorRequest {
         let Self { actor, argument: Argument(argument), action } = self;
         let principal = pass.principal().to_owned();
         match action {
-            Action::Call { method, key, until_saved } => Operation::Call(
+            Action::Call { method, key: GivenKey { key, .. }, until_saved } => Operation::Call(
                 Request { principal, key, actor, method, argument },
                 if until_saved { Until::Saved } else { Until::Finished },
             ),

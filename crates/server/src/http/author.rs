@@ -36,7 +36,7 @@ impl Author {
 
     /// The same author with a fresh key, for a step that a repeat of the command may take again.
     pub fn of_step(&self) -> Self {
-        Self { key: key_of(None).expect("a fresh key is not too long"), ..self.clone() }
+        Self { key: key_of(None).expect("a fresh key is not too long").key, ..self.clone() }
     }
 
     /// A command in this author's name, unless it is too late for one.
@@ -54,7 +54,8 @@ impl<State: Sync> FromRequestParts<State> for Author {
     async fn from_request_parts(request: &mut Parts, state: &State) -> Result<Self, ApiError> {
         let Ok(pass) = Pass::from_request_parts(request, state).await;
         let visit: &Arc<Visit> = request.extensions.get().expect("every connection has one");
-        let (key, arrival) = (key_in(&request.headers)?, visit.arrival_of_command(request.version));
+        let (key, arrival) =
+            (key_in(&request.headers)?.key, visit.arrival_of_command(request.version));
         let author = Self { pass, key, arrival, visit: Arc::clone(visit) };
         author.check()?;
         Ok(author)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Router;
-use axum::http::Version;
+use axum::http::{HeaderValue, Version, header};
 use futures_util::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -129,11 +129,21 @@ impl Host {
             // HTTP/1.1 has one answer waiting at most.
             let payer = (request.version() >= Version::HTTP_2).then(|| Arc::clone(visit));
             let may_be_free = !request.uri().path().starts_with("/v1/");
-            self.service.call(Drained::request(request)).map_ok(move |response| match payer {
-                Some(visit) if may_be_free || !response.status().is_success() => {
-                    response.map(|body| body::holding(body, visit.give_unpaid()))
+            let (version, is_batch) = (request.version(), request.uri().path() == "/v1/batch");
+            self.service.call(Drained::request(request)).map_ok(move |mut response| {
+                let is_success = response.status().is_success();
+                // A proxy removes this. It may have sent the request twice, and a refusal speaks only for one copy.
+                if version == Version::HTTP_11 && (is_batch || !is_success) {
+                    response
+                        .headers_mut()
+                        .append(header::CONNECTION, HeaderValue::from_static("crank-direct"));
                 }
-                _ => response,
+                match payer {
+                    Some(visit) if may_be_free || !is_success => {
+                        response.map(|body| body::holding(body, visit.give_unpaid()))
+                    }
+                    _ => response,
+                }
             })
         });
         let connection = self.protocols.serve_connection(TokioIo::new(stream), service);

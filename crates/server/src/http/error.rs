@@ -124,7 +124,7 @@ impl ApiError {
         Self::new(StatusCode::GATEWAY_TIMEOUT, self.0.code, "unknown", detail)
     }
 
-    fn will_pass(&self) -> bool {
+    pub fn will_pass(&self) -> bool {
         matches!(self.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
     }
 }

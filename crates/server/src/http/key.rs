@@ -1,6 +1,4 @@
-//! Idempotency keys, from a header or a line of a batch.
-
-use std::borrow::Cow;
+//! Idempotency keys, from a header, a line of a batch or a path. A text means the same key in all three.
 
 use axum::http::HeaderMap;
 use crank_kernel::Key;
@@ -10,19 +8,29 @@ use super::error::ApiError;
 
 pub const KEY_BYTES_MAX: usize = crank_kernel::NAME_BYTES_MAX;
 
-/// The same as [`key_of`], from a request's `Idempotency-Key`, which may be bare or in double quotes.
-pub fn key_in(headers: &HeaderMap) -> Result<Key, ApiError> {
-    let mut key = None;
+/// A call's key, and what else is known from how it was given.
+#[derive(Debug)]
+pub struct GivenKey {
+    /// Without any double quotes around it.
+    pub key: Key,
+    /// The same within each pair of its quotes. Earlier releases have stored keys so.
+    pub quoted: Vec<Key>,
+    /// Whether this node has made it up, since the client gave none.
+    pub is_fresh: bool,
+}
+
+/// The same as [`key_of`], from a request's `Idempotency-Key`.
+pub fn key_in(headers: &HeaderMap) -> Result<GivenKey, ApiError> {
+    let mut first = None::<GivenKey>;
     for value in headers.get_all("idempotency-key") {
         let text = str::from_utf8(value.as_bytes());
-        let text = text.map_err(|_| ApiError::bad_request("a key must be UTF-8"))?;
-        let text = unquote(text).map_or(Cow::Borrowed(text), Cow::Owned);
-        if key.as_ref().is_some_and(|first| *first != text) {
+        let given = key_of(Some(text.map_err(|_| ApiError::bad_request("a key must be UTF-8"))?))?;
+        if first.as_ref().is_some_and(|first| first.key != given.key) {
             return Err(ApiError::bad_request("a request may have only one Idempotency-Key"));
         }
-        key = Some(text);
+        first.get_or_insert(given);
     }
-    key_of(key.as_deref())
+    first.map_or_else(|| key_of(None), Ok)
 }
 
 /// The contents of a structured string (RFC 8941), which is how the IETF's draft writes a key. Unlike
@@ -40,23 +48,37 @@ fn unquote(text: &str) -> Option<String> {
 }
 
 /// The key that a client gave or, if it gave none, a fresh one.
-pub fn key_of(text: Option<&str>) -> Result<Key, ApiError> {
-    // Not version 7: a key that took its age from this node's clock could be refused for it.
-    let Some(text) = text else { return Ok(Key::Uuid(Uuid::new_v4().into_bytes())) };
+pub fn key_of(text: Option<&str>) -> Result<GivenKey, ApiError> {
+    let Some(text) = text else {
+        // Not version 7: a key that took its age from this node's clock could be refused for it.
+        let key = Key::Uuid(Uuid::new_v4().into_bytes());
+        return Ok(GivenKey { key, quoted: Vec::new(), is_fresh: true });
+    };
+    if let Some(contents) = unquote(text) {
+        let mut given = key_of(Some(&contents))?;
+        given.quoted.insert(0, text.into());
+        return Ok(given);
+    }
     // An empty one comes from a variable that was not set, and would make different calls one.
     if !(1..=KEY_BYTES_MAX).contains(&text.len()) {
         return Err(ApiError::bad_request(format!("a key must have 1 to {KEY_BYTES_MAX} bytes")));
     }
-    Ok(text.into())
+    Ok(GivenKey { key: text.into(), quoted: Vec::new(), is_fresh: false })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn key_of(text: Option<&str>) -> Result<Key, ApiError> {
+        super::key_of(text).map(|given| given.key)
+    }
+
     fn in_headers(values: &[&str]) -> Option<Key> {
         let name = axum::http::HeaderName::from_static("idempotency-key");
-        key_in(&values.iter().map(|it| (name.clone(), it.parse().unwrap())).collect()).ok()
+        key_in(&values.iter().map(|it| (name.clone(), it.parse().unwrap())).collect())
+            .ok()
+            .map(|given| given.key)
     }
 
     #[test]
@@ -65,6 +87,7 @@ mod tests {
         let (quoted, open) = (format!("\"{uuid}\""), "\"open");
         for (header, key) in [(&*quoted, uuid), (r#""\"a\\b\"""#, r#""a\b""#), (open, open)] {
             assert_eq!(in_headers(&[header]).unwrap(), key_of(Some(key)).unwrap());
+            assert_eq!(in_headers(&[header]).unwrap(), key_of(Some(header)).unwrap());
         }
         assert_eq!(in_headers(&["\"\""]), None);
     }

@@ -1,16 +1,14 @@
 //! `GET /v1/keys/{type}/{id}/{key}`: what became of the request that had a key, however long ago.
 
-use std::sync::Arc;
-
-use axum::Extension;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
 use axum::http::StatusCode;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use crank_index::{KeyState, Unanswered};
 use crank_kernel::{
-    ActorId, BatchIndex, Code, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query, Request,
+    ActorId, BatchIndex, Code, Finished, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query,
+    Request,
 };
 use crank_node::{Freshness, Operation, Reply};
 use crank_trust::Need;
@@ -18,18 +16,29 @@ use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::actors::{FAILURES, respond};
+use super::actors::FAILURES;
 use super::answer::{Success, ended, turned_away};
 use super::error::ApiError;
-use super::guard::Visit;
 use super::key::key_of;
 use super::route::{Route, shared, text};
-use super::{ApiState, Pass, Shared};
+use super::{ApiState, Pass, Shared, request_scope};
 use crate::indexer::{Answer, Question};
 use crate::timeouts::indexer::RETRY_PAUSE;
 
 /// Look-ups that are being put to an index.
 static ASKING: Semaphore = Semaphore::const_new(32);
+
+/// How many nodes index a kernel at most, unless its replicas are moving.
+const INDEXES_MAX: usize = 4;
+
+/// Why no index has said what became of a key, with the words of the last.
+pub enum Untold {
+    /// None has it, but its call may be from before an upgrade.
+    EarlierFormat(String),
+    /// All have been asked, and some batches are missing.
+    Gap(String),
+    Late(String),
+}
 
 #[derive(Deserialize)]
 struct Parameters {
@@ -39,6 +48,7 @@ struct Parameters {
 pub fn routes() -> Vec<Route> {
     vec![
         Route::get("/v1/keys/{type}/{id}/{key}", Need::Read, look_up)
+            .light()
             .named("lookUp", "Ask what became of the request that had an idempotency key")
             .query("principal", text())
             .fails_with(&FAILURES)
@@ -56,22 +66,38 @@ pub fn routes() -> Vec<Route> {
 async fn look_up(
     State(api): Shared,
     pass: Pass,
-    Extension(visit): Extension<Arc<Visit>>,
     target: Result<Path<(String, String, String)>, PathRejection>,
     parameters: Result<extract::Query<Parameters>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let deadline = Instant::now() + api.settings.request_timeout;
     let Path((actor_type, id, key)) = target?;
-    let (actor, key) = (ActorId { actor_type, id }, key_of(Some(&key))?);
+    let (actor, given) = (ActorId { actor_type, id }, key_of(Some(&key))?);
     let principal = parameters?.0.principal.unwrap_or_else(|| pass.principal().to_owned());
     if principal != pass.principal() {
         pass.meets(Need::Audit)?;
     }
     pass.concerns(&actor)?;
     let kernel = api.kernel_of_named(&actor).await?;
-    let request = Request { principal, key, actor, method: String::new(), argument: Bytes::new() };
-    let latest = api.latest_batch(kernel).await?;
-    let answer = match find(&api, (kernel, latest), request.digest(), deadline).await? {
+    let (method, argument) = (String::new(), Bytes::new());
+    let mut request = Request { principal, key: given.key.clone(), actor, method, argument };
+    let (latest, mut state) = (api.latest_batch(kernel).await?, Ok(KeyState::Unused));
+    for key in given.quoted.into_iter().chain([given.key]) {
+        if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_))) {
+            request.key = key;
+            state = find(&api, (kernel, latest), request.digest(), deadline).await;
+        }
+        while matches!(state, Err(Untold::Gap(_))) && Instant::now() + RETRY_PAUSE < deadline {
+            sleep(RETRY_PAUSE).await;
+            state = find(&api, (kernel, latest), request.digest(), deadline).await;
+        }
+    }
+    let state = state.map_err(|untold| untold.into_error(kernel))?;
+    if let KeyState::Running(id, _) | KeyState::Finished(Finished { request: id, .. }) = state
+        && !pass.reaches_all_of(Some(&request.actor))
+    {
+        request_scope::check(&api, &pass, id, deadline).await?;
+    }
+    let answer = match state {
         KeyState::Finished(finished) => ended(finished),
         KeyState::Running(request, hash) => {
             Ok(Success::running(request, request.batch, Some(hash)))
@@ -84,16 +110,16 @@ async fn look_up(
             Err(ApiError::refused(StatusCode::NOT_FOUND, "unknown_request", detail))
         }
     };
-    Ok(respond((&visit, &pass), answer, None))
+    Ok(answer.into_response())
 }
 
 /// Asks the kernel's indexes in turn.
-async fn find(
+pub async fn find(
     api: &ApiState,
     (kernel, at_least): (KernelId, BatchIndex),
     key: KeyDigest,
     deadline: Instant,
-) -> Result<KeyState, ApiError> {
+) -> Result<KeyState, Untold> {
     let mut why = "no index has answered in time".to_owned();
     for turn in 0.. {
         let ask = async {
@@ -103,19 +129,36 @@ async fn find(
         };
         match timeout_at(deadline, ask).await {
             Ok(Ok(Answer::Key(Ok(state)))) => return Ok(state),
-            Ok(Ok(Answer::Key(Err(why @ Unanswered::EarlierFormat(_))))) => {
-                let detail = format!(
-                    "{why}, and no later one has this key; \
-                     an auditor can search them with `crank trace SOURCE --actor TYPE/ID --key KEY`"
-                );
-                return Err(ApiError::refused(StatusCode::GONE, "not_indexed", detail));
+            Ok(Ok(Answer::Key(Err(unanswered)))) => {
+                why = unanswered.to_string();
+                match unanswered {
+                    Unanswered::EarlierFormat(_) => return Err(Untold::EarlierFormat(why)),
+                    Unanswered::Gap(_) | Unanswered::Unreadable(_) if turn + 1 >= INDEXES_MAX => {
+                        return Err(Untold::Gap(why));
+                    }
+                    _ => {}
+                }
             }
-            Ok(Ok(Answer::Key(Err(unanswered)))) => why = unanswered.to_string(),
             Ok(Err(silence)) => why = silence,
             Ok(Ok(_)) | Err(_) => break,
         }
     }
-    Err(not_indexed(kernel, &why))
+    Err(Untold::Late(why))
+}
+
+impl Untold {
+    fn into_error(self, kernel: KernelId) -> ApiError {
+        match self {
+            Self::EarlierFormat(why) => {
+                let detail = format!(
+                    "{why}, and no later one has this key; \
+                     an auditor can search them with `crank trace SOURCE --actor TYPE/ID --key KEY`"
+                );
+                ApiError::refused(StatusCode::GONE, "not_indexed", detail)
+            }
+            Self::Gap(why) | Self::Late(why) => not_indexed(kernel, &why),
+        }
+    }
 }
 
 /// No index can answer now. That says nothing of what the answer would be.

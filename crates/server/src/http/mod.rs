@@ -10,6 +10,7 @@ mod cluster;
 mod connections;
 mod console;
 mod directives;
+mod earlier_use;
 mod error;
 mod events;
 mod explain;
@@ -28,6 +29,7 @@ mod lookup;
 mod meter;
 mod nodes;
 mod offline;
+mod old_client;
 mod openapi;
 mod overview;
 mod parameters;
@@ -36,9 +38,11 @@ mod pipeline;
 mod portraits;
 mod preferences;
 mod probes;
+mod readership;
 mod receipt;
 mod referrals;
 mod relay;
+mod request_scope;
 mod route;
 mod snapshots;
 mod stream;
@@ -51,7 +55,7 @@ mod wake;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::Response;
 use crank_abi::VatRule;
 use crank_kernel::{ActorId, KernelId};
@@ -98,6 +102,8 @@ pub struct ApiState {
     pub(crate) past_reads: crate::past_reads::PastReads,
     pub feeds: Hub,
     pub indexes: crate::indexer::Replicas,
+    pub indexer: Arc<crate::indexer::Indexer>,
+    pub young_kernels: earlier_use::YoungKernels,
     pub custody: crate::custody::Custody,
     pub metrics: Arc<Metrics>,
     /// Held through a deploy.
@@ -153,6 +159,11 @@ fn router(api: Arc<ApiState>) -> Router {
     let router = routes().fold(Router::new(), |router, route| route.add_to(router, &cluster));
     let finish = move |mut response: Response| {
         cluster.add_to(response.headers_mut());
+        // Or a proxy could give an old answer to a read.
+        response
+            .headers_mut()
+            .entry(header::CACHE_CONTROL)
+            .or_insert(HeaderValue::from_static("no-store"));
         metrics.answer(response.status());
         std::future::ready(response)
     };

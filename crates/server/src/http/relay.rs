@@ -16,8 +16,8 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use tokio::sync::Semaphore;
 
-use super::ApiState;
 use super::error::ApiError;
+use super::{ApiState, request_scope};
 use crate::cluster::desk::{self, NodeRoutes, Question, Relayed};
 use crate::timeouts::http_relay::{ANSWER_LIMIT, PING_LIMIT};
 
@@ -76,7 +76,9 @@ impl NodeRoutes for ApiState {
 async fn answer(api: Arc<ApiState>, path: &str) -> Response {
     static UNGUARDED: LazyLock<Router<Arc<ApiState>>> = LazyLock::new(|| {
         let routes = super::routes().filter_map(|route| Some((route.path, route.for_peers?)));
-        routes.fold(Router::new(), |router, (path, handler)| router.route(path, handler))
+        let own =
+            Router::new().route(request_scope::PATH, axum::routing::get(request_scope::answer));
+        routes.fold(own, |router, (path, handler)| router.route(path, handler))
     });
     let Ok(request) = Request::get(path).body(Body::empty()) else {
         return ApiError::bad_request("that is no path").into_response();

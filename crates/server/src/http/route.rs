@@ -17,7 +17,7 @@ use crank_trust::Need;
 use serde_json::{Value, json};
 
 use super::error::ApiError;
-use super::guard::Visit;
+use super::guard::{Outbox, Visit};
 use super::identity::ClusterId;
 use super::parameters::KnownParameters;
 use super::trace_context::Span;
@@ -39,12 +39,14 @@ pub struct Route {
     pub for_peers: Option<MethodRouter<Arc<ApiState>>>,
     /// Its operation object in OpenAPI.
     pub description: Value,
+    is_light: bool,
 }
 
 /// What a request must agree with, besides its route's need.
 struct Checks {
     cluster: ClusterId,
     parameters: KnownParameters,
+    is_light: bool,
 }
 
 impl Route {
@@ -111,7 +113,7 @@ impl Route {
             "x-roles": need.roles(),
         });
         let meaning = "The id of the cluster that is meant. Any other refuses the request.";
-        Self { method, path, handler, for_peers: None, description }
+        Self { method, path, handler, for_peers: None, description, is_light: false }
             .header("Crank-Cluster", meaning, text())
             .fails_with(&PROBLEMS)
     }
@@ -122,8 +124,17 @@ impl Route {
         router: Router<Arc<ApiState>>,
         cluster: &ClusterId,
     ) -> Router<Arc<ApiState>> {
-        let checks = Checks { cluster: cluster.clone(), parameters: self.known_parameters() };
+        let checks = Checks {
+            cluster: cluster.clone(),
+            parameters: self.known_parameters(),
+            is_light: self.is_light,
+        };
         router.route(self.path, (self.handler)(checks))
+    }
+
+    /// It concerns one actor or kernel, or charges for its further work. Any other route costs a hundredth of an allowance.
+    pub fn light(self) -> Self {
+        Self { is_light: true, ..self }
     }
 
     pub fn known_parameters(&self) -> KnownParameters {
@@ -214,11 +225,13 @@ async fn guard<T: 'static>(
     }
     let span = Span::begin(&request);
     let is_multiplexed = request.version() >= Version::HTTP_2;
-    let (places, watch) = match api.guard.admit(&request, need) {
+    let is_read = request.method().is_safe();
+    let (places, watch, outbox) = match api.guard.admit(&request, need, checks.is_light) {
         Ok(admitted) => admitted.map_or_else(Default::default, |(pass, places)| {
             let watch = Visit::of(&request).watch(&pass);
+            let outbox = Outbox::new(Arc::clone(Visit::of(&request)), pass.clone());
             request.extensions_mut().insert(pass);
-            (places, watch)
+            (places, watch, Some(outbox))
         }),
         Err(refusal) => return refusal.into_response(),
     };
@@ -232,6 +245,9 @@ async fn guard<T: 'static>(
         true => tokio::spawn(answer).await.expect("a panic ends the process"),
         false => answer.await,
     };
+    if let Some(outbox) = outbox {
+        response = outbox.send(response, is_read);
+    }
     if let Some(span) = span {
         span.end(&mut response);
     }

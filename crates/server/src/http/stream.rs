@@ -21,8 +21,8 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use crank_kernel::ActorId;
-use crank_node::{Overload, Reply};
+use crank_kernel::{ActorId, Code, KernelId, Problem};
+use crank_node::{Operation, Overload, Reply};
 use crank_trust::Need;
 use futures_util::future::OptionFuture;
 use http_body_util::BodyExt;
@@ -34,12 +34,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::actors::{Action, ActorRequest};
 use super::answer::{Success, interpret, request_of, result_of, turned_away, withheld, write_line};
 use super::body::{JSON_BYTES_MAX, chunk_holding};
+use super::earlier_use::EarlierUse;
 use super::error::ApiError;
 use super::full_kernels::{FullKernels, hash_type};
 use super::gathering::{ENOUGH_BYTES, Gathering};
 use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::key::key_of;
 use super::lines::{Lines, TooLong};
+use super::old_client::OldClient;
 use super::preferences::{Preferences, within};
 use super::referrals::Referrals;
 use super::route::{Route, number, object, shared};
@@ -114,6 +116,7 @@ struct Stream {
     unread_places: Places,
     gathering: Gathering,
     referrals: Referrals,
+    old_client: OldClient,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -122,6 +125,7 @@ pub fn routes() -> Vec<Route> {
     let line = object(json!({"index": number(), "status": number()}));
     vec![
         Route::post("/v1/batch", Need::Read, open)
+            .light()
             .named("batch", "Stream calls and reads")
             .takes_as(NDJSON, shared("Line"))
             .answers_as(200, NDJSON, meaning, line),
@@ -158,6 +162,7 @@ async fn open(
         unread_places: Places::default(),
         gathering: Gathering::default(),
         referrals: Referrals::asked_for_in(&headers),
+        old_client: OldClient::recognised_by(&headers),
     };
     tokio::spawn(stream.run(body, replies, chunks));
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
@@ -248,6 +253,7 @@ impl Stream {
             self.pass.allowance().charge_for_refusal(&reply);
             self.full.note((kernel, type_hash), &reply, now);
             self.referrals.write(&mut self.unread, kernel, self.api.inbox.leaders(), now);
+            let reply = self.old_client.adapt(index, reply);
             self.answer(index, &interpret(kernel, reply));
         }
     }
@@ -306,16 +312,25 @@ impl Stream {
                 Err(_) => self.places.give_back(held),
             }
             match routed {
-                Ok((kernel, type_hash, request, wait_ms)) => errands.push(Errand {
-                    kernel,
-                    operation: Packed::new(request.into_operation(&self.pass)),
-                    arrival: self.arrival,
-                    patience: within(Duration::from_millis(wait_ms), self.wait),
-                    reply_to: ReplyTo::Line(
-                        self.outlet.id(),
-                        LineTag { index, came: self.came, type_hash },
-                    ),
-                }),
+                Ok((kernel, type_hash, request, wait_ms)) => {
+                    self.old_client.note_line(index, &request.action, wait_ms);
+                    let line = LineTag { index, came: self.came, type_hash };
+                    let patience = within(Duration::from_millis(wait_ms), self.wait);
+                    let earlier_use = request.earlier_use(&self.api, kernel);
+                    let operation = request.into_operation(&self.pass);
+                    match earlier_use {
+                        Some(search) => {
+                            self.submit_after(search, (kernel, operation), line, patience)
+                        }
+                        None => errands.push(Errand {
+                            kernel,
+                            operation: Packed::new(operation),
+                            arrival: self.arrival,
+                            patience,
+                            reply_to: ReplyTo::Line(self.outlet.id(), line),
+                        }),
+                    }
+                }
                 Err(error) => self.answer(index, &Err(error)),
             }
         }
@@ -336,6 +351,34 @@ impl Stream {
         if is_penalised {
             sleep(PENALTY).await;
         }
+    }
+
+    /// Starts a call once its key has been searched for, which holds up no other line.
+    fn submit_after(
+        &mut self,
+        search: EarlierUse,
+        (kernel, mut call): (KernelId, Operation),
+        line: LineTag,
+        patience: Duration,
+    ) {
+        self.unanswered += 1;
+        let (api, outlet, arrival) = (Arc::clone(&self.api), self.outlet.clone(), self.arrival);
+        let (pass, deadline) = (self.pass.clone(), Instant::now() + patience);
+        tokio::spawn(async move {
+            let lapsed =
+                |_| Problem::new(Code::Forbidden, "this token has expired or been revoked");
+            match search.settle(&api, &mut call, deadline).await.and(pass.check().map_err(lapsed)) {
+                Ok(()) => {
+                    let (operation, patience) = (Packed::new(call), deadline - Instant::now());
+                    let reply_to = ReplyTo::Line(outlet.id(), line);
+                    let errand = Errand { kernel, operation, arrival, patience, reply_to };
+                    api.inbox.submit(vec![errand], Some(&outlet)).await;
+                }
+                Err(problem) => {
+                    outlet.send(LineReply { line, kernel, reply: Reply::Refused(problem) })
+                }
+            }
+        });
     }
 
     fn answer(&mut self, index: u64, answer: &Result<Success, ApiError>) {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crank_index::{Audience, Entry, Index, KeyState, Page, Place, StoreError, Unanswered};
-use crank_kernel::{ActorId, BatchIndex, BranchBooks, Command, KernelId, KeyDigest, Query};
+use crank_kernel::{
+    ActorId, BatchIndex, BranchBooks, Command, KernelId, KeyDigest, Query, RequestId,
+};
 use crank_node::{Freshness, Operation, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -143,16 +145,32 @@ impl Indexer {
         self.is_hurried[kernel.0 as usize].store(false, Relaxed);
     }
 
+    /// The actor and method that a request has called, if this index keeps them.
+    pub async fn handler(
+        self: &Arc<Self>,
+        request: RequestId,
+    ) -> Result<Option<(ActorId, String)>, Unanswered> {
+        self.catch_up(vec![(request.kernel, request.batch)], Place::START).await;
+        self.try_read(move |index| index.handler(request)).await.unwrap_or(Err(Unanswered::Behind))
+    }
+
     async fn read(
         self: &Arc<Self>,
         read: impl FnOnce(&Index) -> Answer + Send + 'static,
     ) -> Answer {
+        self.try_read(read).await.unwrap_or(Answer::Busy)
+    }
+
+    async fn try_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Index) -> T + Send + 'static,
+    ) -> Option<T> {
         let (turn, indexer) = (READS.acquire().await, Arc::clone(self));
         let read = move || {
             let answer = catch_panic(|| read(&indexer.index));
             drop(turn);
             answer.map_err(|panic| indexer.index.note_failure(StoreError::Damaged(panic))).ok()
         };
-        tokio::task::spawn_blocking(read).await.ok().flatten().unwrap_or(Answer::Busy)
+        tokio::task::spawn_blocking(read).await.ok().flatten()
     }
 }

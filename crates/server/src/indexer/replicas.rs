@@ -50,14 +50,25 @@ impl Replicas {
         question: Question,
         failures: usize,
     ) -> Result<Answer, String> {
-        let limit = ANSWER_LIMITS[failures.min(ANSWER_LIMITS.len() - 1)];
-        match self.peers.ask(node, desk::Question::Index(question), limit).await {
+        match self.ask_desk(node, desk::Question::Index(question), failures).await {
             Some(desk::Response::Index(Answer::Busy)) => Err(format!("node {node} is busy")),
             Some(desk::Response::Index(answer)) => Ok(answer),
-            _ => {
-                self.silent_at.lock().insert(node, Instant::now());
-                Err(format!("node {node} does not answer"))
-            }
+            _ => Err(format!("node {node} does not answer")),
         }
+    }
+
+    /// The same for any question to that node.
+    pub async fn ask_desk(
+        &self,
+        node: NodeId,
+        question: desk::Question,
+        failures: usize,
+    ) -> Option<desk::Response> {
+        let limit = ANSWER_LIMITS[failures.min(ANSWER_LIMITS.len() - 1)];
+        let response = self.peers.ask(node, question, limit).await;
+        if response.is_none() {
+            self.silent_at.lock().insert(node, Instant::now());
+        }
+        response
     }
 }

@@ -1,161 +1,62 @@
 //! One call: trying it until there is an answer, and knowing what the tries may have done.
 //!
 //! As with a client's `refused`, the delicate claim is that nothing happened. It is made only if *every* attempt is
-//! known to have come to nothing: it got no connection, or the server turned it down with a 4xx.
+//! known to have come to nothing: it got no connection, or the server turned it down with a 4xx. And an actor never
+//! sees a status such as "try later" that leaves less [`Doubt`] than another attempt did, since it would call again
+//! under a new key.
 
-use std::error::Error;
-use std::time::{Duration, SystemTime};
+use std::pin::pin;
+use std::time::Duration;
 
-use bytes::Bytes;
-use crank_abi::{FETCH_BYTES_MAX, Failure, FailureKind, HttpAnswer, HttpRequest, HttpResponse};
-use crank_kernel::Fetch;
-use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
-use reqwest::{Client, Method, Url};
+use crank_abi::{Failure, FailureKind, HttpAnswer};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use reqwest::Client;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Allowed;
-
-pub use crate::timeouts::outbound_attempts::CONNECT_LIMIT;
-use crate::timeouts::outbound_attempts::{
-    ATTEMPT_LIMIT_MIN, FIRST_PAUSE, LAST_PAUSE, PATIENCE, PATIENCE_MAX,
-};
-
-const HEADER_BYTES_MAX: usize = 16 << 10;
-// Twice, for the encoding of many small headers.
-const _: () =
-    assert!(2 * (FETCH_BYTES_MAX + HEADER_BYTES_MAX) <= crank_node::sizes::PACKET_INPUT_BYTES_MAX);
-
-/// These say where a request goes or where it ends, which is not for an actor to say.
-const RESERVED: [&str; 9] = [
-    "connection",
-    "content-length",
-    "expect",
-    "host",
-    "keep-alive",
-    "te",
-    "trailer",
-    "transfer-encoding",
-    "upgrade",
-];
-const METHODS: [Method; 6] =
-    [Method::GET, Method::HEAD, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
-
-/// A request that may be sent.
-pub struct Call {
-    /// Its place in the list of those allowed.
-    pub origin: usize,
-    method: Method,
-    url: Url,
-    headers: HeaderMap,
-    body: Bytes,
-    patience: Duration,
-}
+use super::call::{Call, Ending};
+use crate::timeouts::outbound_attempts::{FIRST_PAUSE, LAST_PAUSE, SILENCE_MIN};
 
 /// What the attempts so far may have done.
 pub struct Attempts {
-    may_have_acted: bool,
+    /// The most that any of them has left.
+    doubt: Doubt,
 }
 
-enum Ending {
-    Answered(HttpResponse),
-    /// The response without its body, and why it is not for an actor.
-    Unreadable(HttpResponse, String),
-    Unsent(String),
-    Unanswered(String),
-}
-
-impl Call {
-    pub fn prepare(fetch: &Fetch, allowed: &Allowed) -> Result<Self, String> {
-        let request: HttpRequest = serde_cbor_2::from_slice(&fetch.request)
-            .map_err(|error| format!("the request is malformed: {error}"))?;
-        let (url, origin) = allowed.check(&fetch.app, &request.url)?;
-        let method =
-            METHODS.into_iter().find(|it| it.as_str().eq_ignore_ascii_case(&request.method));
-        let method = method.ok_or_else(|| format!("the method must be one of {METHODS:?}"))?;
-        let sizes = request.headers.iter().map(|(name, value)| name.len() + value.len() + 4);
-        if sizes.sum::<usize>() > HEADER_BYTES_MAX {
-            return Err(format!("the headers may have at most {HEADER_BYTES_MAX} bytes"));
-        }
-        let mut headers = HeaderMap::new();
-        for (name, value) in &request.headers {
-            let known =
-                HeaderName::try_from(name).ok().filter(|it| !RESERVED.contains(&it.as_str()));
-            let header = known.zip(HeaderValue::try_from(value).ok());
-            let (name, value) =
-                header.ok_or_else(|| format!("the header {name:?} cannot be sent"))?;
-            headers.append(name, value);
-        }
-        let key = HeaderValue::try_from(fetch.key.to_string()).expect("a UUID is plain text");
-        headers.entry("idempotency-key").or_insert(key);
-        let patience = request.timeout_ms.map_or(PATIENCE, Duration::from_millis).min(PATIENCE_MAX);
-        Ok(Self { origin, method, url, headers, body: request.body.into(), patience })
-    }
-
-    pub fn only_reads(&self) -> bool {
-        self.method.is_safe()
-    }
-
-    async fn attempt(&self, client: &Client, deadline: Instant) -> Ending {
-        let request = client.request(self.method.clone(), self.url.clone());
-        let mut request = request.headers(self.headers.clone());
-        if !(self.body.is_empty() && self.only_reads()) {
-            // Some servers refuse a POST that does not say so even when it is empty.
-            request = request.header("content-length", self.body.len()).body(self.body.clone());
-        }
-        let limit = Instant::now() + ATTEMPT_LIMIT_MIN.max(self.patience / 2);
-        match timeout_at(deadline.min(limit), async { read(request.send().await?).await }).await {
-            Ok(Ok(ending)) => ending,
-            Ok(Err(error)) if error.is_connect() => Ending::Unsent(root_cause(&error)),
-            Ok(Err(error)) => Ending::Unanswered(root_cause(&error)),
-            Err(_) => Ending::Unanswered("the server did not answer in time".to_owned()),
-        }
-    }
+/// What one attempt leaves open, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    /// It came to nothing.
+    None,
+    /// The server says that it took no request, which is not relied on.
+    Unavailable,
+    /// The server has worked on it.
+    Handled,
+    /// It may have been carried out, and its answer never seen. A gateway's 502 and 504 say just that.
+    AnswerLost,
 }
 
 impl Attempts {
     pub fn new(is_inherited: bool) -> Self {
-        Self { may_have_acted: is_inherited }
+        Self { doubt: if is_inherited { Doubt::AnswerLost } else { Doubt::None } }
     }
 
     pub fn may_have_acted(&self) -> bool {
-        self.may_have_acted
+        self.doubt > Doubt::None
     }
 
+    /// A call's time begins when it has its turn, and it keeps that to its end. So no call is sent too late to be answered.
     pub async fn make(&mut self, call: &Call, client: &Client, turns: &Semaphore) -> HttpAnswer {
-        let (deadline, mut pause) = (Instant::now() + call.patience, FIRST_PAUSE);
-        let mut last = Ending::Unsent("too many calls to that server are under way".to_owned());
-        let (mut grace, mut hides_an_outcome) = (Duration::ZERO, false);
-        // Whether an attempt may have been carried out, and its answer never seen.
-        let mut has_lost_an_answer = self.may_have_acted;
-        while let Ok(turn) = timeout_at(deadline, turns.acquire()).await {
-            last = call.attempt(client, deadline.max(Instant::now() + grace)).await;
-            drop(turn);
-            let (is_final, was_turned_down) = match &last {
-                Ending::Answered(it) | Ending::Unreadable(it, _) => {
-                    (!self.will_pass(it.status), (400..500).contains(&it.status))
-                }
-                Ending::Unsent(_) => (false, true),
-                Ending::Unanswered(_) => (false, false),
-            };
-            // "Try later" says nothing of earlier attempts. An actor that took it for the call's outcome
-            // would call again under a new key.
-            let is_in_doubt = has_lost_an_answer || (was_turned_down && self.may_have_acted);
-            hides_an_outcome = !is_final && is_in_doubt && !call.only_reads();
-            has_lost_an_answer |= matches!(last, Ending::Unanswered(_));
-            self.may_have_acted |= !was_turned_down;
-            let rest = pause.mul_f64(rand::random_range(0.5..1.0)).max(last.retry_after());
-            // A retry that is cut off while it connects would cast doubt on a call that never left.
-            grace = if self.may_have_acted { Duration::ZERO } else { ATTEMPT_LIMIT_MIN };
-            if is_final || Instant::now() + rest >= deadline {
-                break;
-            }
-            sleep(rest).await;
-            pause = LAST_PAUSE.min(pause * 2);
-        }
-        match last {
+        let Ok(_turn) = timeout(call.patience, turns.acquire()).await else {
+            return self.fail("too many calls to that server are under way");
+        };
+        let ending = self.repeat(call, client).await;
+        let hides_an_outcome = !call.only_reads()
+            && !self.is_outcome(&ending)
+            && (self.doubt == Doubt::AnswerLost || self.doubt > Doubt::of(&ending));
+        match ending {
             Ending::Answered(it) | Ending::Unreadable(it, _) if hides_an_outcome => {
-                self.fail(&format!("the server said {} to a repeat of it", it.status))
+                self.fail(&format!("the last answer to it was {}", it.status))
             }
             Ending::Answered(response) => HttpAnswer::Response(response),
             Ending::Unreadable(_, why) => {
@@ -165,107 +66,196 @@ impl Attempts {
         }
     }
 
+    /// Makes attempts, and returns the ending that counts. A silent attempt may have a dead connection or a slow server,
+    /// so it stays open beside the next. Only a success ends the call while one is open.
+    async fn repeat(&mut self, call: &Call, client: &Client) -> Ending {
+        let (deadline, silence) =
+            (Instant::now() + call.patience, SILENCE_MIN.max(call.patience / 2));
+        let mut open = FuturesUnordered::from_iter([call.attempt(client, deadline)]);
+        let (mut next, mut pause, mut settled) = (pin!(sleep(silence)), FIRST_PAUSE, None);
+        loop {
+            let ending = tokio::select! {
+                biased;
+                Some(ending) = open.next() => ending,
+                () = &mut next, if settled.is_none() && next.deadline() < deadline => {
+                    // A retry that is cut off would cast doubt on a call that has done nothing.
+                    let is_clean = open.is_empty() && !self.may_have_acted();
+                    let grace = if is_clean { SILENCE_MIN } else { Duration::ZERO };
+                    open.push(call.attempt(client, deadline.max(Instant::now() + grace)));
+                    next.set(sleep(silence));
+                    continue;
+                }
+            };
+            self.doubt = self.doubt.max(Doubt::of(&ending));
+            next.set(sleep(pause.mul_f64(rand::random_range(0.5..1.0)).max(ending.retry_after())));
+            pause = LAST_PAUSE.min(pause * 2);
+            let is_final = !will_pass(&ending, self.may_have_acted() || !open.is_empty());
+            let is_success = matches!(ending.status(), Some(200..300));
+            if is_success || (is_final && open.is_empty()) {
+                return ending;
+            } else if is_final {
+                settled = Some(ending);
+            } else if open.is_empty() && (settled.is_some() || next.deadline() >= deadline) {
+                return settled.unwrap_or(ending);
+            }
+        }
+    }
+
+    /// Whether an ending speaks for all attempts with its key. A server checks credentials before it looks at the key.
+    fn is_outcome(&self, ending: &Ending) -> bool {
+        !will_pass(ending, self.may_have_acted()) && !matches!(ending.status(), Some(401 | 407))
+    }
+
     /// The answer to a call that has no response.
     pub fn fail(&self, why: &str) -> HttpAnswer {
         // It may quote the request, and it goes into the log.
         let why = &why[..why.floor_char_boundary(1024)];
-        HttpAnswer::Failure(match self.may_have_acted {
+        HttpAnswer::Failure(match self.may_have_acted() {
             true => {
                 Failure::new(FailureKind::Timeout, format!("it may have been carried out: {why}"))
             }
             false => Failure::new(FailureKind::Unsent, format!("not sent: {why}")),
         })
     }
+}
 
-    /// A 409 is how a server says that an earlier attempt with this key is still running.
-    fn will_pass(&self, status: u16) -> bool {
-        matches!(status, 408 | 429 | 500 | 502..=504) || (status == 409 && self.may_have_acted)
+/// A 409 to a repeat is how a server says that an earlier attempt with this key is still running.
+fn will_pass(ending: &Ending, is_repeat: bool) -> bool {
+    match ending.status() {
+        None | Some(408 | 429 | 500 | 502..=504) => true,
+        Some(status) => status == 409 && is_repeat,
     }
 }
 
-impl Ending {
-    fn retry_after(&self) -> Duration {
-        let (Self::Answered(response) | Self::Unreadable(response, _)) = self else {
-            return Duration::ZERO;
-        };
-        let header = |wanted| response.headers.iter().find(|it| it.0 == wanted).map(|it| &*it.1);
-        let date = |name| httpdate::parse_http_date(header(name)?).ok();
-        let seconds = header("retry-after").and_then(|it| it.parse().ok()).map(Duration::from_secs);
-        // A date is by the server's clock.
-        let now = date("date").unwrap_or_else(SystemTime::now);
-        let wait = seconds.or_else(|| date("retry-after")?.duration_since(now).ok());
-        wait.unwrap_or_default().min(PATIENCE_MAX)
-    }
-}
-
-async fn read(mut response: reqwest::Response) -> reqwest::Result<Ending> {
-    let status = response.status().as_u16();
-    let unreadable = |headers, why| {
-        let response = HttpResponse { status, headers, body: String::new() };
-        Ok(Ending::Unreadable(response, format!("the server said {status}, but {why}")))
-    };
-    let headers = response.headers().iter();
-    let headers =
-        headers.map(|(name, it)| (name.to_string(), String::from_utf8_lossy(it.as_bytes()).into()));
-    let headers: Vec<(String, String)> = headers.collect();
-    if headers.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
-        > HEADER_BYTES_MAX
-    {
-        return unreadable(headers, format!("with over {HEADER_BYTES_MAX} bytes of headers"));
-    }
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > FETCH_BYTES_MAX {
-            return unreadable(headers, format!("with a body of over {FETCH_BYTES_MAX} bytes"));
+impl Doubt {
+    fn of(ending: &Ending) -> Self {
+        match (ending, ending.status()) {
+            (Ending::Unsent(_), _) | (_, Some(400..500)) => Self::None,
+            (_, Some(503)) => Self::Unavailable,
+            (_, None | Some(502 | 504)) => Self::AnswerLost,
+            (_, Some(_)) => Self::Handled,
         }
-        body.extend_from_slice(&chunk);
     }
-    match String::from_utf8(body) {
-        Ok(body) => Ok(Ending::Answered(HttpResponse { status, headers, body })),
-        Err(_) => unreadable(headers, "its body is not UTF-8 text".to_owned()),
-    }
-}
-
-fn root_cause(error: &reqwest::Error) -> String {
-    let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
-    causes.last().expect("an error is its own first cause").to_string()
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Write};
-    use std::net::TcpListener;
+    use std::net::{TcpListener, TcpStream};
+
+    use crank_abi::HttpRequest;
+    use crank_kernel::{BatchIndex, DeliveryId, Fetch, FetchKey, KernelId};
+    use reqwest::Method;
 
     use super::*;
 
     const HANG_UP: &str = "";
     const LIMITED: &str = "429 Later\r\nretry-after: 99999999999";
+    const BUSY: &str = "503 Later\r\nretry-after: 9999";
 
-    /// How a call ends if its server gives these replies in turn, and 200 after them.
-    async fn outcome(method: Method, replies: &'static [&str]) -> Result<u16, FailureKind> {
+    /// A call to a server that follows a script.
+    fn call_to(
+        method: Method,
+        timeout_ms: u64,
+        serve: impl FnOnce(TcpListener) + Send + 'static,
+    ) -> Call {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
-        std::thread::spawn(move || {
-            for reply in replies.iter().chain(&["200 OK"]) {
-                let socket = listener.accept().unwrap().0;
-                BufReader::new(&socket).lines().map(Result::unwrap).find(String::is_empty);
-                if *reply != HANG_UP {
-                    write!(&socket, "HTTP/1.0 {reply}\r\n\r\n").unwrap();
-                }
-            }
-        });
-        let (headers, body) = Default::default();
-        let call = Call { origin: 0, method, url, headers, body, patience: PATIENCE_MAX };
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || serve(listener));
+        let (allowed, (headers, body, app)) = (url.parse().unwrap(), Default::default());
+        let (method, timeout_ms) = (method.to_string(), Some(timeout_ms));
+        let request = HttpRequest { method, url, headers, body, timeout_ms };
+        let fetch = Fetch {
+            key: FetchKey([0; 16]),
+            delivery: DeliveryId { kernel: KernelId(0), batch: BatchIndex(1), position: 0 },
+            opened: BatchIndex(1),
+            app,
+            request: serde_cbor_2::to_vec(&request).unwrap().into(),
+            may_be_repeat: false,
+        };
+        Call::prepare(&fetch, &allowed).unwrap()
+    }
+
+    fn next_request(listener: &TcpListener) -> TcpStream {
+        let socket = listener.accept().unwrap().0;
+        BufReader::new(&socket).lines().map(Result::unwrap).find(String::is_empty);
+        socket
+    }
+
+    fn reply(mut socket: TcpStream, reply: &str) {
+        if reply != HANG_UP {
+            write!(socket, "HTTP/1.0 {reply}\r\n\r\n").unwrap();
+        }
+    }
+
+    async fn make(call: Call, turns: &Semaphore) -> Result<u16, FailureKind> {
         let client = crate::outbound::connect().unwrap();
-        match Attempts::new(false).make(&call, &client, &Semaphore::new(1)).await {
+        match Attempts::new(false).make(&call, &client, turns).await {
             HttpAnswer::Response(response) => Ok(response.status),
             HttpAnswer::Failure(failure) => Err(failure.kind),
         }
     }
 
+    /// How a call ends if its server gives these replies in turn, and 200 after them.
+    async fn outcome(method: Method, replies: &'static [&str]) -> Result<u16, FailureKind> {
+        let serve = |listener| {
+            replies.iter().chain(&["200 OK"]).for_each(|it| reply(next_request(&listener), it));
+        };
+        make(call_to(method, 600_000, serve), &Semaphore::new(1)).await
+    }
+
+    #[tokio::test]
+    async fn no_status_hides_what_a_gateway_or_a_failing_server_has_left_open() {
+        const EXPIRED: &str = "401 Expired";
+        for replies in
+            [&["502 Gone", BUSY], &["504 Late", BUSY], &["500 Oops", BUSY], &[HANG_UP, EXPIRED]]
+        {
+            assert_eq!(
+                outcome(Method::POST, replies).await,
+                Err(FailureKind::Timeout),
+                "{replies:?}"
+            );
+        }
+        assert_eq!(
+            outcome(Method::POST, &["502 Gone\r\nretry-after: 9999"]).await,
+            Err(FailureKind::Timeout)
+        );
+        assert_eq!(outcome(Method::POST, &["500 Oops\r\nretry-after: 9999"]).await, Ok(500));
+        assert_eq!(outcome(Method::POST, &[EXPIRED]).await, Ok(401));
+    }
+
+    #[tokio::test]
+    async fn a_slow_attempt_is_heard_after_its_repeat_was_turned_down() {
+        let serve = |listener| {
+            let first = next_request(&listener);
+            reply(next_request(&listener), "422 In progress");
+            reply(first, "200 OK");
+        };
+        assert_eq!(make(call_to(Method::POST, 10_000, serve), &Semaphore::new(1)).await, Ok(200));
+    }
+
+    #[tokio::test]
+    async fn a_call_that_has_waited_for_its_turn_has_all_of_its_time_or_is_unsent() {
+        const MOST_OF_IT: Duration = Duration::from_secs(3);
+        let turns = Semaphore::new(0);
+        assert_eq!(make(call_to(Method::POST, 1, drop), &turns).await, Err(FailureKind::Unsent));
+        let serve = |listener| {
+            let socket = next_request(&listener);
+            std::thread::sleep(MOST_OF_IT);
+            reply(socket, "200 OK");
+        };
+        let give_turn = async {
+            sleep(MOST_OF_IT).await;
+            turns.add_permits(1);
+        };
+        assert_eq!(
+            tokio::join!(make(call_to(Method::POST, 5_900, serve), &turns), give_turn).0,
+            Ok(200)
+        );
+    }
+
     #[tokio::test]
     async fn try_later_does_not_hide_an_attempt_that_may_have_been_carried_out() {
-        const BUSY: &str = "503 Later\r\nretry-after: 9999";
         for replies in [&[HANG_UP, LIMITED], &["504 Late", LIMITED], &[HANG_UP, BUSY]] {
             assert_eq!(outcome(Method::POST, replies).await, Err(FailureKind::Timeout));
         }

@@ -1,10 +1,11 @@
 //! Makes the calls that kernels led here want made to the world outside. `docs/guide/outside.md` describes them.
 //!
-//! The kernel bounds how many calls are open. Here each origin has a bound of its own on attempts, so that one slow
+//! The kernel bounds how many calls are open. Here each origin has a bound of its own on those under way, so that one slow
 //! server neither takes every socket nor holds up calls to another.
 
 mod allowed;
 mod attempts;
+mod call;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -19,11 +20,16 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 pub use self::allowed::Allowed;
-use self::attempts::{Attempts, Call};
+use self::attempts::Attempts;
+use self::call::Call;
+use crate::listen::open_files_max;
 use crate::runtime::inbox::Inbox;
+use crate::timeouts::outbound_attempts::CONNECT_LIMIT;
 
-/// Attempts under way from one node to one entry of the list.
-const ATTEMPTS_EACH_ORIGIN: usize = 128;
+/// Calls under way from one node to one entry of the list. Between these, the entries share an eighth of its open files,
+/// since a call may have two sockets.
+const TURNS_MIN: usize = 128;
+const TURNS_MAX: usize = 2048;
 
 /// The calls under way, by kernel.
 pub struct Calls {
@@ -43,7 +49,8 @@ struct Caller {
 
 impl Calls {
     pub fn new(allowed: Allowed, inbox: Inbox) -> Self {
-        let turns = (0..allowed.len()).map(|_| Semaphore::new(ATTEMPTS_EACH_ORIGIN)).collect();
+        let share = (open_files_max() / 8 / allowed.len().max(1)).clamp(TURNS_MIN, TURNS_MAX);
+        let turns = (0..allowed.len()).map(|_| Semaphore::new(share)).collect();
         let caller = Arc::new(Caller { allowed, turns, client: OnceLock::new(), inbox });
         Self { runtime: Handle::current(), caller, running: Mutex::default() }
     }
@@ -96,9 +103,7 @@ fn connect() -> Result<Client, String> {
     let builder = || {
         let builder = Client::builder().redirect(redirect::Policy::none()).retry(retry::never());
         let builder = builder.no_proxy().user_agent("crankworks");
-        builder
-            .connect_timeout(attempts::CONNECT_LIMIT)
-            .pool_max_idle_per_host(ATTEMPTS_EACH_ORIGIN)
+        builder.connect_timeout(CONNECT_LIMIT).pool_max_idle_per_host(TURNS_MIN)
     };
     // A machine that has no certificates can still speak plain HTTP.
     let client = builder().build().or_else(|_| builder().tls_certs_only([]).build());

@@ -56,6 +56,11 @@ impl Outlet {
         (Self { id: OutletId(COUNT.fetch_add(1, Relaxed)), sender }, replies)
     }
 
+    /// Answers a line that has not reached the node's threads.
+    pub fn send(&self, reply: LineReply) {
+        let _ = self.sender.send(vec![reply]);
+    }
+
     pub fn id(&self) -> OutletId {
         self.id
     }

@@ -11,6 +11,7 @@ mod folders;
 mod limits;
 mod lists;
 mod peers;
+mod readers;
 mod restores;
 mod routes;
 mod schema;

@@ -36,7 +36,7 @@ impl Owner {
 
 impl Claim {
     pub fn of(request: &Request) -> Self {
-        let made = made_at(&request.key);
+        let made = request.key.made_at();
         let fingerprint = xxh3_64_with_seed(&request.argument, xxh3_64(request.method.as_bytes()));
         Self { digest: request.digest(), fingerprint, made, owner: Owner::of(&request.principal) }
     }
@@ -53,15 +53,18 @@ impl Claim {
         }
         let digest = *Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest");
         let (fingerprint, owner) = (xxh3_64(&content), Owner::of(principal));
-        Self { digest: KeyDigest(digest), fingerprint, made: made_at(key), owner }
+        Self { digest: KeyDigest(digest), fingerprint, made: key.made_at(), owner }
     }
 }
 
-fn made_at(key: &Key) -> Option<Time> {
-    match *key {
-        Key::Uuid(uuid) if uuid[6] >> 4 == 7 && uuid[8] >> 6 == 0b10 => {
-            Some(Time((u128::from_be_bytes(uuid) >> 80) as u64))
+impl Key {
+    /// When it says that it was made, if it is a UUIDv7.
+    pub fn made_at(&self) -> Option<Time> {
+        match *self {
+            Key::Uuid(uuid) if uuid[6] >> 4 == 7 && uuid[8] >> 6 == 0b10 => {
+                Some(Time((u128::from_be_bytes(uuid) >> 80) as u64))
+            }
+            Key::Uuid(_) | Key::Text(_) => None,
         }
-        Key::Uuid(_) | Key::Text(_) => None,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, Hash};
 
-use crank_kernel::{ActorId, Input, Query, Request};
+use crank_kernel::{ActorId, Input, Query, Request, TaskFilter};
 use rustc_hash::FxBuildHasher;
 
 use crate::Operation;
@@ -24,7 +24,8 @@ impl Sender {
         Self::named((&request.principal, &request.actor.actor_type, &request.method))
     }
 
-    /// The reader of a query that runs an actor's code, or looks at every actor. Where that names no principal, the actor stands in.
+    /// The reader of a query that runs an actor's code, or looks at every actor or task. Where that names no principal,
+    /// what it asks about stands in. Every other query is answered at once, so its work must be small.
     pub fn of_view(query: &Query) -> Option<Self> {
         match query {
             Query::View { principal, .. } | Query::Combine { principal, .. }
@@ -36,7 +37,29 @@ impl Sender {
             | Query::Combine { actor, .. }
             | Query::Branch { actor, .. } => Some(Self::named((&actor.actor_type, &actor.id))),
             Query::Actors(filter) => Some(Self::named((&filter.principal, &filter.actor_type))),
-            _ => None,
+            Query::Tasks(filter) => Some(Self::named((&filter.principal, "tasks"))),
+            Query::Callees(calls) => Some(Self::named(calls.first().map(|((vat, _), _)| vat.0))),
+            Query::Request(..)
+            | Query::Handler(..)
+            | Query::Apps
+            | Query::Versions
+            | Query::Streams
+            | Query::Resend { .. }
+            | Query::DeadLetters { .. }
+            | Query::Stalled { .. }
+            | Query::Parked
+            | Query::Recoveries
+            | Query::Traffic { .. }
+            | Query::Actor(..)
+            | Query::Standing
+            | Query::Logbook
+            | Query::Registry { .. }
+            | Query::Events(_)
+            | Query::Fetches
+            | Query::Ping
+            | Query::LostMessages(_)
+            | Query::Cut
+            | Query::Logs(_) => None,
         }
     }
 }
@@ -52,7 +75,15 @@ pub fn flow_of_input(input: &Input) -> Flow {
 pub fn flow_of(operation: &Operation) -> Flow {
     match operation {
         Operation::Call(Request { principal, actor, .. }, _)
-        | Operation::Read(Query::View { principal, actor, .. }, _) => flow(principal, actor),
+        | Operation::Read(Query::View { principal, actor, .. }, _)
+        | Operation::Read(Query::Combine { principal, actor, .. }, _) => flow(principal, actor),
+        Operation::Read(Query::Request(_, principal) | Query::Handler(_, principal), _)
+        | Operation::Read(Query::Tasks(TaskFilter { principal: Some(principal), .. }), _) => {
+            [principal, "", ""].map(Sender::named)
+        }
+        Operation::Read(Query::Actors(filter), _) => {
+            [&filter.principal, &filter.actor_type, ""].map(Sender::named)
+        }
         _ => Flow::default(),
     }
 }

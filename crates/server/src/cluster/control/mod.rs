@@ -41,6 +41,8 @@ pub struct Control {
     patience: Duration,
     /// This node's amendments would only overtake each other.
     amending: tokio::sync::Mutex<()>,
+    /// When the last read for [`latest`](Self::latest) began that was answered.
+    last_read: tokio::sync::Mutex<Option<Instant>>,
 }
 
 /// Why the map was not amended, or may not have been.
@@ -57,14 +59,35 @@ pub enum Unamended {
 impl Control {
     /// The node behind `inbox` must start from the same map.
     pub fn new(map: Map, incarnations: Incarnations, inbox: Inbox, patience: Duration) -> Self {
-        let (map, amending) = (watch::Sender::new(Arc::new(map)), Default::default());
+        let (map, (amending, last_read)) = (watch::Sender::new(Arc::new(map)), Default::default());
         let kept = watch::Sender::new(Arc::clone(&map.borrow()));
-        Self { incarnations: Arc::new(incarnations), map, kept, inbox, patience, amending }
+        Self {
+            incarnations: Arc::new(incarnations),
+            map,
+            kept,
+            inbox,
+            patience,
+            amending,
+            last_read,
+        }
     }
 
     /// The newest map that has reached this node.
     pub fn map(&self) -> Arc<Map> {
         Arc::clone(&self.map.borrow())
+    }
+
+    /// A map with every change that was made before this call. All who wait share one read, and hold up no amendment.
+    pub async fn latest(&self) -> Result<Arc<Map>, Problem> {
+        let asked = Instant::now();
+        let late = |_| unavailable("it did not answer in time");
+        let mut last_read = timeout(self.patience, self.last_read.lock()).await.map_err(late)?;
+        if last_read.is_none_or(|began| began <= asked) {
+            let began = Instant::now();
+            self.sync(asked + self.patience).await?;
+            *last_read = Some(began);
+        }
+        Ok(self.map())
     }
 
     /// Tells of each newer one.

@@ -29,7 +29,8 @@ pub use self::tail::Tails;
 use self::tail::{Page, Tail};
 use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
-use super::guard::{Places, weight};
+use super::guard::{Outbox, Places, weight};
+use super::readership::Readership;
 use super::route::{Route, number, text};
 use super::{ApiState, Pass, Shared};
 
@@ -49,6 +50,8 @@ struct ActorRequest {
 struct Listener {
     api: Arc<ApiState>,
     pass: Pass,
+    outbox: Outbox,
+    readership: Readership,
     kernel: KernelId,
     request: ActorRequest,
     /// How far it has read, and how far the client knows that it has.
@@ -64,6 +67,7 @@ pub fn routes() -> Vec<Route> {
                    `batch`, `time_ms`, `type`, `id`, `topic` and `data`.";
     vec![
         Route::get("/v1/events", Need::Read, open)
+            .light()
             .named("events", "Stream the events that one kernel's actors emit")
             .parameter(
                 json!({"name": "kernel", "in": "query", "required": true, "schema": number()}),
@@ -82,6 +86,7 @@ pub fn routes() -> Vec<Route> {
 async fn open(
     State(api): Shared,
     pass: Pass,
+    outbox: Outbox,
     headers: HeaderMap,
     request: Result<Query<ActorRequest>, QueryRejection>,
 ) -> Result<Response, ApiError> {
@@ -110,18 +115,31 @@ async fn open(
     };
     let (cursor, last_sent) = (first.after, Instant::now());
     Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
-        Listener { api, pass, kernel, request, cursor, told, out, last_sent, _places: places }
-            .relay(first)
+        let readership = Readership::new(kernel);
+        Listener {
+            api,
+            pass,
+            outbox,
+            readership,
+            kernel,
+            request,
+            cursor,
+            told,
+            out,
+            last_sent,
+            _places: places,
+        }
+        .relay(first)
     }))
 }
 
 impl Listener {
-    async fn relay(mut self, first: Page) -> Result<(), ApiError> {
+    async fn relay(mut self, Page { frames, end, .. }: Page) -> Result<(), ApiError> {
         let (api, kernel) = (Arc::clone(&self.api), self.kernel);
         self.mark_progress().await;
-        self.pass_on(&first.frames).await?;
+        self.pass_on(frames).await?;
         let mut tail = Tail::none();
-        while self.request.follow != Some(false) || self.cursor.number < first.end.number {
+        while self.request.follow != Some(false) || self.cursor.number < end.number {
             let frames = match timeout_at(self.last_sent + SILENCE_MAX, tail.after(self.cursor))
                 .await
             {
@@ -137,7 +155,7 @@ impl Listener {
                 }
                 Err(_) => Vec::new(),
             };
-            self.pass_on(&frames).await?;
+            self.pass_on(frames).await?;
             if self.last_sent.elapsed() >= SILENCE_MAX {
                 self.mark_progress().await;
             }
@@ -146,20 +164,22 @@ impl Listener {
         Ok(())
     }
 
-    async fn pass_on(&mut self, frames: &[Arc<Frame>]) -> Result<(), ApiError> {
+    async fn pass_on(&mut self, frames: Vec<Arc<Frame>>) -> Result<(), ApiError> {
+        let emitters = frames.iter().filter(|it| self.wants(it)).map(|it| &it.actor).collect();
+        self.readership.learn(&self.api, &self.pass, emitters).await?;
         self.api.guard.ready().await;
         self.pass.check()?;
         let mut chunk = Vec::new();
         for frame in frames {
             assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");
             self.cursor = frame.cursor;
-            if self.wants(frame) {
+            if self.wants(&frame) && self.readership.admits(&frame.actor) {
                 chunk.extend_from_slice(&frame.text);
                 self.told = Some(frame.cursor);
             }
         }
         if !chunk.is_empty() {
-            self.send(chunk.into()).await;
+            self.send(self.outbox.chunk(chunk)?).await;
         }
         Ok(())
     }

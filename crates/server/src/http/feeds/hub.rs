@@ -14,13 +14,14 @@ use tokio::time::Instant;
 
 use super::reader::{Frame, Reader};
 use crate::http::ApiState;
+use crate::http::guard::{Outbox, Places};
 use crate::timeouts::indexer::PROGRESS_PAUSE;
 
 /// How many rounds a subscriber may be behind.
 const UPDATES_MAX: usize = 16;
 
-/// All of a feed's events since the last update, and the cursor that they lead to.
-type Update = (Vec<Arc<Frame>>, Cursor);
+/// All of a feed's events since the last update, the cursor that they lead to, and the subscriber's charge for them.
+type Update = (Vec<Arc<Frame>>, Cursor, Places);
 
 /// Those who wait to be taken in. None while no hub runs.
 #[derive(Default)]
@@ -29,7 +30,12 @@ pub struct Hub(Mutex<Option<Vec<Newcomer>>>);
 struct Newcomer {
     actor: ActorId,
     start: oneshot::Sender<Place>,
+    subscriber: Subscriber,
+}
+
+struct Subscriber {
     updates: mpsc::Sender<Update>,
+    outbox: Outbox,
 }
 
 pub struct Subscription {
@@ -38,11 +44,16 @@ pub struct Subscription {
 }
 
 #[derive(Default)]
-struct Subscribers(HashMap<ActorId, Vec<mpsc::Sender<Update>>>);
+struct Subscribers(HashMap<ActorId, Vec<Subscriber>>);
 
 impl Hub {
     /// If no hub runs, one starts at the given cursor.
-    pub fn subscribe(api: &Arc<ApiState>, actor: ActorId, cursor: Cursor) -> Subscription {
+    pub fn subscribe(
+        api: &Arc<ApiState>,
+        actor: ActorId,
+        cursor: Cursor,
+        outbox: Outbox,
+    ) -> Subscription {
         let (start, updates) = (oneshot::channel(), mpsc::channel(UPDATES_MAX));
         let mut newcomers = api.feeds.0.lock();
         if newcomers.is_none() {
@@ -51,7 +62,7 @@ impl Hub {
         newcomers.get_or_insert_default().push(Newcomer {
             actor,
             start: start.0,
-            updates: updates.0,
+            subscriber: Subscriber { updates: updates.0, outbox },
         });
         Subscription { start: start.1, updates: updates.1 }
     }
@@ -68,13 +79,17 @@ impl Hub {
                 last_progress = Instant::now();
             }
             if is_progress_due || !newcomers.is_empty() {
-                for Newcomer { actor, start, updates } in newcomers {
+                for Newcomer { actor, start, subscriber } in newcomers {
                     let _ = start.send(reader.cursor().place());
-                    subscribers.0.entry(actor).or_default().push(updates);
+                    subscribers.0.entry(actor).or_default().push(subscriber);
                 }
                 reader.share(Audience::of(subscribers.0.keys()));
             }
-            let Ok(frames) = reader.next().await else { break };
+            let round = reader.next().await;
+            let Ok(frames) = round.and_then(|it| it.into_frames().collect::<Result<Vec<_>, _>>())
+            else {
+                break;
+            };
             subscribers.tell(&frames, reader.cursor());
         }
         *api.feeds.0.lock() = None;
@@ -99,6 +114,14 @@ impl Subscription {
     }
 }
 
+impl Subscriber {
+    /// Says whether it has room for the update.
+    fn tell(&self, frames: &[Arc<Frame>], through: Cursor) -> bool {
+        let held = self.outbox.hold(frames.iter().map(|frame| frame.weight()).sum());
+        held.is_ok_and(|held| self.updates.try_send((frames.to_vec(), through, held)).is_ok())
+    }
+}
+
 impl Subscribers {
     fn tell(&mut self, frames: &[Arc<Frame>], through: Cursor) {
         let mut by_feed = HashMap::<&ActorId, Vec<_>>::new();
@@ -109,14 +132,14 @@ impl Subscribers {
         }
         for (actor, frames) in by_feed {
             let senders = self.0.get_mut(actor).expect("only its own were gathered");
-            senders.retain(|sender| sender.try_send((frames.clone(), through)).is_ok());
+            senders.retain(|sender| sender.tell(&frames, through));
         }
     }
 
     /// Moves the cursors of quiet feeds, and finds out who has left.
     fn tell_all(&mut self, through: Cursor) {
         self.0.retain(|_, senders| {
-            senders.retain(|sender| sender.try_send((Vec::new(), through)).is_ok());
+            senders.retain(|sender| sender.tell(&[], through));
             !senders.is_empty()
         });
     }

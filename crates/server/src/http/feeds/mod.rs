@@ -14,8 +14,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
 use crank_index::{Audience, Cursor, Place};
-use crank_kernel::{ActorId, Answer, Code, FEED_GUARD, KernelId, Problem};
-use crank_node::{Combined, Freshness, Operation, Reply};
+use crank_kernel::{ActorId, Code, Problem};
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::json;
@@ -25,20 +24,20 @@ use tokio::time::{Instant, timeout_at};
 pub use self::hub::Hub;
 use self::hub::Subscription;
 use self::reader::{Frame, Reader};
-use super::answer::interpret;
 use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
 use super::events::frame;
 use super::events::stream::{self, EVENT_STREAM};
-use super::guard::{Places, weight};
+use super::guard::{Outbox, Places, weight};
+use super::readership::Readership;
 use super::route::{Route, text};
 use super::{ApiState, Pass, Shared};
 use crate::indexer::wall_time;
 use crate::timeouts::http_events::SILENCE_MAX;
 use crate::timeouts::indexer::CLOCK_SLACK;
 
-const CBOR_NULL: &[u8] = &[0xf6];
-const CBOR_FALSE: &[u8] = &[0xf4];
+/// A chunk takes no further event once it is this large.
+const CHUNK_BYTES: usize = 64 << 10;
 
 #[derive(Deserialize)]
 struct Parameters {
@@ -51,6 +50,7 @@ struct Parameters {
 struct Listener {
     api: Arc<ApiState>,
     pass: Pass,
+    outbox: Outbox,
     actor: ActorId,
     topic: Option<String>,
     /// How far it has read, and how far the client knows that it has.
@@ -67,6 +67,7 @@ pub fn routes() -> Vec<Route> {
                    `id`, `topic` and `data`.";
     vec![
         Route::get("/v1/feeds/{type}/{id}", Need::Read, open)
+            .light()
             .named("feed", "Stream the events for one actor")
             .parameter(json!({"name": "Last-Event-ID", "in": "header", "schema": text()}))
             .query("after", text())
@@ -80,6 +81,7 @@ pub fn routes() -> Vec<Route> {
 async fn open(
     State(api): Shared,
     pass: Pass,
+    outbox: Outbox,
     headers: HeaderMap,
     actor: Result<Path<(String, String)>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
@@ -94,10 +96,7 @@ async fn open(
     let home = api.kernel_of_named(&actor).await?;
     let mut places = Places::default();
     pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
-    // An auditor has every event in the history anyway.
-    if pass.meets(Need::Audit).is_err() {
-        authorize(&api, &pass, (home, &actor)).await?;
-    }
+    Readership::new(home).require(&api, &pass, &actor).await?;
 
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
     let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
@@ -111,7 +110,8 @@ async fn open(
         return Err(Problem::new(Code::BadCursor, detail).into());
     }
     let start = if is_now { Some(Cursor::starting_after(end)) } else { given };
-    let mut reader = Reader::new(Arc::clone(&api), Audience::of([&actor]), start);
+    let mut reader =
+        Reader::new(Arc::clone(&api), Audience::of([&actor]), start).charged_to(outbox.clone());
     let first = reader.confirm().await?;
 
     let (cursor, last_sent) =
@@ -120,6 +120,7 @@ async fn open(
         let mut listener = Listener {
             api,
             pass,
+            outbox,
             actor,
             topic,
             cursor,
@@ -128,50 +129,17 @@ async fn open(
             last_sent,
             _places: places,
         };
-        listener.pass_on(&first, reader.cursor()).await?;
+        listener.pass_on(first.into_frames(), reader.cursor()).await?;
         listener.mark_progress().await;
         if follows { listener.follow(reader).await } else { listener.read_to(reader, &ends).await }
     }))
-}
-
-/// Fails if the actor has a view that decides who reads its feed, and that fails or returns `false`.
-async fn authorize(
-    api: &ApiState,
-    pass: &Pass,
-    (home, actor): (KernelId, &ActorId),
-) -> Result<(), ApiError> {
-    let view = crank_kernel::Query::View {
-        principal: pass.principal().to_owned(),
-        actor: actor.clone(),
-        view: FEED_GUARD.to_owned(),
-        argument: Bytes::from_static(CBOR_NULL),
-    };
-    let read = Operation::Read(view, Freshness::Linearizable);
-    match api.inbox.perform(home, read, api.settings.request_timeout).await {
-        Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
-            if problem.code == Code::UnknownMethod =>
-        {
-            Ok(())
-        }
-        Reply::Read(Answer::View(Ok(result)), _)
-        | Reply::Combined(Combined { result: Ok(result), .. })
-            if result == CBOR_FALSE =>
-        {
-            Err(Problem::new(
-                Code::Forbidden,
-                format!("{actor} does not let this principal read its feed"),
-            )
-            .into())
-        }
-        reply => interpret(home, reply).map(drop),
-    }
 }
 
 impl Listener {
     async fn read_to(&mut self, mut reader: Reader, ends: &[Place]) -> Result<(), ApiError> {
         while !reader.has_passed(ends) {
             reader.require_progress()?;
-            self.pass_on(&reader.next().await?, reader.cursor()).await?;
+            self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
         }
         self.mark_progress().await;
         Ok(())
@@ -180,24 +148,26 @@ impl Listener {
     async fn follow(&mut self, mut reader: Reader) -> Result<(), ApiError> {
         loop {
             while !reader.is_level() {
-                self.pass_on(&reader.next().await?, reader.cursor()).await?;
+                self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
             }
-            let mut subscription = Hub::subscribe(&self.api, self.actor.clone(), self.cursor);
+            let mut subscription =
+                Hub::subscribe(&self.api, self.actor.clone(), self.cursor, self.outbox.clone());
             let start = self.keeping_alive(subscription.start()).await;
             while start.is_some_and(|start| self.cursor.place() < start) {
-                self.pass_on(&reader.next().await?, reader.cursor()).await?;
+                self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
             }
             drop(reader);
             self.listen(subscription).await?;
             reader =
-                Reader::new(Arc::clone(&self.api), Audience::of([&self.actor]), Some(self.cursor));
+                Reader::new(Arc::clone(&self.api), Audience::of([&self.actor]), Some(self.cursor))
+                    .charged_to(self.outbox.clone());
         }
     }
 
     /// Returns once the hub has dropped it.
     async fn listen(&mut self, mut subscription: Subscription) -> Result<(), ApiError> {
-        while let Some((frames, through)) = self.keeping_alive(subscription.next()).await {
-            self.pass_on(&frames, through).await?;
+        while let Some((frames, through, _held)) = self.keeping_alive(subscription.next()).await {
+            self.pass_on(frames.into_iter().map(Ok), through).await?;
         }
         Ok(())
     }
@@ -213,21 +183,29 @@ impl Listener {
     }
 
     /// The frames must hold all of its events from its cursor up to `through`.
-    async fn pass_on(&mut self, frames: &[Arc<Frame>], through: Cursor) -> Result<(), ApiError> {
+    async fn pass_on(
+        &mut self,
+        frames: impl Iterator<Item = Result<Arc<Frame>, ApiError>>,
+        through: Cursor,
+    ) -> Result<(), ApiError> {
         self.api.guard.ready().await;
         self.pass.check()?;
         let mut chunk = Vec::new();
         for frame in frames {
-            if frame.cursor.place() > self.cursor.place() && self.wants(frame) {
+            let frame = frame?;
+            if frame.cursor.place() > self.cursor.place() && self.wants(&frame) {
                 chunk.extend_from_slice(&frame.text);
                 self.told = Some(frame.cursor);
+            }
+            if chunk.len() >= CHUNK_BYTES {
+                self.send(self.outbox.chunk(std::mem::take(&mut chunk))?).await;
             }
         }
         if through.place() >= self.cursor.place() {
             self.cursor = through;
         }
         if !chunk.is_empty() {
-            self.send(chunk.into()).await;
+            self.send(self.outbox.chunk(chunk)?).await;
         } else if self.last_sent.elapsed() >= SILENCE_MAX {
             self.mark_progress().await;
         }

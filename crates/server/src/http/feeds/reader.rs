@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::http::ApiState;
 use crate::http::error::ApiError;
 use crate::http::events::frame;
+use crate::http::guard::{Outbox, Places};
 use crate::http::lookup::not_indexed;
 use crate::indexer::{Answer, PageWanted, Question};
 use crate::timeouts::indexer::{LAG_MAX_MS, RETRY_PAUSE, ROUND_PAUSE, ROUND_PAUSE_A_NODE};
@@ -23,6 +24,12 @@ use crate::timeouts::indexer::{LAG_MAX_MS, RETRY_PAUSE, ROUND_PAUSE, ROUND_PAUSE
 static ROUNDS: Semaphore = Semaphore::const_new(16);
 /// A slow client leaves much time between two rounds, so time alone does not show that a kernel's indexes fail.
 const ATTEMPTS_MIN: usize = 4;
+/// About how much is read ahead for a single client.
+const READ_AHEAD_BYTES: usize = 2 << 20;
+
+/// The events of one round. Their frames are several times as large, so each is written only when it is wanted.
+#[derive(Default)]
+pub struct Round(Vec<(Cursor, Entry)>);
 
 /// One event, written once for all who listen.
 pub struct Frame {
@@ -40,6 +47,8 @@ pub struct Reader {
     next_round: Instant,
     /// For how long its rounds have not moved the cursor.
     stalled: Duration,
+    /// The single client that it reads for, if any, and what that is charged for the last round.
+    client: Option<(Outbox, Places)>,
 }
 
 /// Which replica of each kernel is asked next.
@@ -97,7 +106,14 @@ impl Reader {
             wants_oldest: cursor.is_none(),
             next_round: Instant::now(),
             stalled: Duration::ZERO,
+            client: None,
         }
+    }
+
+    /// All that it reads counts as unread by one client, until the next round.
+    pub fn charged_to(self, outbox: Outbox) -> Self {
+        let client = Some((outbox, Places::default()));
+        Self { merge: self.merge.holding(READ_AHEAD_BYTES), client, ..self }
     }
 
     /// From its cursor on, it reads for these feeds, on behalf of all who follow them.
@@ -105,7 +121,7 @@ impl Reader {
         self.sources.is_shared = true;
         if audience != self.audience {
             self.audience = audience;
-            self.restart(self.cursor());
+            self.merge.restart(self.cursor());
         }
     }
 
@@ -123,11 +139,11 @@ impl Reader {
     }
 
     /// Reads until the cursor is known to be good, and returns the first events.
-    pub async fn confirm(&mut self) -> Result<Vec<Arc<Frame>>, ApiError> {
+    pub async fn confirm(&mut self) -> Result<Round, ApiError> {
         loop {
-            let frames = self.next().await?;
+            let round = self.next().await?;
             if self.merge.is_confirmed() {
-                return Ok(frames);
+                return Ok(round);
             }
             self.require_progress()?;
         }
@@ -154,7 +170,7 @@ impl Reader {
     }
 
     /// Makes one round, and returns the events from the old cursor to the new.
-    pub async fn next(&mut self) -> Result<Vec<Arc<Frame>>, ApiError> {
+    pub async fn next(&mut self) -> Result<Round, ApiError> {
         let (called, before) = (Instant::now(), self.cursor());
         self.rest().await;
         let (began, mut has_more) = (Instant::now(), false);
@@ -163,7 +179,7 @@ impl Reader {
         let terms = (self.merge.page_bytes(), self.merge.awaited());
         let pages = self.sources.fetch(&wanted, &self.audience, terms).await?;
         if let Some(&expired) = pages.iter().filter_map(|page| page.as_ref().err()).max() {
-            return self.skip_to(expired).map(|()| Vec::new());
+            return self.skip_to(expired).map(|()| Round::default());
         }
         let furthest_ms = pages.iter().flatten().map(|page| page.through().time.0).max();
         for page in pages.into_iter().flatten() {
@@ -173,6 +189,10 @@ impl Reader {
             self.sources.kernels[end.kernel.0 as usize].turn +=
                 usize::from(!self.merge.take(page) || lags);
             has_more |= !is_latest;
+        }
+        if let Some((outbox, held)) = &mut self.client {
+            drop(std::mem::take(held));
+            *held = outbox.hold(self.merge.weight())?;
         }
         let entries = self.merge.advance().map_err(|Forked| {
             let time = rfc3339(before.place().time);
@@ -187,10 +207,7 @@ impl Reader {
         if !(has_more || (has_moved && !self.merge.is_level())) {
             self.next_round = began + ROUND_PAUSE + ROUND_PAUSE_A_NODE * self.sources.nodes;
         }
-        entries
-            .into_iter()
-            .map(|(cursor, entry)| Frame::new(cursor, &entry).map(Arc::new))
-            .collect()
+        Ok(Round(entries))
     }
 
     fn skip_to(&mut self, expired: Place) -> Result<(), ApiError> {
@@ -201,12 +218,8 @@ impl Reader {
             );
             return Err(Problem::new(Code::CursorExpired, detail).into());
         }
-        self.restart(Cursor::starting_after(expired));
+        self.merge.restart(Cursor::starting_after(expired));
         Ok(())
-    }
-
-    fn restart(&mut self, cursor: Cursor) {
-        self.merge = Merge::new(cursor, self.sources.kernels.len() as u32);
     }
 }
 
@@ -274,7 +287,18 @@ impl Sources {
     }
 }
 
+impl Round {
+    pub fn into_frames(self) -> impl Iterator<Item = Result<Arc<Frame>, ApiError>> + Send {
+        self.0.into_iter().map(|(cursor, entry)| Frame::new(cursor, &entry).map(Arc::new))
+    }
+}
+
 impl Frame {
+    /// About the memory that it takes.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + self.event.data.len() + self.text.capacity()
+    }
+
     fn new(cursor: Cursor, Entry { place, record }: &Entry) -> Result<Self, ApiError> {
         let Place { kernel, batch, time, .. } = *place;
         let event =

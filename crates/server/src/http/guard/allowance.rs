@@ -16,7 +16,6 @@ use axum::body::HttpBody;
 use axum::extract::Request;
 use crank_kernel::Code;
 use crank_node::Reply;
-use crank_trust::Need;
 
 use super::too_many;
 use crate::http::body::JSON_BYTES_MAX;
@@ -88,14 +87,14 @@ impl Allowance {
     }
 
     /// Charges a whole request.
-    pub(super) fn admit(&self, request: &Request, need: Need) -> Result<Places, ApiError> {
+    pub(super) fn admit(&self, request: &Request, is_light: bool) -> Result<Places, ApiError> {
         let mut places = Places::default();
         let Some((rate, _)) = &self.0 else { return Ok(places) };
         let body = request.body().size_hint().exact().map(|bytes| bytes as usize);
         let mut spent = weight(body.unwrap_or(0).max(request.uri().query().map_or(0, str::len)));
         // A body that does not say how long it is may be as long as any.
         let mut held = if body.is_some() { spent } else { weight(JSON_BYTES_MAX) };
-        if !matches!(need, Need::Call | Need::Read) {
+        if !is_light {
             spent = spent.max(rate.get() / SURVEYS_PER_SECOND);
             held = held.max(self.places_max() / SURVEYS_PER_SECOND);
         }

@@ -10,6 +10,7 @@
 
 mod allowance;
 pub mod browser;
+mod outbox;
 mod pass;
 mod visit;
 
@@ -26,6 +27,7 @@ use tokio::sync::watch;
 
 use self::allowance::{Account, Allowance};
 pub use self::allowance::{Places, SMALL_ANSWER_BYTES, weight};
+pub use self::outbox::Outbox;
 pub use self::pass::Pass;
 pub use self::visit::Visit;
 use super::error::ApiError;
@@ -78,7 +80,12 @@ impl Guard {
 
     /// The sender's pass, if it meets a route's need, and the places that the request takes. Where
     /// nothing is needed, no token is looked at and there is no pass.
-    pub fn admit(&self, request: &Request, need: Need) -> Result<Option<(Pass, Places)>, ApiError> {
+    pub fn admit(
+        &self,
+        request: &Request,
+        need: Need,
+        is_light: bool,
+    ) -> Result<Option<(Pass, Places)>, ApiError> {
         let visit = Visit::of(request);
         let pass = match self {
             Self::Open(hosts) => browser::check(request, hosts, need).map(|()| Pass::open())?,
@@ -88,7 +95,7 @@ impl Guard {
         pass.check()?;
         visit.introduce(&pass)?;
         pass.meets(need)?;
-        let places = pass.allowance().admit(request, need)?;
+        let places = pass.allowance().admit(request, is_light)?;
         Ok(Some((pass, places)))
     }
 }

@@ -100,6 +100,13 @@ impl Pass {
         self.require_scope("that method of that actor", covers)
     }
 
+    /// Whether one scope takes in every method of an actor or, if none is given, of every actor.
+    pub fn reaches_all_of(&self, actor: Option<&ActorId>) -> bool {
+        // Only a part that is a lone star matches a star.
+        let (actor_type, id) = actor.map_or(("*", "*"), |it| (&it.actor_type, &it.id));
+        self.has_scope(|scope| scope.covers(actor_type, id, "*"))
+    }
+
     /// Whether a scope takes in anything of an actor.
     pub fn concerns(&self, actor: &ActorId) -> Result<(), ApiError> {
         self.require_scope("that actor", |scope| scope.covers_actor(&actor.actor_type, &actor.id))

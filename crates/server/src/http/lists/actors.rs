@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use crank_kernel::{ActorFilter, Answer, IdPattern, Query};
+use crank_kernel::{ActorFilter, Answer, IdPattern, NAME_BYTES_MAX, Query};
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::json;
@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::{Given, ask_all, page_length};
 use crate::http::directives::Answered;
+use crate::http::error::ApiError;
 use crate::http::route::{Route, list_of, number, object, text};
 use crate::http::{Pass, Shared};
 
@@ -40,17 +41,24 @@ async fn list(
 ) -> Answered {
     let (Path(actor_type), Parameters { prefix, after, limit }) = (actor_type?, given?.0);
     let (length, visible) = (page_length(limit)?, visible_ids(&pass, &actor_type));
+    if prefix.len().max(after.as_ref().map_or(0, String::len)) > NAME_BYTES_MAX {
+        return Err(ApiError::too_large("`prefix` or `after`", NAME_BYTES_MAX));
+    }
     api.catalog.vats(&actor_type, Instant::now()).await?;
     let principal = pass.principal().into();
     let filter = ActorFilter { principal, actor_type, prefix, visible, after, most: length + 1 };
-    let mut ids = Vec::new();
-    for answer in ask_all(&api, |_| Query::Actors(Box::new(filter.clone()))).await {
-        let (Answer::Actors(more), _) = answer? else {
-            unreachable!("the answer to another question")
-        };
-        ids.extend(more);
-    }
-    ids.sort_unstable();
+    let (mut ids, mut trouble) = (Vec::new(), Ok(()));
+    let take = |_, answer| match answer {
+        Ok((Answer::Actors(more), _)) => {
+            ids.extend(more);
+            ids.sort();
+            ids.truncate(filter.most.into());
+        }
+        Ok(_) => unreachable!("the answer to another question"),
+        Err(error) => trouble = Err(error),
+    };
+    ask_all((&api, &pass), |_| Query::Actors(Box::new(filter.clone())), take).await?;
+    trouble?;
     let has_more = ids.len() > length.into();
     ids.truncate(length.into());
     Ok(Json(json!({"ids": ids, "next": ids.last().filter(|_| has_more)})))

@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::{Given, ask_all, read_cursor, write_cursor};
-use crate::http::Shared;
 use crate::http::directives::Answered;
 use crate::http::route::{Route, list_of, number, object, text};
+use crate::http::{Pass, Shared};
 
 #[derive(Deserialize)]
 struct Parameters {
@@ -38,29 +38,30 @@ pub fn route() -> Route {
         .answers("Oldest first. To follow, ask again with `next` as `after`.", object(page))
 }
 
-async fn list(State(api): Shared, given: Given<Parameters>) -> Answered {
+async fn list(State(api): Shared, pass: Pass, given: Given<Parameters>) -> Answered {
     let Parameters { actor_type, id, after } = given?.0;
     if let Some(actor_type) = &actor_type {
         api.catalog.vats(actor_type, Instant::now()).await?;
     }
     let kernels = api.settings.kernel.kernels as usize;
     let mut read = after.as_ref().map_or(Ok(vec![0; kernels]), |it| read_cursor(it, kernels))?;
+    let begun = read.clone();
     let filter = |KernelId(kernel)| {
-        let after = BatchIndex(read[kernel as usize]);
+        let after = BatchIndex(begun[kernel as usize]);
         Query::Logs(LogFilter { after, actor_type: actor_type.clone(), id: id.clone() })
     };
     let (mut lines, mut has_gap, mut silent) = (Vec::new(), false, Vec::new());
-    for (kernel, answer) in ask_all(&api, filter).await.into_iter().enumerate() {
-        match answer {
-            Ok((Answer::Logs(page), batch)) => {
-                lines.extend(page.lines);
-                has_gap |= page.has_gap && after.is_some();
-                read[kernel] = batch.0;
-            }
-            _ => silent.push(kernel),
+    let take = |KernelId(kernel), answer| match answer {
+        Ok((Answer::Logs(page), BatchIndex(batch))) => {
+            lines.extend(page.lines);
+            has_gap |= page.has_gap && after.is_some();
+            read[kernel as usize] = batch;
         }
-    }
-    lines.sort_by_key(|line| line.time);
+        _ => silent.push(kernel),
+    };
+    ask_all((&api, &pass), filter, take).await?;
+    silent.sort_unstable();
+    lines.sort_by_key(|line| (line.time, line.delivery.kernel));
     Ok(Json(json!({
         "lines": lines.iter().map(describe).collect::<Value>(), "next": write_cursor(&read),
         "gap": has_gap, "silent_kernels": silent,

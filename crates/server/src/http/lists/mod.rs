@@ -6,15 +6,17 @@ mod tasks;
 
 use axum::extract::rejection::QueryRejection;
 use crank_kernel::{Answer, BatchIndex, KernelId, Query};
+use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt};
 
-use super::ApiState;
 use super::error::ApiError;
+use super::guard::Places;
 use super::route::Route;
+use super::{ApiState, Pass};
 
 const USUAL_LIMIT: u16 = 100;
 const LIMIT_MAX: u16 = 10_000;
-const KERNELS_AT_ONCE: usize = 256;
+const KERNELS_AT_ONCE: u32 = 256;
 
 type Given<T> = Result<axum::extract::Query<T>, QueryRejection>;
 
@@ -22,14 +24,21 @@ pub fn routes() -> Vec<Route> {
     vec![actors::route(), logs::route(), tasks::route()]
 }
 
-/// Each kernel's answer, in order.
+/// Shows `take` each kernel's answer as it comes. Each question that is open holds one of the asker's places.
 async fn ask_all(
-    api: &ApiState,
+    (api, pass): (&ApiState, &Pass),
     query: impl Fn(KernelId) -> Query,
-) -> Vec<Result<(Answer, BatchIndex), ApiError>> {
-    let kernels = (0..api.settings.kernel.kernels).map(KernelId);
-    let asks = Vec::from_iter(kernels.map(|kernel| api.ask(kernel, query(kernel))));
-    stream::iter(asks).buffered(KERNELS_AT_ONCE).collect().await
+    mut take: impl FnMut(KernelId, Result<(Answer, BatchIndex), ApiError>),
+) -> Result<(), ApiError> {
+    let (kernels, mut places) = (api.settings.kernel.kernels, Places::default());
+    pass.allowance().charge(0, kernels.min(KERNELS_AT_ONCE), &mut places)?;
+    let ask = |kernel| api.ask(kernel, query(kernel)).map(move |answer| (kernel, answer));
+    let asks = Vec::from_iter((0..kernels).map(KernelId).map(ask));
+    let mut answers = stream::iter(asks).buffer_unordered(KERNELS_AT_ONCE as usize);
+    while let Some((kernel, answer)) = answers.next().await {
+        take(kernel, answer);
+    }
+    Ok(())
 }
 
 fn page_length(limit: Option<u64>) -> Result<u16, ApiError> {

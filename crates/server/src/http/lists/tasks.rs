@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use crank_abi::CallId;
 use crank_kernel::{
-    Answer, Awaited, Callee, KernelId, ListedTask, Query, TaskFilter, TaskName, Time,
+    ActorId, Answer, Awaited, Callee, KernelId, ListedTask, Query, TaskFilter, TaskName, Time,
 };
 use crank_trust::Need;
 use serde::Deserialize;
@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::{Given, ask_all, page_length, read_cursor, write_cursor};
 use crate::http::directives::Answered;
+use crate::http::error::ApiError;
 use crate::http::route::{Route, list_of, number, object, text};
 use crate::http::{ApiState, Pass, Shared};
 
@@ -63,23 +64,34 @@ async fn list(State(api): Shared, pass: Pass, given: Given<Parameters>) -> Answe
     };
     // The list is wanted most when a kernel is away.
     let (mut tasks, mut silent) = (BTreeMap::new(), Vec::new());
-    for (kernel, answer) in (0..).zip(ask_all(&api, filter).await) {
-        match answer {
-            Ok((Answer::Tasks(more), _)) => {
-                tasks.extend(more.into_iter().map(|it| ([it.began.0, kernel, it.name.1], it)))
+    let take = |KernelId(kernel), answer| match answer {
+        Ok((Answer::Tasks(more), _)) => {
+            tasks.extend(more.into_iter().map(|it| ([it.began.0, kernel.into(), it.name.1], it)));
+            while tasks.len() > usize::from(length) + 1 {
+                tasks.pop_last();
             }
-            _ => silent.push(kernel),
         }
-    }
+        _ => silent.push(kernel),
+    };
+    ask_all((&api, &pass), filter, take).await?;
+    silent.sort_unstable();
     let has_more = tasks.len() > length.into();
-    let page = Vec::from_iter(tasks.into_iter().take(length.into()));
-    let callees = find_callees(&api, &page).await;
+    let mut page = Vec::from_iter(tasks.into_iter().take(length.into()));
     let next = page.last().filter(|_| has_more).map(|(place, _)| write_cursor(place));
+    page.retain(|(_, task)| may_see(&pass, &task.handler));
+    let callees = find_callees((&api, &pass), &page).await?;
     let tasks = page.iter().map(|([_, kernel, _], task)| describe(&pass, *kernel, task, &callees));
     Ok(Json(json!({"tasks": tasks.collect::<Value>(), "next": next, "silent_kernels": silent})))
 }
 
-async fn find_callees(api: &ApiState, page: &[([u64; 3], ListedTask)]) -> Callees {
+fn may_see(pass: &Pass, (actor, method): &(ActorId, String)) -> bool {
+    pass.meets(Need::Watch).is_ok() || pass.reaches(actor, method).is_ok()
+}
+
+async fn find_callees(
+    asker: (&ApiState, &Pass),
+    page: &[([u64; 3], ListedTask)],
+) -> Result<Callees, ApiError> {
     let mut calls = BTreeSet::new();
     for (_, task) in page {
         for (awaited, _) in &task.waits {
@@ -90,15 +102,16 @@ async fn find_callees(api: &ApiState, page: &[([u64; 3], ListedTask)]) -> Callee
     }
     let mut found = Vec::new();
     if !calls.is_empty() {
-        for answer in ask_all(api, |_| Query::Callees(calls.clone())).await {
+        let take = |_, answer| {
             if let Ok((Answer::Callees(more), _)) = answer {
                 found.extend(more);
             }
-        }
+        };
+        ask_all(asker, |_| Query::Callees(calls.clone()), take).await?;
     }
     // A call is still in transit for its sender when its receiver has it.
     found.sort_by_key(|callee| callee.stage);
-    found.into_iter().map(|callee| (callee.call, callee)).collect()
+    Ok(found.into_iter().map(|callee| (callee.call, callee)).collect())
 }
 
 fn describe(pass: &Pass, kernel: u64, task: &ListedTask, callees: &Callees) -> Value {
@@ -119,9 +132,7 @@ fn describe(pass: &Pass, kernel: u64, task: &ListedTask, callees: &Callees) -> V
             Awaited::Reply(call) => ("reply", callees.get(&(task.name, *call))),
         };
         let handler = callee.and_then(|callee| callee.handler.as_ref());
-        let handler = handler.filter(|(actor, method)| {
-            pass.meets(Need::Watch).is_ok() || pass.reaches(actor, method).is_ok()
-        });
+        let handler = handler.filter(|handler| may_see(pass, handler));
         json!({
             "for": what, "until_ms": until, "stage": callee.map(|callee| callee.stage),
             "actor": handler.map(|it| it.0.to_string()), "method": handler.map(|it| &it.1), "asset": null,

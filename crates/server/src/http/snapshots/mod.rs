@@ -111,7 +111,7 @@ pub async fn find(api: &ApiState, id: &str) -> Result<SnapshotCut, ApiError> {
     let name = format!("{NOTES}{id}");
     let mut map = api.control.map();
     if map.note(&name).is_none() {
-        map = api.control.amend(|_| Ok(Vec::new())).await?;
+        map = api.control.latest().await?;
     }
     let absent = || ApiError::not_found("there is no such snapshot; /v1/snapshots lists them");
     map.note(&name).and_then(|note| decode((id, note))).ok_or_else(absent)

@@ -1,0 +1,17 @@
+"""Asks one thing of some addresses, for the table of cases that all clients share."""
+
+import sys
+
+from crankworks import Client, Error
+
+if __name__ == "__main__":
+    client = Client(sys.argv[1])
+    try:
+        if sys.argv[2] == "call":
+            client.call("t", "i", "m")
+        elif sys.argv[2] == "close":
+            client.take_snapshot(close=True)
+        else:
+            client.cancel("r")
+    except Error as error:
+        sys.exit(str(error))

@@ -1,0 +1,14 @@
+// Asks one thing of some addresses, for the table of cases that all clients share.
+
+import { Client } from "crankworks-client";
+
+const [urls, what] = process.argv.slice(2);
+const client = new Client({ urls });
+try {
+  if (what === "call") await client.call("t", "i", "m");
+  else if (what === "close") await client.takeSnapshot({ close: true });
+  else await client.cancel("r");
+} catch (error) {
+  console.error(String(error));
+}
+client.close();

@@ -1,0 +1,61 @@
+//! A key has one effect, however it is written and however late it comes.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use crank_client::api::Outcome::Refused;
+use serde_json::json;
+
+use crate::absences::wait_until_forgotten;
+use crate::events::{perform, puppets};
+use crate::stage::{body, post, problem, setup};
+
+#[test]
+fn a_key_in_quotes_is_the_same_in_a_header_a_batch_and_a_look_up() {
+    let cluster = puppets(1, 1).shape(1, 1, 1).start().unwrap();
+    let (script, header) = (json!([{"Add": 1}]), [("idempotency-key", "\"k\"")]);
+    let first = body(&post(&cluster, 1, "puppet/p/perform", &header, &script.to_string()), 200);
+    for key in ["k", "\"k\""] {
+        let repeat = cluster.send(&perform("p", script.clone()).key(key)).unwrap();
+        assert_eq!(repeat.request.as_deref(), first["request"].as_str(), "{key}");
+    }
+    assert_eq!(body(&cluster.get(1, "/v1/keys/puppet/p/%22k%22").unwrap(), 200), first);
+}
+
+#[test]
+fn a_text_key_is_refused_once_its_kernel_has_forgotten_it() {
+    let mut cluster =
+        setup(1, 1).shape(1, 1, 1).flags(["--key-window-ms", "4000"]).start().unwrap();
+    let (nap, header) = (json!({"ms": 1}), [("idempotency-key", "k")]);
+    let first = body(&post(&cluster, 1, "drill/d/nap", &header, &nap.to_string()), 200);
+    wait_until_forgotten(&mut cluster, &first);
+    let late = post(&cluster, 1, "drill/d/nap", &header, &nap.to_string());
+    assert_eq!(problem(&late, 409, Refused).code, "key_expired");
+    let line = |key| crank_client::Request::call("drill", "d", "nap").args(&nap).unwrap().key(key);
+    assert_eq!(cluster.send(&line("k")).unwrap_err().problem.code, "key_expired");
+    cluster.send(&line("new")).unwrap();
+}
+
+#[test]
+fn the_rust_client_of_format_5_gets_no_202_that_it_would_take_for_a_result() {
+    let flags = ["--request-timeout-ms", "4000"];
+    let cluster = setup(1, 1).shape(1, 1, 1).flags(flags).start().unwrap();
+    let line =
+        json!({"type": "drill", "id": "d", "method": "nap", "args": {"ms": 900_000}, "key": "k"});
+    let send = |more: &str| {
+        let mut socket = TcpStream::connect(cluster.urls().replace("http://", "")).unwrap();
+        let head =
+            "POST /v1/batch HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-ndjson";
+        let size = line.to_string().len() + 1;
+        write!(
+            socket,
+            "{head}\r\n{more}transfer-encoding: chunked\r\n\r\n{size:x}\r\n{line}\n\r\n"
+        )
+        .unwrap();
+        BufReader::new(socket).lines().map(Result::unwrap).filter(|line| line.starts_with('{'))
+    };
+    for (mut answers, status) in [(send(""), 504), (send("crank-referrals: 1\r\n"), 202)] {
+        let answer = answers.next().unwrap();
+        assert!(answer.contains(&format!("\"status\":{status}")), "{answer}");
+    }
+}

@@ -1,0 +1,131 @@
+//! A guard or a bound holds on every way to the same data.
+
+use std::io::{BufRead, BufReader, Write};
+
+use crank_client::Request;
+use crank_harness::Cluster;
+use serde_json::json;
+
+use super::{Tls, Token, connect, document, refusal};
+use crate::events::{frames, perform, puppets};
+use crate::stage::{CALM, body, setup};
+
+fn start() -> Cluster {
+    puppets(1, 1).shape(1, 1, 1).flags(["--secure"]).flags(CALM).start().unwrap()
+}
+
+#[test]
+fn a_token_learns_only_of_the_requests_that_it_could_have_made() {
+    let cluster = puppets(3, 1).flags(["--secure"]).flags(CALM).start().unwrap();
+    let ended = cluster.send(&perform("p", json!([])).key("k")).unwrap().request.unwrap();
+    let sleep = perform("p", json!([{"Sleep": 3_600_000}])).until_saved();
+    let running = cluster.send(&sleep).unwrap().request.unwrap();
+    for (scope, statuses, tasks) in [
+        ("puppet/*/perform", [200, 202, 200], 1),
+        ("puppet/p/peek", [403; 3], 0),
+        ("puppet/q/*", [403; 3], 0),
+    ] {
+        let token = Token::new(&cluster, &format!("--principal admin --scope {scope}"));
+        for node in cluster.all() {
+            let get = |path: String| token.get(&cluster, node, &format!("/v1/{path}"));
+            let paths = [
+                format!("requests/{ended}"),
+                format!("requests/{running}"),
+                "keys/puppet/p/k".into(),
+            ];
+            assert_eq!(paths.map(|path| get(path).status), statuses, "{scope}");
+            assert_eq!(body(&get("tasks".into()), 200)["tasks"].as_array().unwrap().len(), tasks);
+        }
+    }
+}
+
+#[test]
+fn an_actor_that_guards_its_feed_guards_its_events_in_the_kernels_stream() {
+    let app = crank_project::app_in("crates/cli/tests/cluster/security/diary");
+    let cluster =
+        setup(1, 1).shape(1, 1, 1).without_app().app(app).flags(["--secure"]).start().unwrap();
+    for owner in ["ada", "eve"] {
+        cluster.send(&Request::call("diary", owner, "write")).unwrap();
+    }
+    let eve = Token::new(&cluster, "--principal eve --scope diary/*/*");
+    let heard = frames(&eve.get(&cluster, 1, "/v1/events?kernel=0&follow=false").body);
+    assert_eq!(Vec::from_iter(heard.iter().map(|event| &event["id"])), ["eve"]);
+}
+
+/// Opens a stream and reads only its status line. Gives nothing if it is refused.
+fn leave_unread(cluster: &Cluster, token: &Token, path: &str) -> Option<BufReader<Tls>> {
+    let (mut stream, mut status) = (BufReader::new(connect(cluster, 1)), String::new());
+    let head = format!("GET {path} HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {}", token.text);
+    write!(stream.get_mut(), "{head}\r\n\r\n").unwrap();
+    stream.read_line(&mut status).unwrap();
+    status.contains("200").then_some(stream)
+}
+
+#[test]
+fn slow_feeds_count_as_unread_and_then_no_route_gives_a_large_answer() {
+    const LARGE_BYTES: usize = 1_000_000;
+    let mut cluster = start();
+    for _ in 0..20 {
+        cluster.send(&perform("p", json!([{"Shout": LARGE_BYTES}]))).unwrap();
+    }
+    let others = (0..6000).map(|id| perform(&format!("{id:0250}"), json!([{"Add": 1}])));
+    assert!(cluster.send_all(others).iter().all(Result::is_ok));
+    let token = Token::new(&cluster, "--principal slow --scope */*/* --rate 1000000");
+    let list = "/v1/actors/puppet?limit=10000";
+    assert!(token.get(&cluster, 1, list).body.len() > LARGE_BYTES);
+
+    let mut streams = Vec::new();
+    let is_full = |cluster: &Cluster| {
+        streams.extend(leave_unread(cluster, &token, "/v1/feeds/puppet/p?after=0"));
+        assert!(streams.len() < 200, "nothing was withheld");
+        Some(token.get(cluster, 1, list)).filter(|response| response.status != 200)
+    };
+    assert_eq!(
+        refusal(&cluster.wait_for("a list to be withheld", is_full).unwrap(), 429),
+        "overloaded"
+    );
+    assert_eq!(cluster.get(1, list).unwrap().status, 200);
+    drop(streams);
+    cluster
+        .wait_for("room", |cluster| (token.get(cluster, 1, list).status == 200).then_some(()))
+        .unwrap();
+}
+
+#[test]
+fn no_route_may_be_cached_or_tells_a_client_of_an_actor_outside_its_scopes() {
+    let cluster = start();
+    let script = json!([{"Add": 1}, {"Emit": "secret"}, {"Sleep": 3_600_000}]);
+    let call = perform("hidden", script).key("k").until_saved();
+    let request = cluster.send(&call).unwrap().request.unwrap();
+    let token = Token::new(&cluster, "--principal admin --scope puppet/other/*");
+    let fill = |part| match part {
+        "{type}" => "puppet",
+        "{id}" => "hidden",
+        "{name}" => "peek",
+        "{key}" => "k",
+        "{request}" => &request,
+        "events" => "events?kernel=0&follow=false",
+        _ if part.starts_with('{') => "0",
+        _ => part,
+    };
+    let document = document(&cluster);
+    let reads =
+        document["paths"].as_object().unwrap().iter().filter(|(_, it)| it["get"].is_object());
+    for (template, _) in reads {
+        let path = Vec::from_iter(template.split('/').map(fill)).join("/");
+        let mut tries = std::iter::repeat_with(|| token.get(&cluster, 1, &path));
+        let response = tries.find(|it| it.status != 429).unwrap();
+        assert!(response.headers["cache-control"].to_str().unwrap().contains("no-store"), "{path}");
+        // Where an actor would live follows from its name alone.
+        if response.status < 300 && !path.starts_with("/v1/route/") {
+            let all = format!("{path} {}", String::from_utf8_lossy(&response.body));
+            assert!(
+                !all.contains("puppet/hidden")
+                    && !all.contains(":\"hidden\"")
+                    && !all.contains("[\"hidden\"")
+                    && !all.contains(&request),
+                "{all}"
+            );
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Which method each of a batch's new requests calls. A kernel forgets that when the request ends, so the index keeps it.
+
+use crank_abi::Address;
+
+use crate::collections::encoding::append;
+use crate::{ActorId, KeyDigest};
+
+/// The requests that a batch has admitted, in order.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Admissions {
+    /// Each key, and where its handler ends in `handlers`.
+    keys: Vec<(KeyDigest, usize)>,
+    handlers: Vec<u8>,
+}
+
+impl Admissions {
+    /// Adds the next.
+    pub fn add(&mut self, key: KeyDigest, actor: Address<'_>, method: &str) {
+        append(&mut self.handlers, &(actor.actor_type, actor.id, method));
+        self.keys.push((key, self.handlers.len()));
+    }
+
+    /// Each key, with its handler for [`decode`](Self::decode).
+    pub fn iter(&self) -> impl Iterator<Item = (KeyDigest, &[u8])> {
+        self.keys.iter().scan(0, |start, &(key, end)| {
+            Some((key, &self.handlers[std::mem::replace(start, end)..end]))
+        })
+    }
+
+    /// A handler's actor and method.
+    pub fn decode(handler: &[u8]) -> Option<(ActorId, String)> {
+        let (actor_type, id, method) = postcard::from_bytes(handler).ok()?;
+        Some((ActorId { actor_type, id }, method))
+    }
+}

@@ -1,0 +1,100 @@
+//! Looks for an earlier use of a call's key that its kernel would not notice.
+//!
+//! A kernel forgets a key after the window, and only a UUIDv7 shows that it is so old. The index keeps every key, so any
+//! other key is looked up there first. And a key that came in quotes may have been stored with them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_index::KeyState;
+use crank_kernel::{
+    Answer, BatchIndex, Code, KernelId, Key, Problem, Query, Request, RequestId, RequestState,
+};
+use crank_node::{Freshness, Operation, Reply};
+use parking_lot::RwLock;
+use tokio::time::Instant;
+
+use super::ApiState;
+use super::key::GivenKey;
+use super::lookup::{Untold, find};
+
+/// The kernels that have forgotten no key yet, each with a time until which that is sure to hold.
+#[derive(Default)]
+pub struct YoungKernels(RwLock<BTreeMap<KernelId, Instant>>);
+
+/// A search that must end before its call is passed on.
+pub struct EarlierUse {
+    kernel: KernelId,
+    /// The key itself comes last.
+    spellings: Vec<Key>,
+    is_dated: bool,
+}
+
+impl EarlierUse {
+    /// Gives nothing if the kernel knows all that there is to know of this key.
+    pub fn of(api: &ApiState, kernel: KernelId, given: &GivenKey) -> Option<Self> {
+        let is_dated = given.key.made_at().is_some();
+        let is_young =
+            || api.young_kernels.0.read().get(&kernel).is_some_and(|until| Instant::now() < *until);
+        if given.quoted.is_empty() && (given.is_fresh || is_dated || is_young()) {
+            return None;
+        }
+        let spellings = given.quoted.iter().chain([&given.key]).cloned().collect();
+        Some(Self { kernel, spellings, is_dated })
+    }
+
+    /// Gives the call the spelling under which its kernel keeps the key. Fails if that has been used and forgotten.
+    pub async fn settle(
+        self,
+        api: &ApiState,
+        call: &mut Operation,
+        deadline: Instant,
+    ) -> Result<(), Problem> {
+        let Operation::Call(request, _) = call else { unreachable!("only calls have keys") };
+        for key in &self.spellings {
+            request.key = key.clone();
+            if self.is_kept(api, request, deadline).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_kept(
+        &self,
+        api: &ApiState,
+        call: &Request,
+        deadline: Instant,
+    ) -> Result<bool, Problem> {
+        let (kernel, key, asked) = (self.kernel, call.digest(), Instant::now());
+        let any = RequestId { kernel, batch: BatchIndex(0), key };
+        let read =
+            Operation::Read(Query::Request(any, call.principal.clone()), Freshness::Linearizable);
+        let latest = match api.inbox.perform(kernel, read, deadline - asked).await {
+            Reply::Read(Answer::Request(RequestState::Absent), _) => {
+                let until = asked + Duration::from_millis(api.settings.kernel.key_window_ms / 4);
+                api.young_kernels.0.write().insert(kernel, until);
+                return Ok(false);
+            }
+            Reply::Read(Answer::Request(_), _) => return Ok(true),
+            Reply::Read(..) if self.is_dated => return Ok(false),
+            Reply::Read(_, latest) => latest,
+            Reply::Refused(problem) | Reply::Unknown(problem) => return Err(problem),
+            other => unreachable!("a reply to another kind of operation: {other:?}"),
+        };
+        match find(api, (kernel, latest), key, deadline).await {
+            Ok(KeyState::Finished(it)) if it.batch <= latest => {
+                let detail = "this key was used longer ago than the key window; /v1/keys has that \
+                              call's answer, and a new call needs a new key";
+                Err(Problem::new(Code::KeyExpired, detail))
+            }
+            // A gap can last for hours or for good, and new calls must not wait for that.
+            Ok(_) | Err(Untold::EarlierFormat(_) | Untold::Gap(_)) => Ok(false),
+            Err(Untold::Late(why)) => {
+                let detail =
+                    format!("no index of kernel {kernel} says whether this key was used: {why}");
+                Err(Problem::new(Code::Unavailable, detail))
+            }
+        }
+    }
+}

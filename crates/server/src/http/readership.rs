@@ -1,0 +1,115 @@
+//! An actor's view `authorize_feed` decides who reads its events, whether in its feed or in its kernel's stream.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use bytes::Bytes;
+use crank_kernel::{ActorId, Answer, Code, FEED_GUARD, KernelId, Problem, Query};
+use crank_node::{Combined, Freshness, Operation, Reply};
+use crank_trust::Need;
+use futures_util::future::join_all;
+
+use super::answer::interpret;
+use super::error::ApiError;
+use super::{ApiState, Pass};
+
+const CBOR_NULL: &[u8] = &[0xf6];
+const CBOR_FALSE: &[u8] = &[0xf4];
+/// A stream holds places for so many reads.
+const READS_AT_ONCE: usize = 64;
+/// Beyond so many, actors are asked again.
+const VERDICTS_MAX: usize = 4096;
+
+/// What the actors of one kernel have said about the client of one stream.
+pub struct Readership {
+    kernel: KernelId,
+    unguarded_types: HashSet<String>,
+    verdicts: HashMap<ActorId, bool>,
+}
+
+enum Leave {
+    Given,
+    /// The actor's type has no such view.
+    NotNeeded,
+}
+
+impl Readership {
+    pub fn new(kernel: KernelId) -> Self {
+        Self { kernel, unguarded_types: HashSet::new(), verdicts: HashMap::new() }
+    }
+
+    /// Fails if the actor has the view, and that fails or returns `false`.
+    pub async fn require(
+        &self,
+        api: &ApiState,
+        pass: &Pass,
+        actor: &ActorId,
+    ) -> Result<(), ApiError> {
+        self.ask(api, pass, actor).await.map(drop)
+    }
+
+    /// Asks those actors that have not been asked. Fails if one of them cannot answer now.
+    pub async fn learn(
+        &mut self,
+        api: &ApiState,
+        pass: &Pass,
+        mut actors: BTreeSet<&ActorId>,
+    ) -> Result<(), ApiError> {
+        if self.verdicts.len() > VERDICTS_MAX {
+            self.verdicts.clear();
+        }
+        loop {
+            actors.retain(|it| !self.admits(it) && !self.verdicts.contains_key(it));
+            if actors.is_empty() {
+                return Ok(());
+            }
+            let asks =
+                Vec::from_iter(actors.iter().take(READS_AT_ONCE).map(|it| self.ask(api, pass, it)));
+            let answers = join_all(asks).await;
+            for (&actor, leave) in actors.iter().zip(answers) {
+                match leave {
+                    Ok(Leave::NotNeeded) => {
+                        _ = self.unguarded_types.insert(actor.actor_type.clone())
+                    }
+                    Err(trouble) if trouble.will_pass() || trouble.status().is_server_error() => {
+                        return Err(trouble);
+                    }
+                    verdict => _ = self.verdicts.insert(actor.clone(), verdict.is_ok()),
+                }
+            }
+        }
+    }
+
+    /// Whether an actor is known to let the client read its events.
+    pub fn admits(&self, actor: &ActorId) -> bool {
+        self.unguarded_types.contains(&actor.actor_type) || self.verdicts.get(actor) == Some(&true)
+    }
+
+    async fn ask(&self, api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<Leave, ApiError> {
+        // An auditor has every event in the history anyway.
+        if pass.meets(Need::Audit).is_ok() {
+            return Ok(Leave::NotNeeded);
+        }
+        let view = Query::View {
+            principal: pass.principal().to_owned(),
+            actor: actor.clone(),
+            view: FEED_GUARD.to_owned(),
+            argument: Bytes::from_static(CBOR_NULL),
+        };
+        let read = Operation::Read(view, Freshness::Linearizable);
+        match api.inbox.perform(self.kernel, read, api.settings.request_timeout).await {
+            Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
+                if problem.code == Code::UnknownMethod =>
+            {
+                Ok(Leave::NotNeeded)
+            }
+            Reply::Read(Answer::View(Ok(result)), _)
+            | Reply::Combined(Combined { result: Ok(result), .. })
+                if result == CBOR_FALSE =>
+            {
+                let detail = format!("{actor} does not let this principal read its feed");
+                Err(Problem::new(Code::Forbidden, detail).into())
+            }
+            reply => interpret(self.kernel, reply).map(|_| Leave::Given),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! A token learns of a request only if it could have made it.
+//!
+//! A request's id does not say what it has called, and its kernel forgets that. So the kernel's indexes are asked.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use crank_kernel::{ActorId, RequestId};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::answer::unknown_request;
+use super::error::ApiError;
+use super::lookup::not_indexed;
+use super::{ApiState, Pass, Shared};
+use crate::cluster::desk::{Question, Relayed, Response};
+use crate::timeouts::indexer::RETRY_PAUSE;
+
+/// Where a node tells its peers what a request has called. Clients cannot reach it.
+pub const PATH: &str = "/v1/node/handlers/{request}";
+
+/// Questions that are being put to an index.
+static ASKING: Semaphore = Semaphore::const_new(16);
+
+type Handler = Option<(ActorId, String)>;
+
+/// Fails unless a scope takes in the request's method. A request that an earlier release has indexed passes.
+pub async fn check(
+    api: &ApiState,
+    pass: &Pass,
+    request: RequestId,
+    deadline: Instant,
+) -> Result<(), ApiError> {
+    let late = |_| not_indexed(request.kernel, "none says which method this request has called");
+    let handler = timeout_at(deadline, find(api, request)).await.map_err(late)?;
+    handler.map_or(Ok(()), |(actor, method)| pass.reaches(&actor, &method))
+}
+
+async fn find(api: &ApiState, request: RequestId) -> Handler {
+    let (path, mut turn) = (PATH.replace("{request}", &request.to_string()), 0);
+    loop {
+        let (asking, node) = (ASKING.acquire().await, api.indexes.choose(request.kernel, turn));
+        match api.indexes.ask_desk(node, Question::Get(path.clone()), turn).await {
+            Some(Response::Relayed(Relayed { status: 200, body, .. }))
+                if let Ok(handler) = serde_json::from_slice(&body) =>
+            {
+                return handler;
+            }
+            // That node runs a release which has no such path.
+            Some(Response::Relayed(Relayed { status: 404, .. })) => return None,
+            _ => drop(asking),
+        }
+        sleep(RETRY_PAUSE * turn as u32).await;
+        turn += 1;
+    }
+}
+
+/// Answers at [`PATH`].
+pub async fn answer(
+    State(api): Shared,
+    Path(request): Path<String>,
+) -> Result<Json<Handler>, ApiError> {
+    let request: RequestId = request.parse().map_err(|_| unknown_request())?;
+    let handler = api.indexer.handler(request).await;
+    handler.map(Json).map_err(|why| not_indexed(request.kernel, &why.to_string()))
+}
