@@ -1,10 +1,8 @@
-# `take_snapshot(close=True)` in Python and `takeSnapshot` in TypeScript fail with the outcome `refused`, which means that no attempt had any effect, though the day has been closed: the close is in the list
+# A close whose answer was lost was reported as refused
 
-**Open.** An independent check of the clients found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/clients/close-called-refused.py) is expected to fail.
+**Fixed.** It was shown by an independent check of the clients. Python and TypeScript said `refused` of a close that was made.
 
-`take_snapshot(close=True)` in Python and `takeSnapshot` in TypeScript fail with the outcome `refused`, which means that no attempt had any effect, though the day
-has been closed: the close is in the list. Whoever then closes again has two closes for one day. A call that meets the same fault is `unknown`.
-Promise: D18, D2.
-Takes: the connection breaks after the request has arrived, and the cluster stays out of reach until the client's timeout.
-Cause: clients/python/src/crankworks/_client.py, `take_snapshot`, makes its `Effort` without `is_command`. In clients/typescript/src/client.ts, `takeSnapshot` gives
-`#retry` an effort with no key. Such an effort takes its request for a read, which is never unknown.
+- **The cause.** It was retried as a read.
+- **The fix.** Each client sends all commands through one method.
+- **The test.** The table in `client_cases.rs`, which the three clients and the command line all run.
+- **The cost.** None.

@@ -1,9 +1,8 @@
-# A 503 after a gateway's 502 hides a charge from the actor, which pays twice
+# A 503 hid a charge whose answer a gateway had lost
 
-**Open.** An independent check of the clients found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/clients/gateway-hides-a-charge.py) is expected to fail.
+**Fixed.** It was shown by an independent check of the clients. After a 502 and then 503s, an actor saw a plain 503 and paid again.
 
-A payment server behind its gateway makes a charge and crashes before it answers. The gateway says 502 or 504 to that attempt, and 503 to the repeats. The actor gets a
-plain 503, "try later". It tries later, under a new key, and pays twice. With 429 in place of 503, or with no gateway, it gets `timeout`: "it may have been carried out".
-Promise: N136 (a call fails with `timeout` if an earlier attempt's answer was lost). This is what retry-after-hides-a-charge left open.
-Takes: one crash of another server that has a load balancer in front of it, and an outage longer than the call's timeout, or a long `Retry-After`.
-Cause: crates/server/src/outbound/attempts.rs, `Attempts::make`. A 502 or 504 does not set `has_lost_an_answer`, and casts doubt only on a later 4xx.
+- **The cause.** Only silence counted as a lost answer.
+- **The fix.** Each attempt leaves a `Doubt`. A passing status, a 401 or a 407 becomes `timeout` if an answer was lost or another attempt left more doubt.
+- **The test.** `no_status_hides_what_a_gateway_or_a_failing_server_has_left_open`.
+- **The cost.** Actors no longer see a 502 or 504 to a write. A gateway that says only 503 for a lost answer cannot be told from a busy server.

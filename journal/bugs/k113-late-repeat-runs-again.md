@@ -1,8 +1,8 @@
-# A call under a text key is repeated after the key window, and runs again, though a look-up of that key still gives its first answer
+# A text key ran again after the key window (K113)
 
-**Open.** An independent check of the clients found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/clients/k113-late-repeat-runs-again.py) is expected to fail.
+**Fixed in part.** It was shown by an independent check of the clients. A look-up still found the first call.
 
-K113. A call under a text key is repeated after the key window, and runs again, though a look-up of that key still gives its first answer. A UUIDv7 is refused.
-Promise: D6 and "at most once for each key", which docs/limits.md bounds by the window under "What no fix can reach".
-Takes: a repeat after the window, which is 5 s here and a day by default.
-Cause: crates/kernel/src/crank/admit/door.rs, `look_up_key`, knows only the kernel's own keys, and no node asks the index (crates/index/src/key_search.rs).
+- **The cause.** Only the kernel's own keys were consulted.
+- **The fix.** Once a kernel is half a window old, a node asks it and then its index before it passes on a key that has no age. A forgotten key gets `key_expired`. The key still runs again if every index has a gap, or it is from format 5, since refusing would stop all new text keys for hours or for good.
+- **The test.** `a_text_key_is_refused_once_its_kernel_has_forgotten_it`.
+- **The cost.** Each such call takes a read and a scan of a 256th of its kernel's index pointers, which grows with the history. That was not measured.

@@ -1,9 +1,8 @@
-# After `crank upgrade`, the old `crank call` exits with 0 for a call that has not ended, and which then fails
+# An upgrade changed what quoted keys and a 202 meant to old clients (K35)
 
-**Open.** An independent check of the clients found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/clients/k35-old-clients-after-upgrade.py) is expected to fail.
+**Fixed.** It was shown by an independent check of the clients. A quoted key settled again, and the old `crank call` reported success for a running call.
 
-K35. After `crank upgrade`, the old `crank call` exits with 0 for a call that has not ended, and which then fails. And a call that was made under a quoted key before the upgrade
-runs again when it is repeated with the very same header.
-Promise: D141 and D6 (keys carry over), N6.
-Takes: an upgrade from format 5, with a client that was not upgraded first, or a key in double quotes.
-Cause: crates/server/src/http/answer.rs gives 202 to clients that do not know its new meaning, and `key_in` in key.rs does not look for the key as format 5 stored it.
+- **The cause.** Format 5 stored a key with its quotes, and never sent such a 202.
+- **The fix.** `EarlierUse` asks the kernel for the quoted spelling first. `OldClient` knows that client by its exact headers, and gives it 504.
+- **The test.** `the_rust_client_of_format_5_gets_no_202_that_it_would_take_for_a_result`. No test has a key that was stored with its quotes.
+- **The cost.** Another program with just those headers gets 504 `unknown` too.

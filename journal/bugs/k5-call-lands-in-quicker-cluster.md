@@ -1,8 +1,8 @@
-# With addresses of two clusters, a call lands in the quicker one
+# A call went to the quicker of two clusters (K5)
 
-**Open.** An independent check of the clients found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/clients/k5-call-lands-in-quicker-cluster.py) is expected to fail.
+**Fixed in part.** It was shown by an independent check of the clients. The wanted address answered 400 ms later.
 
-K5. A list of two addresses leads to two clusters, and the first of them answers 400 ms later. `crank call` and both other clients confirm a call in the quicker cluster, with no error.
-Promise: N97 (a client fails with `mixed_clusters` if its addresses lead to different clusters).
-Takes: a wrong address in the list, and a distant or busy cluster.
-Cause: `STRAGGLER_LIMIT` in crates/client/src/probe.rs, `Probe::all`, and its twins in _probe.py and probe.ts.
+- **The cause.** Other addresses were awaited for 250 ms.
+- **The fix.** They are awaited for 5 s, or for one once most have answered, and at most for half of the time limit. An address that is silent for longer cannot be told from a dead node.
+- **The test.** The table in `client_cases.rs`, which the three clients and the command line all run.
+- **The cost.** A client with a silent address starts that much later.

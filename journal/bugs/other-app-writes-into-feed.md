@@ -1,10 +1,8 @@
-# An app with no grant puts an event `settled` into the feed of another app's actor
+# An app could put events into another app's feeds
 
-**Open.** An independent check of earlier leads found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/leads/other-app-writes-into-feed.py) is expected to fail.
+**Fixed.** It was shown by an independent check of the guards. A shop put `settled` into a firm's feed.
 
-An app with no grant puts an event `settled` into the feed of another app's actor. Its call to that actor is refused.
-
-The event names its true emitter in `type` and `id`, but the guide's reader filters by `topic` alone, and the receiving app cannot refuse it.
-
-Promise: D58 (apps are kept apart unless there is a grant); the manual does not mention this way in. Takes: two apps in one cluster.
-Cause: crates/kernel/src/crank/emit.rs, `recipients`, checks only the size of the type's name.
+- **The cause.** `emit_to` checked no app.
+- **The fix.** Under rules 3 that is a violation.
+- **The test.** `an_event_cannot_go_into_the_feed_of_another_apps_actor`.
+- **The cost.** Such an app must call a granted method instead.

@@ -1,12 +1,8 @@
-# A token reads the results of calls that its scopes do not take in, if a wider token of the same principal made them
+# A narrow token read the results of its principal's other calls
 
-**Open.** An independent check of the guards found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/guards/polls-and-look-ups-ignore-scopes.py) is expected to fail.
+**Fixed.** It was shown by an independent check of the guards. It listed, polled and looked up calls outside its scopes.
 
-A token reads the results of calls that its scopes do not take in, if a wider token of the same principal made them. It needs to know nothing:
-/v1/tasks names the actor, the method and the request, and /v1/requests/ID then gives the result. /v1/keys gives any method's result to a token
-that may use only one view, or hear only one topic, of that actor. A repeat of the call, and a cancel, are rightly refused with 403.
-
-Promise: D101, docs/operations/security.md ("A `client` calls and reads actors within its scopes").
-Takes: plain use. Two tokens of one principal, such as a firm's own and a narrow one for its dashboard. In Tidewater both must have the principal `firm/ID`.
-Cause: `request` in crates/server/src/http/actors.rs checks no scope. `look_up` in http/lookup.rs uses `Pass::concerns`, which ignores the method.
-`list` and `describe` in http/lists/tasks.rs hide a callee that is out of scope, but not the task itself.
+- **The cause.** Nothing kept the method of a request that had ended.
+- **The fix.** The index's record of an admission ends with the actor and method, and `request_scope` checks those. Lists of tasks are filtered. Requests that an earlier release indexed are judged as before.
+- **The test.** `a_token_learns_only_of_the_requests_that_it_could_have_made`.
+- **The cost.** The index grows by those names, and a narrow token's poll gets 503 while no index has its batch.

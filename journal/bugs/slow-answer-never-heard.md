@@ -1,9 +1,8 @@
-# An outside answer that takes over half of the timeout is never heard
+# An answer after half of the timeout was never heard
 
-**Open.** An independent check of the clients found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/clients/slow-answer-never-heard.py) is expected to fail.
+**Fixed.** It was shown by an independent check of the clients. A server that took 17 s always gave `timeout`.
 
-A healthy server takes 17 s to make a report. `ctx.fetch` with its default timeout of 30 s never gets it: the node hangs up after 15 s, asks again, hangs up again,
-and the call fails with `timeout`. No page says that an answer must come within half of the timeout.
-Promise: N133 and docs/guide/outside.md (a call lasts "until the call's timeout: 30 seconds by default"), N219 (up to ten minutes, of which only five can be used).
-Takes: plain use.
-Cause: crates/server/src/outbound/attempts.rs, `Call::attempt`, drops an attempt at `patience / 2`, where it could leave it open beside the next.
+- **The cause.** A silent attempt was dropped for the next.
+- **The fix.** It stays open beside the next, and only a success ends the call meanwhile.
+- **The test.** `a_slow_attempt_is_heard_after_its_repeat_was_turned_down`.
+- **The cost.** A slow call has two sockets.
