@@ -14,6 +14,11 @@ use crate::folder;
 /// The extensions of the engine's files: those that we write, and those that it moves old entries to.
 const APPEND_QUEUE: &str = "raftlog";
 const REWRITE_QUEUE: &str = "rewrite";
+/// It gives this to its spare files when it is closed.
+const SPARE_QUEUE: &str = "reserved";
+
+/// Their names begin with a number of so many digits.
+const NUMBER_DIGITS: usize = 16;
 
 /// What each of them begins with. Eight bytes of version follow, and eight of an alignment.
 pub(super) const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
@@ -68,6 +73,25 @@ impl Layout {
         // The files that the engine will write to must not lose their names in a power cut.
         folder::sync(files)
     }
+}
+
+/// Deletes the files before the last gap in each queue's numbers, which the engine neither reads nor frees.
+/// A purge leaves such a gap when it keeps some files as spares and deletes later ones.
+///
+/// A lost file leaves one too, so the log must have been found sound without these.
+pub(super) fn remove_skipped(files: &Path) -> io::Result<()> {
+    let number = |path: &Path| {
+        let digits = path.file_prefix()?.to_str().filter(|it| it.len() == NUMBER_DIGITS)?;
+        digits.parse::<u64>().ok()
+    };
+    for extension in [APPEND_QUEUE, REWRITE_QUEUE, SPARE_QUEUE] {
+        let paths = queue(files, extension)?;
+        let numbered = Vec::from_iter(paths.iter().filter_map(|it| Some((number(it)?, it))));
+        let gap = numbered.windows(2).rposition(|pair| pair[0].0 + 1 != pair[1].0);
+        let skipped = gap.map_or(&[][..], |gap| &numbered[..=gap]);
+        skipped.iter().try_for_each(|(_, path)| fs::remove_file(path))?;
+    }
+    Ok(())
 }
 
 /// Whether a file begins as the engine begins ours.

@@ -62,6 +62,7 @@ pub(crate) fn open(
             other => other?,
         };
     layout.remove_unused(&files)?;
+    layout::remove_skipped(&files)?;
     let mut log = Log::start(folder, &files, sizes, salt, serial, ledger, torn_tails)?;
     // The node is about to rely on the last write, so damage to that must not pass for a torn tail.
     log.seal()?;

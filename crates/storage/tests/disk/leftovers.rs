@@ -83,3 +83,23 @@ fn a_failed_rotation_hides_no_damage_to_a_synced_write() {
         }
     }
 }
+
+/// A purge keeps its oldest files as spares, under their names, and deletes those that follow.
+#[test]
+fn spare_files_before_a_gap_are_freed_once_the_log_is_found_sound() {
+    let ending = Ending::new();
+    let (mut files, logs) = ending.moments[3].clone();
+    let oldest = queue(&files, "raftlog").remove(0);
+    let path = |number: u64, extension| oldest.with_file_name(format!("{number:016}.{extension}"));
+    let skipped = [path(1, "raftlog"), path(2, "raftlog"), path(1, "raftlog.reserved")];
+    assert!(oldest > path(3, "raftlog"));
+    for path in skipped.iter().cloned().chain([path(3, "raftlog.reserved")]) {
+        files.insert(path, files[&oldest].clone());
+    }
+    let root = crate::folder_of(&files);
+    assert_eq!(crate::log::open_log(root.path()).unwrap().1, logs);
+    assert_eq!(skipped.map(|path| root.path().join(path).exists()), [false; 3]);
+
+    files.get_mut(&ending.file).unwrap()[0] ^= 1;
+    assert_eq!(recover(&files), None);
+}
