@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use crank_kernel::{Batch, BatchIndex, Hash, Kernel, KernelId};
+use crank_kernel::{Batch, BatchIndex, Hash, Kernel, KernelId, Sandbox};
 use crank_node::archive::{Order, Recorded, Report};
 use crank_storage::checkpoint::MANIFEST;
 use crank_storage::segment::Segment;
-use crank_storage::{Archive, ArchiveError, Moment, Store, StoreError, Summary};
+use crank_storage::{Archive, ArchiveError, Moment, Store, StoreError, Summary, first_checkpoint};
 
 use crate::index::INDEX;
 use crate::replay::check_belongs;
@@ -55,8 +55,11 @@ impl Export {
         id: KernelId,
         store: &Arc<dyn Store>,
         mut archive: Archive,
+        sandbox: &Sandbox,
     ) -> Result<Restored, RestoreError> {
-        let from = self.checkpoints(id).last().copied().unwrap_or_default();
+        let newest = self.checkpoints(id).last().copied().unwrap_or_default();
+        // This build cannot run what came before an upgrade, so there it converts again, as a replay does.
+        let from = newest.max(self.seam(id));
         let (copied, run): (Vec<_>, Vec<_>) =
             self.spans(id).into_iter().partition(|it| it.last <= from);
         let (mut summary, mut deposits) = (Summary::default(), Deposits::default());
@@ -78,7 +81,15 @@ impl Export {
             } else {
                 store.put(&span.name(), segment.encode())?;
             }
-            if span.last == from {
+            if span.last == from && from > newest {
+                let converted = (segment.earlier())
+                    .and_then(|earlier| earlier.convert_again(id, self.settings(), sandbox))
+                    .map_err(|damage| Finding::in_file(id, from, &span.name(), damage))?;
+                let (manifest, pieces) = first_checkpoint(id, &converted, summary.clone());
+                check_belongs(id, &manifest, &segment, &summary)?;
+                pieces.into_iter().try_for_each(|(piece, file)| store.put(&piece.name(), file))?;
+                store.put(MANIFEST, manifest.encode())?;
+            } else if span.last == from {
                 let manifest = self.manifest(id, from)?;
                 check_belongs(id, &manifest, &segment, &summary)?;
                 for piece in manifest.pieces() {

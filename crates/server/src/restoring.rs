@@ -82,10 +82,10 @@ pub fn restore(
     let sequel = sequel.map_err(StartError::storage)?;
     due.into_par_iter().try_for_each(|(&kernel, log)| {
         let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
-        let (tuning, sandbox) = (settings.archiving.tuning, sandbox.clone());
-        let config = ArchiveConfig { kernel, settings: settings.kernel.clone(), sandbox, tuning };
+        let (tuning, settings) = (settings.archiving.tuning, settings.kernel.clone());
+        let config = ArchiveConfig { kernel, settings, sandbox: sandbox.clone(), tuning };
         let (archive, _) = custody.archive(config, Arc::clone(&store));
-        let restored = export.restore_into(kernel, &store, archive);
+        let restored = export.restore_into(kernel, &store, archive, sandbox);
         let (era, batch) =
             restored.and_then(|it| it.begin(&sequel)).map_err(StartError::storage)?;
         tracing::info!("kernel {kernel}: restored up to batch {batch} from {location}");

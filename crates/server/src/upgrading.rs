@@ -113,13 +113,13 @@ impl OldFolder {
                 return Ok(None);
             }
             let store: Arc<dyn Store> = Arc::new(folder.store(kernel)?);
-            let (settings, sandbox) = (export.settings().clone(), sandbox.clone());
-            let config = ArchiveConfig { kernel, settings, sandbox, tuning: Default::default() };
+            let (settings, tuning) = (export.settings().clone(), Default::default());
+            let config = ArchiveConfig { kernel, settings, sandbox: sandbox.clone(), tuning };
             let mut archive = Archive::new(config, Arc::clone(&store));
             if let Some(shared) = shared.as_ref().filter(|_| kernel != map.control()) {
                 archive = archive.sharing(shared.kernel(kernel));
             }
-            export.restore_into(kernel, &store, archive)?;
+            export.restore_into(kernel, &store, archive, sandbox)?;
             Ok::<_, Failure>(Some(SavedLog::first_write(kernel, summary.moment(), summary.members)))
         };
         let writes = (0..=map.control().0).into_par_iter().map(KernelId).map(restore);

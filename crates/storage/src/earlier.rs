@@ -89,7 +89,7 @@ impl Earlier {
     }
 
     /// The kernel just after the seam, once that is found to have the recorded hash.
-    pub(crate) fn convert_again(
+    pub fn convert_again(
         &self,
         id: KernelId,
         settings: &Settings,

@@ -108,6 +108,15 @@ fn key_window_ms(export: &Path) -> Value {
     index["settings"]["key_window_ms"].clone()
 }
 
+fn unlist_checkpoints(export: &Path) {
+    let file = export.join("index.json");
+    let mut index: Value = envelope::unwrap_json(&fs::read(&file).unwrap()).unwrap();
+    for kernel in index["kernels"].as_array_mut().unwrap() {
+        kernel["files"].as_object_mut().unwrap().retain(|name, _| name.starts_with("history/"));
+    }
+    fs::write(file, envelope::wrap_json(&index)).unwrap();
+}
+
 /// Makes an export that ends at the seam say that kernel 0 was converted with another module, and mends its checksums.
 fn swap_module_at_seam(export: &Path, module: Vec<u8>) {
     let (kernel, index_file) = (KernelId(0), export.join("index.json"));
@@ -308,6 +317,13 @@ fn an_export_that_was_cut_under_load_can_be_restored() {
     write(&forged, &read(&converted));
     swap_module_at_seam(&forged, crank_forge::app("tidewater-faulty"));
     fails(with_old(&old, &["replay"]).arg(forged), "converting again gives hash");
+
+    // A shared store has no checkpoint of a kernel that has taken none since the upgrade.
+    let bare = old.folder().join("bare");
+    write(&bare, &read(&converted));
+    unlist_checkpoints(&bare);
+    let restored = new_setup(1, 2).flags(["--restore".into(), bare]).start().unwrap();
+    body(&restored.get(1, "/v1/actors/firm/f0/balance").unwrap(), 200);
 
     let mut new = new_setup(3, 2).flags(["--restore".into(), converted]).start().unwrap();
     market.check(&new);
