@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use crank_audit::{History, ObjectStore};
+use crank_audit::{Export, History, ObjectStore};
 use crank_client::CredentialFlags;
 use crank_control::{Delta, Map};
 use crank_kernel::{Answer, Hash, NodeId, Optimize, Query};
@@ -83,8 +83,10 @@ fn attempt(
     exchange.announce(id, Phase::Running(roster.clone()))?;
 
     let urls = roster.nodes.iter().map(|(&node, seat)| (node, seat.listeners.url.as_str()));
+    let urls = urls.filter(|&(node, _)| roster.runs(node));
     let since = registrations.values().map(|it| it.time).min().expect("a cluster has a node");
     OldCluster::new(urls, admin, since, watchdog)?.convert(job, exchange.store())?;
+    check_replicas(&roster, &exchange.export()?)?;
     let fingerprints =
         registrations.values().filter_map(|it| Some((it.node, it.disk.as_ref()?.fingerprint)));
     Ok(Converted {
@@ -111,12 +113,30 @@ fn roster(registrations: &BTreeMap<NodeId, Registration>) -> Result<Poll<Roster>
             continue;
         };
         let address = disk.as_ref().map_or(&member.profile.peer, |disk| &disk.address).clone();
-        nodes.insert(node, Seat { address, listeners: listeners.clone() });
+        nodes.insert(node, Seat { address, listeners: listeners.clone(), is_lost: disk.is_none() });
     }
     Ok(match absent.is_empty() {
         true => Poll::Ready(Roster { map: map.clone(), nodes }),
         false => Poll::Waiting(format!("start `crank upgrade node` for {}", absent.join(", "))),
     })
+}
+
+/// Fails if the old control plane, which runs in the copies too, has moved replicas to stand-ins.
+fn check_replicas(roster: &Roster, export: &Export) -> Result<()> {
+    for (kernel, before) in roster.map.groups() {
+        let members = export.manifest(kernel, export.end(kernel).batch)?.summary.members;
+        let has_gained = |&node: &NodeId| {
+            roster.is_lost(node) && members.contains(node) && before.holders().all(|it| it != node)
+        };
+        ensure!(
+            !roster.nodes.keys().any(has_gained)
+                && members.is_majority_of_seats(|node| !roster.is_lost(node)),
+            "nothing was changed, since kernel {kernel} would lose replicas to nodes whose disks \
+             are lost; start the old cluster as usual, run `crank policy --balance false`, wait \
+             until nothing moves, stop it, and upgrade again"
+        );
+    }
+    Ok(())
 }
 
 fn check_archives(job: &Job, map: &Map) -> Result<()> {

@@ -86,6 +86,19 @@ pub struct Seat {
     /// By which the cluster knows the node.
     pub address: String,
     pub listeners: Listeners,
+    /// Whether a stand-in has it. Whatever that holds in the end is thrown away.
+    pub is_lost: bool,
+}
+
+impl Roster {
+    /// Whether the old program runs for a node. A stand-in that no kernel needs would only attract replicas.
+    pub fn runs(&self, node: NodeId) -> bool {
+        !self.is_lost(node) || self.map.held_by(node).next().is_some()
+    }
+
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|seat| seat.is_lost)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

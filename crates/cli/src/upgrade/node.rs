@@ -140,7 +140,8 @@ impl Participant<'_> {
                 }
                 Some((_, true, Phase::Running(roster))) => match &running {
                     Some(node) => node.check()?,
-                    None => running = Some(self.start(&roster)?),
+                    None if roster.runs(self.node) => running = Some(self.start(&roster)?),
+                    None => {}
                 },
                 None | Some((_, false, _)) => return waiting("start `crank upgrade cluster`"),
             }

@@ -117,7 +117,8 @@ impl<'a> OldCluster<'a> {
             Err(problem) => return Ok(Poll::Waiting(problem.detail)),
         };
         cluster.kernels.extend(cluster.control.take());
-        let down = cluster.nodes.iter().find(|node| !node.up);
+        let down =
+            cluster.nodes.iter().find(|it| !it.up && self.endpoints.contains_key(&NodeId(it.id)));
         let down = down.map(|node| format!("node {} does not answer", node.id));
         Ok(match down.or_else(|| cluster.kernels.iter().find_map(unsettled)) {
             Some(why) => Poll::Waiting(why),
