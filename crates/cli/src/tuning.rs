@@ -51,7 +51,7 @@ pub struct Tuning {
     archive: Option<String>,
     // Gains a cluster that goes on from an export; no gain was measured. Off because it needs that
     // export. Set it to found a cluster in place of a lost one. See journal/shared-store.md.
-    /// Found the cluster on this export, instead of empty. A cluster that exists takes no notice
+    /// Found the cluster on this export, instead of empty. A member takes no notice, and `crank dev` needs a new --dir
     #[arg(long, env = "CRANK_RESTORE", value_name = "SOURCE", value_parser = crate::export::location)]
     pub restore: Option<String>,
     /// With --archive, how many of each kernel's latest batches stay on the node's disk anyway

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail};
+use crank_audit::Export;
 use crank_server::Shape;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,9 @@ pub struct Plan {
     key_window_ms: Option<NonZeroU64>,
     #[serde(default)]
     pub secure: bool,
+    /// The export that it was founded on.
+    #[serde(default)]
+    origin: Option<Origin>,
     /// The first node's HTTP port.
     port: u16,
     /// Whether `port` was picked for it, and not given.
@@ -44,6 +48,20 @@ pub struct Plan {
     /// The first port of its block.
     #[serde(skip)]
     mark: Option<TcpListener>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Origin {
+    location: String,
+    fingerprint: String,
+}
+
+impl Origin {
+    fn of(options: &Options) -> Result<Option<Self>> {
+        let Some(location) = options.tuning.restore.clone() else { return Ok(None) };
+        let export = Export::at(&location).with_context(|| format!("cannot restore {location}"))?;
+        Ok(Some(Self { location, fingerprint: export.fingerprint().to_string() }))
+    }
 }
 
 /// One node, as `cluster.json` lists it.
@@ -69,6 +87,7 @@ impl Plan {
         }
         .with_context(|| format!("cannot plan the cluster in {}", path.display()))?;
         plan.check(dir, options)?;
+        plan.check_origin(dir, options)?;
         plan.secure |= options.secure;
         if let Some(port @ 1..) = options.port {
             (plan.port, plan.picked) = (port, false);
@@ -125,7 +144,7 @@ impl Plan {
 
     fn new(options: &Options) -> Result<Self> {
         let nodes = options.nodes.unwrap_or(3);
-        let export = options.tuning.restore.as_deref().map(crank_audit::Export::at).transpose()?;
+        let export = options.tuning.restore.as_deref().map(Export::at).transpose()?;
         let restored = export.as_ref().map(|export| export.settings());
         let key_window_ms = restored.and_then(|it| NonZeroU64::new(it.key_window_ms));
         Ok(Self {
@@ -137,6 +156,7 @@ impl Plan {
             key_window_ms: key_window_ms.or(options.tuning.key_window_ms),
             port: options.port.unwrap_or(DEFAULT_PORT),
             secure: false,
+            origin: Origin::of(options)?,
             picked: false,
             mark: None,
         })
@@ -154,6 +174,19 @@ impl Plan {
         let shape =
             Shape { name: self.cluster.clone(), seeds, founders, replicas: self.replicas, kernel };
         Ok(shape.check().map_err(Usage)?)
+    }
+
+    /// Nodes restore only as they are founded, so a rehearsal in a used folder would prove nothing.
+    fn check_origin(&self, dir: &Path, options: &Options) -> Result<()> {
+        match Origin::of(options)? {
+            Some(given) if self.origin.as_ref() != Some(&given) => bail!(
+                "{} holds a cluster that was not founded on what {} holds now; choose another \
+                 --dir to restore that, or leave --restore out to resume the cluster",
+                dir.display(),
+                given.location
+            ),
+            _ => Ok(()),
+        }
     }
 
     fn peer_offset(&self) -> u16 {
@@ -220,6 +253,7 @@ fn picked_ports_are_distinct_before_any_node_listens_on_them() {
             replicas: 1,
             key_window_ms,
             secure,
+            origin: None,
             port,
             picked,
             mark,

@@ -137,3 +137,17 @@ fn block_a_segment(export: &str) {
     fs::remove_file(&pipe).unwrap();
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
 }
+
+#[test]
+fn a_rehearsal_in_a_folder_that_holds_another_cluster_is_refused() {
+    let mut used = puppets(1, 1).shape(1, 1, 1).start().unwrap();
+    let export = path(&used, "export");
+    passes(&used, &["history", "export", &export]);
+    used.close().unwrap();
+    let mut dev = Command::new("timeout");
+    dev.arg(crank_harness::PATIENCE.as_secs().to_string()).arg(env!("CARGO_BIN_EXE_crank"));
+    dev.args(["dev", "--restore", &export, "--dir"]).arg(used.folder());
+    let ran = used.enclose(&mut dev).output().unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(!ran.status.success() && said.contains("was not founded on"), "{said}");
+}
