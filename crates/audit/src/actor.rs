@@ -138,6 +138,6 @@ impl Auditor<'_> {
             }
         }
         let words = format!("no app in this history has the actor type `{}`", actor.actor_type);
-        Err(AuditError::Absent(words))
+        Err(self.absent(words))
     }
 }

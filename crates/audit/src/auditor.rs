@@ -75,6 +75,13 @@ impl<'a> Auditor<'a> {
         Self { history, sandbox, progress, budget: Budget::default() }
     }
 
+    /// Says that something is not in the history, unless that is known only from replicas that may be behind.
+    pub(crate) fn absent(&self, words: String) -> AuditError {
+        self.history
+            .check_is_current()
+            .map_or_else(AuditError::Unsound, |()| AuditError::Absent(words))
+    }
+
     /// One kernel, or all.
     pub(crate) fn kernels(&self, only: Option<KernelId>) -> Vec<KernelId> {
         let all = || (0..self.history.settings().kernels).map(KernelId).collect();

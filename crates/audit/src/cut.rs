@@ -78,7 +78,7 @@ impl Auditor<'_> {
             }
         }
         let words = "has heard of batches that this history does not hold yet; ask again";
-        Err(AuditError::Absent(format!("batch {batch} of kernel {kernel} {words}")))
+        Err(self.absent(format!("batch {batch} of kernel {kernel} {words}")))
     }
 
     fn prefixes(&self) -> Result<Vec<Prefix<'_>>, Finding> {
@@ -112,9 +112,10 @@ pub(crate) fn at(
     (sources, &cut).into_par_iter().try_for_each(|(source, end)| {
         let hash = source.segment(end.batch)?.hash(end.batch).ok().flatten();
         let is_it = hash.is_some_and(|hash| snapshot.ends_with(source.kernel, end.batch, hash));
-        is_it
-            .then_some(())
-            .ok_or_else(|| ExportError::NoSnapshot(snapshot.absent_from(source.kernel)))
+        is_it.then_some(()).ok_or_else(|| match sources.iter().find(|it| it.may_be_behind()) {
+            Some(stale) => ExportError::Unreachable(stale.kernel, "none hears a leader".into()),
+            None => ExportError::NoSnapshot(snapshot.absent_from(source.kernel)),
+        })
     })?;
     Ok(cut)
 }

@@ -141,11 +141,7 @@ pub fn export_until(
     store.put(INDEX, envelope::wrap_json(&index))?;
     index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing))?;
 
-    let is_unsigned = |(listing, end): &(&Listing, &Summary)| {
-        !end.members.is_majority_of_seats(|node| {
-            listing.endorsements.iter().any(|it| it.signature.node == node)
-        })
-    };
+    let is_unsigned = |(listing, end): &(&Listing, &Summary)| !listing.is_signed_by(&end.members);
     let unsigned = index.kernels.iter().zip(&cut).filter(is_unsigned);
     Ok(Exported {
         kernels: index.kernels.iter().map(Listing::end).collect(),

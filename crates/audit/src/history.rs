@@ -51,6 +51,13 @@ impl Export {
         self.index.kernels.get(kernel.0 as usize).map(|listing| listing.seam).unwrap_or_default()
     }
 
+    /// Whether a majority has signed a kernel's end. Only [`check_signatures`](Self::check_signatures) proves that.
+    pub fn is_signed(&self, kernel: KernelId) -> bool {
+        let last = self.spans(kernel).pop();
+        let end = last.and_then(|span| self.segment(kernel, span).ok()?.summary(span.last).ok());
+        end.is_some_and(|end| self.listing(kernel).is_signed_by(&end.members))
+    }
+
     /// A kernel's segments: in order, and with no gap.
     pub fn spans(&self, kernel: KernelId) -> Vec<Span> {
         self.listing(kernel).spans().collect()

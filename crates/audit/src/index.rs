@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::str::FromStr;
 
-use crank_kernel::{BatchIndex, Hash, KernelId, Settings, Time};
+use crank_kernel::{BatchIndex, Hash, KernelId, Members, Settings, Time};
 use crank_storage::checkpoint::landmark;
 use crank_storage::segment::Span;
 use crank_storage::{Damage, OtherFormat, Signature, Store, StoreError, Summary, envelope};
@@ -115,6 +115,13 @@ impl Listing {
 
     pub fn end(&self) -> End {
         End { kernel: self.kernel, batch: self.batch, hash: self.hash.0 }
+    }
+
+    /// Whether most of these members have signed its end, with whatever keys.
+    pub fn is_signed_by(&self, members: &Members) -> bool {
+        members.is_majority_of_seats(|node| {
+            self.endorsements.iter().any(|it| it.signature.node == node)
+        })
     }
 
     pub fn folder(&self) -> String {

@@ -75,6 +75,14 @@ impl History for Live<'_> {
         Ok(self.surveyed(kernel)?.1.clone())
     }
 
+    fn check_is_current(&self) -> Result<(), Finding> {
+        let mut sources = self.kernels.iter().filter_map(|it| Some(&it.get()?.as_ref().ok()?.0));
+        let Some(stale) = sources.find(|source| source.may_be_behind()) else { return Ok(()) };
+        let words =
+            "no replica that answers hears a leader, so there may be later batches; ask again";
+        Err(Finding::in_file(stale.kernel, stale.end(), "", words))
+    }
+
     fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {
         let (source, _) = self.surveyed(kernel)?;
         let part = |segment: Segment| segment.part(span).map_err(|_| source.missing(span.first));

@@ -19,6 +19,11 @@ pub trait History: Sync {
     /// What there is of a kernel.
     fn outline(&self, kernel: KernelId) -> Result<Outline, Finding>;
 
+    /// Fails if a kernel that has been read may have batches beyond its outline.
+    fn check_is_current(&self) -> Result<(), Finding> {
+        Ok(())
+    }
+
     /// A segment of the outline, intact.
     fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding>;
 

@@ -5,9 +5,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use crank_audit::{Export, History, ObjectStore, SnapshotCut, SnapshotRows};
+use crank_audit::{Export, ObjectStore, SnapshotCut, SnapshotRows};
 use crank_client::{Method, Snapshot};
-use crank_kernel::KernelId;
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -114,15 +113,14 @@ impl Options {
     ) -> Result<SnapshotRows> {
         let folder = &self.destination;
         fs::write(folder.join(UNFINISHED), serde_json::to_string_pretty(snapshot)? + "\n")?;
-        let reaches_it = |export: Export| {
-            let reaches =
-                |kernel| export.outline(kernel).is_ok_and(|it| it.end() >= snapshot.batch(kernel));
-            (0..export.settings().kernels).map(KernelId).all(reaches)
-        };
-        if self.history.is_none() || !Export::at(place).is_ok_and(reaches_it) {
+        let reaches_it =
+            |it: &Export| it.kernels().all(|id| it.end(id).batch >= snapshot.batch(id));
+        let kept = self.history.as_ref().and_then(|_| Export::at(place).ok()).filter(reaches_it);
+        if !kept.as_ref().is_some_and(|it| it.kernels().all(|id| it.is_signed(id))) {
+            // A signature covers all that came before, so an unsigned history goes on to where today's replicas sign.
+            let until = kept.is_none().then_some(snapshot);
             let (nodes, store) = (Nodes::of(&self.remote, runtime)?, ObjectStore::create(place)?);
-            let export =
-                |progress: &_| crank_audit::export_until(&nodes, &store, Some(snapshot), progress);
+            let export = |progress: &_| crank_audit::export_until(&nodes, &store, until, progress);
             if let Some(kernel) = showing_progress("exporting", export)?.unsigned.first() {
                 bail!("no majority of kernel {kernel} has signed it");
             }

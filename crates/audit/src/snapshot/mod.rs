@@ -3,15 +3,19 @@
 mod reader;
 mod tables;
 
-use crank_kernel::{BatchIndex, CutEnd, Hash, Kernel, KernelId, Time};
+use std::time::{Duration, UNIX_EPOCH};
+
+use crank_kernel::{Batch, BatchIndex, CutEnd, Hash, Kernel, KernelId, Time};
 use serde::{Deserialize, Serialize};
 
 pub use self::reader::SnapshotReader;
 pub use self::tables::SnapshotRows;
-use crate::{AuditError, Auditor};
+use crate::{AuditError, Auditor, Finding};
 
 /// Enough of a hash to tell a batch from one that a forced recovery has put in its place.
 const HASH_DIGITS: usize = 16;
+/// The end of the year 9999, after which no date can be printed.
+const LAST_DATE_MS: u64 = 253_402_300_799_999;
 
 /// Where every kernel stood at a snapshot. All else about it follows from the history.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +43,12 @@ impl SnapshotCut {
         Self { id, time_ms, close, kernels }
     }
 
+    /// What its id begins with: its time, to the second.
+    pub fn id_start(&self) -> String {
+        let time = UNIX_EPOCH + Duration::from_millis(self.time_ms.0.min(LAST_DATE_MS));
+        humantime::format_rfc3339_seconds(time).to_string().replace(['-', ':'], "")
+    }
+
     /// A kernel's last batch in it.
     pub fn batch(&self, kernel: KernelId) -> BatchIndex {
         self.kernels.get(kernel.0 as usize).map(|end| end.batch).unwrap_or_default()
@@ -64,9 +74,31 @@ impl SnapshotEnd {
 }
 
 impl Auditor<'_> {
+    /// Nobody signs a snapshot's time and id, so they are held to the history. The time is the latest of the
+    /// kernels' own, which is given, and of their next batches. Without all of those, that is only a lower bound.
+    fn check_time(&self, snapshot: &SnapshotCut, reached: Time) -> Result<(), AuditError> {
+        let next = |id| self.time_of(id, snapshot.batch(id).next());
+        let times = self.kernels(None).into_iter().map(next).collect::<Result<Vec<_>, _>>()?;
+        let least = times.iter().flatten().copied().fold(reached, Time::max);
+        let fits = snapshot.time_ms == least || (snapshot.time_ms > least && times.contains(&None));
+        if fits && snapshot.id.starts_with(&snapshot.id_start()) {
+            return Ok(());
+        }
+        let words = format!("snapshot {} names batches of another time than its own", snapshot.id);
+        Err(AuditError::Absent(words))
+    }
+
+    fn time_of(&self, id: KernelId, batch: BatchIndex) -> Result<Option<Time>, Finding> {
+        let Some(span) = self.history.outline(id)?.span(batch) else { return Ok(None) };
+        let batches = self.history.segment(id, span)?.batches();
+        let batches = batches.map_err(|it| Finding::in_file(id, batch, &span.name(), it))?;
+        let recorded = batches.iter().find(|it| it.index == batch);
+        Ok(recorded.and_then(|it| Batch::decode(&it.batch).ok()).map(|it| it.time))
+    }
+
     fn kernel_at(&self, snapshot: &SnapshotCut, id: KernelId) -> Result<Kernel, AuditError> {
         let kernel = self.cursor_after(id, snapshot.batch(id))?.kernel;
         let is_it = snapshot.ends_with(id, kernel.batch(), kernel.hash());
-        is_it.then_some(kernel).ok_or_else(|| AuditError::Absent(snapshot.absent_from(id)))
+        is_it.then_some(kernel).ok_or_else(|| self.absent(snapshot.absent_from(id)))
     }
 }

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use crank_abi::{home_id, parse_branch_id};
-use crank_kernel::{ActorId, Holdings, InFlight, Kernel, KernelId, Source, StreamPosition};
+use crank_kernel::{ActorId, Holdings, InFlight, Kernel, KernelId, Source, StreamPosition, Time};
 use parquet::file::serialized_reader::SerializedFileReader;
 use serde::Serialize;
 
@@ -56,6 +56,7 @@ struct Remainder {
     parts: Vec<(ActorId, Holdings)>,
     sent: Vec<InFlight>,
     streams: Vec<StreamPosition>,
+    time: Time,
 }
 
 /// One file of each table.
@@ -79,8 +80,9 @@ impl Auditor<'_> {
             let remainder = files.add_kernel(id, &self.kernel_at(snapshot, id)?)?;
             Ok::<_, AuditError>((files.close()?, remainder))
         });
-        let (counts, remainders): (Vec<_>, Vec<_>) =
+        let (counts, remainders): (Vec<_>, Vec<Remainder>) =
             written.into_iter().collect::<Result<_, _>>()?;
+        self.check_time(snapshot, remainders.iter().map(|it| it.time).max().unwrap_or_default())?;
         let mut files = Files::create(folder, ACROSS_KERNELS)?;
         files.add_remainders(remainders)?;
         let rows = counts.into_iter().fold(files.close()?, SnapshotRows::plus);
@@ -107,8 +109,11 @@ impl Auditor<'_> {
             names.sort();
             names.dedup();
             names.retain(|name| have_same_rows(&folder.join(name), &scratch.join(name)).is_none());
-            differing
-                .extend(names.into_iter().filter(|it| it.extension() == Some("parquet".as_ref())));
+            differing.extend(
+                names
+                    .into_iter()
+                    .filter(|it| it.to_string_lossy().to_lowercase().ends_with(".parquet")),
+            );
         }
         Ok(differing)
     }
@@ -156,7 +161,11 @@ impl Files {
     fn add_kernel(&mut self, id: KernelId, kernel: &Kernel) -> Result<Remainder, AuditError> {
         let fault = |fault| Finding::in_file(id, kernel.batch(), "", fault);
         let legend = Legend::of(kernel);
-        let mut remainder = Remainder { streams: kernel.streams(), ..Remainder::default() };
+        let mut remainder = Remainder {
+            streams: kernel.streams(),
+            time: kernel.pressure().time,
+            ..Remainder::default()
+        };
         for actor in kernel.actor_ids() {
             let is_branch = home_id(&actor.id) != actor.id;
             if !is_branch {

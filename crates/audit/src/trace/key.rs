@@ -32,7 +32,7 @@ impl Auditor<'_> {
         if principals.len() > 1 {
             let words =
                 format!("several principals have used that key; name one of {principals:?}");
-            return Err(AuditError::Absent(words));
+            return Err(self.absent(words));
         }
         let searched = match seam {
             BatchIndex(0) => "in this history",
@@ -50,7 +50,7 @@ impl Auditor<'_> {
                 _ => {}
             }
         }
-        Err(AuditError::Absent(words))
+        Err(self.absent(words))
     }
 
     /// Each with its principal.

@@ -40,7 +40,7 @@ impl Auditor<'_> {
             }
         }
         match causes.is_empty() {
-            true => Err(AuditError::Absent(format!("there is no delivery {id}"))),
+            true => Err(self.absent(format!("there is no delivery {id}"))),
             false => Ok(causes),
         }
     }
@@ -62,7 +62,7 @@ impl Auditor<'_> {
         let end = outline.end();
         let words =
             || format!("the history of kernel {kernel} ends at batch {end}, before {batch}");
-        if batch > end { Err(AuditError::Absent(words())) } else { Ok(outline) }
+        if batch > end { Err(self.absent(words())) } else { Ok(outline) }
     }
 }
 

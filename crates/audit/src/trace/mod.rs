@@ -148,7 +148,7 @@ impl<'a> Auditor<'a> {
             (scout.find_in(batch, is_first), others.join().unwrap_or_else(|it| resume_unwind(it)))
         });
         let first = first?.ok_or_else(|| {
-            AuditError::Absent(format!("batch {batch} of kernel {kernel} admitted no such request"))
+            self.absent(format!("batch {batch} of kernel {kernel} admitted no such request"))
         })?;
         let mut search = Search {
             auditor: *self,

@@ -1,12 +1,17 @@
 //! Exports from a shared store that lacks some of the history.
 
+use std::io;
 use std::sync::Arc;
 
-use crank_audit::{History, Progress, SharedStore, export};
-use crank_kernel::{KernelId, Settings};
+use bytes::Bytes;
+use crank_audit::{
+    AuditError, Auditor, History, Live, Origin, Progress, SharedStore, Subject, export,
+};
+use crank_kernel::{KernelId, NodeId, Settings};
 use crank_storage::segment::{Segment, Span};
-use crank_storage::{MemoryStore, Store};
+use crank_storage::{Inventory, MemoryStore, Store};
 
+use crate::cluster::SANDBOX;
 use crate::network::Weather;
 use crate::record::{Record, logs, tangle};
 
@@ -76,4 +81,48 @@ fn an_export_ends_before_a_gap_in_the_store_and_goes_on_once_that_is_filled() {
     // The export has it now, so the store need not.
     files.delete(&name).unwrap();
     assert!(export().short.is_empty());
+}
+
+/// Replicas that have what a store has, and hear no leader.
+struct Leaderless(SharedStore);
+
+impl Origin for Leaderless {
+    fn kernels(&self) -> u32 {
+        self.0.kernels()
+    }
+
+    fn replicas(&self, kernel: KernelId) -> Vec<NodeId> {
+        self.0.replicas(kernel)
+    }
+
+    fn inventory(&self, _: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        Ok(Inventory { may_be_behind: true, ..self.0.inventory(kernel).unwrap() }.encode())
+    }
+
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        self.0.file(node, kernel, name)
+    }
+}
+
+#[test]
+fn a_replica_that_may_be_behind_proves_no_absence() {
+    let record = Record::of(&tangle(&Settings::new(3), Weather::Calm, 1));
+    let mut late = record.deliveries.iter().find_map(|it| it.admitted).unwrap();
+    late.batch.0 += 1_000_000;
+    let ends = vec![serde_json::json!({"batch": 1_000_000, "hash_start": ""}); 3];
+    let snapshot = serde_json::json!({"id": "s", "time_ms": 0, "close": false, "kernels": ends});
+    let (snapshot, folder) =
+        (serde_json::from_value(snapshot).unwrap(), tempfile::tempdir().unwrap());
+    let are_absent = |origin: &dyn Origin| {
+        let history = Live::open(origin).unwrap();
+        let auditor = Auditor::new(&history, &SANDBOX, &record.progress);
+        let errors = [
+            auditor.trace(Subject::Request(late), 100).err(),
+            auditor.tabulate_snapshot(&snapshot, folder.path()).err(),
+        ];
+        errors.map(|error| matches!(error.unwrap(), AuditError::Absent(_)))
+    };
+    let (store, _) = store(1, 100);
+    assert_eq!(are_absent(&store), [true; 2]);
+    assert_eq!(are_absent(&Leaderless(store)), [false; 2]);
 }

@@ -7,7 +7,8 @@ use std::process::Command;
 use crank_client::Method;
 use crank_client::api::Outcome::Refused;
 use crank_harness::Cluster;
-use serde_json::json;
+use crank_storage::envelope;
+use serde_json::{Value, json};
 
 use crate::archive::{offline, passes, path};
 use crate::stage::{CALM, Trading, body, crank, problem, setup};
@@ -164,4 +165,49 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
     ] {
         problem(&cluster.get(1, &format!("/v1/{bad}")).unwrap(), status, Refused);
     }
+}
+
+#[test]
+fn a_check_finds_a_hidden_table_and_a_false_date() {
+    let cluster = setup(1, 1).shape(1, 1, 1).flags(CALM).start().unwrap();
+    let [folder, next, history] = ["day", "next", "history"].map(|it| path(&cluster, it));
+    for day in [&folder, &next] {
+        crank(&cluster, &["snapshot", day, "--history", &history]);
+    }
+    let check = ["snapshot", &folder, "--check", "--history", &history];
+    let hidden = format!("{folder}/balances/.parquet");
+    passes(&cluster, &check);
+    fs::copy(format!("{folder}/balances/0000.parquet"), &hidden).unwrap();
+    let mut statuses = vec![offline(&cluster, &check).0];
+    fs::remove_file(hidden).unwrap();
+
+    let file = format!("{folder}/snapshot.json");
+    let truth: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let later = json!(truth["time_ms"].as_u64().unwrap() + 1);
+    for (member, lie) in [("id", json!("20200101T000000Z-0123456789ab")), ("time_ms", later)] {
+        let mut described = truth.clone();
+        described[member] = lie;
+        fs::write(&file, described.to_string()).unwrap();
+        statuses.push(offline(&cluster, &check).0);
+    }
+    assert_eq!(statuses, [1; 3]);
+}
+
+#[test]
+fn a_snapshot_is_not_written_beside_a_history_that_stays_unsigned() {
+    let cluster = setup(1, 1).shape(1, 1, 1).flags(CALM).start().unwrap();
+    let [first, second, history, keys] =
+        ["first", "second", "history", "keys"].map(|it| path(&cluster, it));
+    crank(&cluster, &["history", "keys", &keys]);
+    let taken = crank(&cluster, &["snapshot", &first, "--history", &history]);
+    let file = format!("{history}/index.json");
+    let mut index: Value = envelope::unwrap_json(&fs::read(&file).unwrap()).unwrap();
+    index["kernels"][0]["endorsements"] = json!([]);
+    fs::write(file, envelope::wrap_json(&index)).unwrap();
+
+    crank(
+        &cluster,
+        &["snapshot", &second, "--history", &history, "--id", taken["id"].as_str().unwrap()],
+    );
+    passes(&cluster, &["snapshot", &second, "--history", &history, "--check", "--keys", &keys]);
 }

@@ -2,8 +2,6 @@
 
 mod cutting;
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -75,9 +73,7 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
 
     let ends = cutting::cut(&api, close).await?;
     let mut snapshot = SnapshotCut::new(String::new(), close, &ends);
-    let time =
-        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(snapshot.time_ms.0));
-    snapshot.id = time.to_string().replace(['-', ':'], "") + &tag;
+    snapshot.id = snapshot.id_start() + &tag;
     let note = postcard::to_allocvec(&snapshot).expect("it encodes");
     let fact = Fact::Note(format!("{NOTES}{}", snapshot.id), Some(note.into()));
     let unless_there = |map: &Map| Ok(Vec::from_iter(first(map).is_none().then(|| fact.clone())));

@@ -1,0 +1,21 @@
+# The check of a snapshot passed false books
+
+**Fixed in part.** Found by an independent check of feeds and closes.
+
+## How it showed
+
+`crank snapshot --check --keys` passed a folder with an added `balances/.parquet`, and Monday's books under Tuesday's id.
+
+## Cause
+
+A name that begins with its only dot has no extension. Nothing tied the unsigned `snapshot.json` to the history.
+
+## Fix
+
+Every name that ends in `.parquet` is compared. The snapshot's time, and the time in its id, must be that of the batches which took the cut. A first try compared it with the snapshot's last batches, and refused every true snapshot.
+Where the history ends at the snapshot, those batches are missing, so a whole folder that is given a later date still passes. The signed `as_of` of each end could close that.
+The id's last twelve digits are in no history, so two snapshots of one second differ only by `time_ms`.
+
+## Test
+
+`a_check_finds_a_hidden_table_and_a_false_date`.
