@@ -130,8 +130,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
-        membership.come_back(&settings, port).await?;
-        membership.check_original_is_gone(&settings, port).await?;
+        membership.take_place(&settings, port).await?;
         Ok::<_, StartError>((membership, folder))
     };
     let (membership, folder) = tokio::select! {

@@ -88,6 +88,18 @@ pub mod join_lobby {
     pub const FOUNDING_PAUSE: Duration = Duration::from_millis(100);
 }
 
+/// For `cluster/join/original.rs` and `locate.rs`.
+pub mod join_original {
+    use super::Duration;
+
+    /// How long a member waits for a node to say who it is. Its own answer must come within a handshake's limit.
+    pub const IDENTIFY_LIMIT: Duration = Duration::from_secs(1);
+    /// How long a start waits for further answers, once one member has confirmed its address.
+    pub const STRAGGLER_PATIENCE: Duration = Duration::from_millis(100);
+    /// Between the questions of a start whose address does not lead to it.
+    pub const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
+}
+
 /// For `cluster/join/mod.rs`.
 pub mod join {
     use super::Duration;

@@ -51,3 +51,51 @@ fn trying_a_backup_does_not_stop_the_cluster() {
 fn trying_a_backup_does_not_stop_a_secure_cluster() {
     copies_are_refused(setup(3, 1).flags(["--secure"]).start().unwrap());
 }
+
+/// Kills node 3, and gives it a copy of its folder. Returns the command that starts it on the first.
+fn leave_a_folder_behind(cluster: &mut Cluster) -> Vec<String> {
+    cluster.kill(&[3]).unwrap();
+    let (line, copy) = (cluster.node(3).command.clone(), cluster.folder().join("copy"));
+    let copied = Command::new("cp").arg("-R").args([&cluster.node(3).data_dir, &copy]).status();
+    assert!(copied.unwrap().success());
+    cluster.set_flag(3, "--data-dir", copy.to_str().unwrap()).unwrap();
+    [vec!["timeout".to_owned(), PATIENCE.as_secs().to_string()], line].concat()
+}
+
+#[track_caller]
+fn is_refused(cluster: &Cluster, line: &[String], reason: &str) {
+    let ran = cluster.run(line).unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(ran.status.code() == Some(2) && said.contains(reason), "{said}");
+}
+
+#[test]
+fn a_folder_that_a_move_has_left_behind_is_refused_even_while_the_node_is_down() {
+    let mut cluster = start(3, 1);
+    let firm = open_firm_on(&cluster, 0);
+    let left_behind = leave_a_folder_behind(&mut cluster);
+    let copy = cluster.folder().join("copy").display().to_string();
+    let moved = cluster.add_node(&[("--data-dir", &copy)]).unwrap();
+    let is_listed = |cluster: &Cluster| {
+        let listed: serde_json::Value = cluster.get(1, "/v1/nodes").ok()?.json().ok()?;
+        (listed["nodes"][2]["peer"] == *cluster.node(moved).peer).then_some(())
+    };
+    cluster.wait_for("the map to have the new address", is_listed).unwrap();
+
+    is_refused(&cluster, &left_behind, "node 3 still runs at");
+    cluster.kill(&[moved]).unwrap();
+    (0..2).for_each(|_| is_refused(&cluster, &left_behind, "was copied or left behind"));
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn a_copy_that_advertises_its_original_s_address_is_refused() {
+    let mut cluster = start(3, 1);
+    let mut clone = leave_a_folder_behind(&mut cluster);
+    cluster.restart(&[3]).and_then(|()| cluster.wait_until_serving()).unwrap();
+    let http = clone.iter().position(|word| word == "--http").unwrap() + 1;
+    clone[http] = "127.0.0.1:0".into();
+    clone.extend(["--peer-listen".into(), "127.0.0.1:0".into()]);
+    is_refused(&cluster, &clone, "node 3 still runs at");
+    cluster.wait_until_serving().unwrap();
+}

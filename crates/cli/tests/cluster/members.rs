@@ -159,14 +159,10 @@ fn a_node_with_a_long_number_serves_in_a_secure_cluster() {
 fn of_two_copies_of_one_disk_the_one_that_ran_first_stops() {
     let mut cluster = start(3, 1);
     let (firm, copy) = (open_firm_on(&cluster, 0), cluster.folder().join("copy"));
-    cluster.kill(&[3]).unwrap();
+    // A copy starts only if it is of its original's latest start, and that does not answer.
+    cluster.pause(&[3]).unwrap();
     let copied = Command::new("cp").arg("-R").args([&cluster.node(3).data_dir, &copy]).status();
     assert!(copied.unwrap().success());
-    cluster.restart(&[3]).unwrap();
-    cluster.wait_until_serving().unwrap();
-
-    // A copy starts only while its original does not answer.
-    cluster.pause(&[3]).unwrap();
     cluster.add_node(&[("--data-dir", &copy.display().to_string())]).unwrap();
     cluster.resume(&[3]).unwrap();
     cluster.expect_to_end(&[3]);
@@ -234,4 +230,19 @@ fn seeds_that_are_all_wiped_join_the_cluster_that_runs() {
         let joined = cluster.wait_for("a seed to join", |cluster| cluster_of(cluster, node));
         assert_eq!(joined.ok(), ours);
     }
+}
+
+#[test]
+fn a_node_is_not_ready_while_its_replica_of_the_control_kernel_is_blank() {
+    let mut cluster = start(5, 1);
+    assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
+    cluster.kill(&[3, 4, 5]).and_then(|()| cluster.wipe(5)).unwrap();
+    cluster.restart(&[5]).unwrap();
+    let takes_traffic =
+        |cluster: &Cluster| cluster.get(5, "/readyz/traffic").ok().filter(|it| it.status == 200);
+    cluster.wait_for("node 5 to take traffic", takes_traffic).unwrap();
+    assert_eq!(cluster.get(5, "/readyz").unwrap().status, 503);
+    cluster.restart(&[3, 4]).unwrap();
+    let is_ready = |cluster: &Cluster| cluster.get(5, "/readyz").ok().filter(|it| it.status == 200);
+    cluster.wait_for("node 5 to be ready", is_ready).unwrap();
 }

@@ -39,8 +39,8 @@ async fn health(version: Version) -> impl IntoResponse {
     ((version == Version::HTTP_11).then_some([(header::CONNECTION, "crank-direct")]), "ok\n")
 }
 
-/// Every replica here serves, and knows its leader. Clients do not need the control kernel's, nor one
-/// that is only on its way in or out.
+/// Every replica that belongs here serves, and knows its leader. That includes the control kernel's, since an
+/// operator who sees this goes on to restart or replace the next node.
 async fn readiness(State(api): Shared) -> Result<&'static str, ApiError> {
     probe(&api, obstacle).await
 }
@@ -72,20 +72,29 @@ async fn probe(
     }
 }
 
+/// Whether this node has a replica in a group, and not one that is only on its way in or out.
+fn belongs_to(api: &ApiState, group: &Group) -> bool {
+    group.wanted.contains(&api.me) && !group.joining.contains(&api.me)
+}
+
+/// Whether clients need it.
 fn is_needed(api: &ApiState, replica: &ReplicaStatus) -> bool {
-    let map = api.control.map();
-    let stays = |group: &Group| group.wanted.contains(&api.me) && !group.joining.contains(&api.me);
-    replica.kernel != map.control() && map.group(replica.kernel).is_some_and(stays)
+    let (map, kernel) = (api.control.map(), replica.kernel);
+    kernel != map.control() && map.group(kernel).is_some_and(|group| belongs_to(api, group))
 }
 
 fn obstacle(api: &ApiState, replicas: &[ReplicaStatus]) -> Option<String> {
-    for replica in replicas.iter().filter(|replica| is_needed(api, replica)) {
+    let map = api.control.map();
+    for (kernel, _) in map.groups().filter(|(_, group)| belongs_to(api, group)) {
+        let Some(replica) = replicas.iter().find(|replica| replica.kernel == kernel) else {
+            return Some(format!("kernel {kernel} is not ready: its replica has yet to start"));
+        };
         let why = match (replica.state, replica.leader) {
             (ReplicaState::Serving, Some(_)) => continue,
             (ReplicaState::Serving, None) => "it has no leader",
             _ => replica.reason.as_deref().unwrap_or("it is catching up"),
         };
-        return Some(format!("kernel {} is not ready: {why}", replica.kernel));
+        return Some(format!("kernel {kernel} is not ready: {why}"));
     }
     None
 }

@@ -10,7 +10,7 @@
 //! gave up long ago, and must not take any of them for a live one.
 //!
 //! A node that has yet to join begins with a [`Knock`] instead, and one that checks its map with an [`Inquiry`].
-//! One that starts at a new address first asks a [`Locate`].
+//! One that starts first asks [where its number runs](crate::cluster::join::locate).
 //!
 //! In a secure cluster TLS comes first, and a caller can only claim to be what
 //! its certificate says.
@@ -29,7 +29,7 @@ use super::frame::{self, FrameError};
 use super::{Channel, PeerError, Socket};
 use crate::cluster::control::Incarnation;
 use crate::cluster::join::knock::{Knock, Reception};
-use crate::cluster::join::original::Locate;
+use crate::cluster::join::locate::NodeName;
 use crate::cluster::trust::{self, Inquiry, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
@@ -42,7 +42,10 @@ pub enum Greeting {
     Peer(Hello),
     Knock(Knock),
     Inquiry(Inquiry),
-    Locate(Locate),
+    /// Where does the caller's own number run?
+    Locate(NodeName),
+    /// Which node is this? The caller names itself.
+    Identify(NodeName),
 }
 
 /// What a node says of itself.
@@ -93,7 +96,8 @@ pub async fn open(
         (
             Greeting::Peer(Hello { node, .. })
             | Greeting::Inquiry(Inquiry { node, .. })
-            | Greeting::Locate(Locate { node, .. }),
+            | Greeting::Locate(NodeName { node, .. })
+            | Greeting::Identify(NodeName { node, .. }),
             _,
         ) if !caller.may_be(node) => {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))

@@ -43,6 +43,7 @@ use crate::Settings;
 use crate::cluster::control::Latest;
 use crate::cluster::desk::{Desk, Question, Response};
 use crate::cluster::join::knock;
+use crate::cluster::join::locate::{Dialler, NodeName};
 use crate::cluster::survey::SQUAD;
 use crate::cluster::trust::{self, Trust};
 use crate::listen::{accept, open_files_max};
@@ -296,8 +297,14 @@ impl Peers {
                     .await?;
                 Ok(None)
             }
-            Greeting::Locate(question) => {
-                let location = question.answer(&self.desk.control);
+            Greeting::Identify(_) => {
+                let name = NodeName::of(&self.desk.control);
+                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &name)).await?;
+                Ok(None)
+            }
+            Greeting::Locate(caller) => {
+                let dialler = Dialler { settings: &self.settings, trust: self.trust.as_deref() };
+                let location = caller.locate(&self.desk.control, dialler).await;
                 within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &location)).await?;
                 Ok(None)
             }

@@ -36,7 +36,7 @@ use crate::runtime::inbox::Inbox;
 /// heard of. Safety needs only that all nodes agree on the order.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
-    /// Rises whenever a disk takes the node's place.
+    /// Rises whenever a disk takes the node's place, and by one when the node moves.
     pub disk: u64,
     /// Rises at every start.
     pub start: u64,
@@ -70,10 +70,12 @@ pub struct Incarnations {
 }
 
 impl Incarnation {
-    /// The next start of the same disk.
+    /// The next start of the same data. At a new address it counts as the next disk, so that it outranks every
+    /// start of a folder that was left behind, but no disk that has replaced both.
     pub fn restarted(&self, address: &str) -> Self {
+        let disk = self.disk.saturating_add((address != self.address).into());
         let (start, address) = (later_than(self.start), address.to_owned());
-        Self { start, boot: rand::random(), address, ..*self }
+        Self { disk, start, boot: rand::random(), address, ..*self }
     }
 
     /// The first start of a disk that takes this one's place.

@@ -17,7 +17,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
-use super::Membership;
+use super::{CALLS_MAX, Membership};
 use crate::cluster::control::{Control, Incarnation, Incarnations};
 use crate::cluster::trust::Trust;
 use crate::listen::accept;
@@ -27,17 +27,14 @@ use crate::runtime::inbox::Inbox;
 use crate::timeouts::join_comeback::ELSEWHERE_PATIENCE;
 use crate::{Settings, StartError};
 
-/// Callers that have yet to say who they are.
-const CALLS_MAX: usize = 64;
-
 impl Membership {
-    /// Returns at once, unless the disk knows of a successor. Then it waits to be dialled in its place.
-    pub async fn come_back(
+    /// Waits to be dialled in the place of the disk's successor.
+    pub(super) async fn come_back(
         &mut self,
+        mut successor: Incarnation,
         settings: &Settings,
         (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
     ) -> Result<(), StartError> {
-        let Some(mut successor) = self.successor.clone() else { return Ok(()) };
         let (me, address) = (self.me, self.profile.peer.clone());
         tracing::warn!("{}; this one waits for a peer to dial it", describe(me, &successor));
         let witnesses =

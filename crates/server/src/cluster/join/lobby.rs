@@ -242,7 +242,10 @@ impl Lobby {
                     self.accept_init();
                 }
             }
-            Greeting::Peer(_) | Greeting::Inquiry(_) | Greeting::Locate(_) => {}
+            Greeting::Peer(_)
+            | Greeting::Inquiry(_)
+            | Greeting::Locate(_)
+            | Greeting::Identify(_) => {}
         }
     }
 

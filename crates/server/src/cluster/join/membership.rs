@@ -24,6 +24,8 @@ pub struct Membership {
     pub map: Map,
     /// This start of the node.
     pub own: Incarnation,
+    /// The folder's start before this one.
+    pub(crate) previous: Incarnation,
     /// The latest start of each node that the disk knows of.
     pub latest: Latest,
     /// What has taken this disk's place, as far as it knew when it started.
@@ -138,8 +140,6 @@ impl Membership {
         let identity =
             Identity { cluster: told.to_string(), node: me, settings: settings.kernel.clone() };
         let folder = claim.open(&identity).map_err(StartError::storage)?;
-        // This mends a copy that is damaged, which can wait if the disk is full.
-        let _ = membership.save();
         Ok((membership, folder))
     }
 
@@ -152,14 +152,12 @@ impl Membership {
         memo: Memo,
     ) -> Self {
         let known = latest.get(&me).unwrap_or(&last).clone();
-        // A copy of the same disk at another address looks like a move, and so does the way back.
-        let has_moved = known.disk == last.disk && known.address != profile.peer;
-        let (own, successor) = match known == last || has_moved {
+        let (own, successor) = match known == last {
             true => (known.restarted(&profile.peer), None),
-            false => (last, Some(known)),
+            false => (last.clone(), Some(known)),
         };
         latest.insert(me, successor.clone().unwrap_or_else(|| own.clone()));
-        Self { me, profile, map, own, latest, successor, memo }
+        Self { me, profile, map, own, previous: last, latest, successor, memo }
     }
 
     pub(super) fn save(&self) -> io::Result<()> {

@@ -12,8 +12,9 @@ mod address;
 mod comeback;
 pub mod knock;
 mod lobby;
+pub mod locate;
 mod membership;
-pub mod original;
+mod original;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,6 +39,8 @@ use crate::{Settings, StartError, listen};
 
 /// Members that are knocked at besides the seeds.
 const CALLERS_MAX: usize = 8;
+/// Callers that have yet to say who they are, to a member that does not run yet.
+const CALLS_MAX: usize = 64;
 
 /// Returns once this node has a number and a map, or every seed has refused it. Says too whether
 /// another disk has had that number.

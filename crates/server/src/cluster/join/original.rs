@@ -1,117 +1,170 @@
-//! Keeps a copy of a data folder from displacing a node that still runs.
+//! Keeps a copy of a data folder from displacing its node.
 //!
-//! A folder that starts at a new address may have moved, or may be a backup that someone is trying. Peers hear only
-//! the later start, so a copy would stop the original. Therefore it first looks for the original: at the address
-//! that its map lists, and wherever the seeds and some other members last saw it. The question changes nothing
-//! on those that answer.
+//! No folder can tell by itself whether it is the node's own, a backup, a clone, or what a move has left behind.
+//! Peers hear only the later start, so a copy would stop the original. Therefore every start first
+//! [asks](super::locate) some members, before it is saved or announced:
 //!
-//! An original that does not answer counts as gone. That is safe, because incarnations bar it if it returns.
+//! - It is refused if the node still runs.
+//! - It is refused if the node has since run from another folder, at another address.
+//! - At the node's present address, it waits until a call shows that the address leads to this process.
+//!
+//! If no member answers, it goes on, or else a cluster could never start. Incarnations then decide.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use crank_node::NodeId;
-use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Membership;
-use crate::cluster::control::Control;
-use crate::cluster::trust::{self, Trust};
+use super::locate::{Dialler, Location, NodeName};
+use super::{CALLS_MAX, Membership};
+use crate::cluster::control::Incarnation;
+use crate::cluster::trust::Trust;
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
-use crate::peer::{HANDSHAKE_LIMIT, connect, within};
+use crate::peer::{HANDSHAKE_LIMIT, within};
+use crate::timeouts::join_original::{ASK_AGAIN_PAUSE, STRAGGLER_PATIENCE};
 use crate::{Settings, StartError};
 
 /// How many members are asked where the node is, seeds first.
 const INFORMANTS_MAX: usize = 8;
-const ANSWER_BYTES_MAX: usize = 4096;
 
-/// A starting node asks where its own number runs.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Locate {
-    cluster: u64,
-    pub node: NodeId,
-}
-
-/// The answer to [`Locate`].
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Location {
-    /// The process that answers is that node.
-    Here,
-    LastSeenAt(String),
+/// What the members that answer know of a node.
+enum Original {
+    RunsAt(String),
+    LastSeen(Incarnation),
     Unknown,
 }
 
-impl Locate {
-    /// What a running node says.
-    pub fn answer(self, control: &Control) -> Location {
-        let (map, incarnations) = (control.map(), &control.incarnations);
-        if self.cluster != map.charter().id {
-            Location::Unknown
-        } else if self.node == incarnations.me {
-            Location::Here
-        } else {
-            incarnations.address(&map, self.node).map_or(Location::Unknown, Location::LastSeenAt)
-        }
-    }
-}
-
 impl Membership {
-    /// Fails if this folder is at a new address, and its node still runs at another.
-    pub async fn check_original_is_gone(
-        &self,
+    /// Returns once this folder may start as its node, and saves that start.
+    pub async fn take_place(
+        &mut self,
         settings: &Settings,
         (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
     ) -> Result<(), StartError> {
-        // Nodes that have swapped addresses ask each other, and must not wait for the answer.
-        let hang_up = async {
-            loop {
-                drop(accept(listener).await);
-            }
-        };
-        let original = tokio::select! {
-            biased;
-            found = self.find_original(settings, trust.map(Arc::as_ref)) => found,
-            never = hang_up => never,
-        };
-        let Some(address) = original else { return Ok(()) };
-        Err(StartError::Dismissed(format!(
-            "node {} still runs at {address}, and {} is a copy of its data; to move the node, stop \
-             it there first; to try a backup, use a network that cannot reach the live cluster, or \
-             give an export to --restore",
-            self.me,
-            settings.data_dir.display()
-        )))
+        if let Some(successor) = self.successor.clone() {
+            return self.come_back(successor, settings, (listener, trust)).await;
+        }
+        let (trust, is_reached) = (trust.map(Arc::as_ref), AtomicBool::new(false));
+        tokio::select! {
+            checked = self.check_original_is_gone(Dialler { settings, trust }, &is_reached) => checked?,
+            never = self.note_calls(listener, trust, &is_reached) => never,
+        }
+        // This also mends a copy that is damaged. It can wait if the disk is full.
+        let _ = self.save();
+        Ok(())
     }
 
-    async fn find_original(&self, settings: &Settings, trust: Option<&Trust>) -> Option<String> {
-        let listed = self.map.node(self.me)?.profile.peer.clone();
-        if listed == self.profile.peer {
-            return None;
-        }
-        let question = Locate { cluster: self.map.charter().id, node: self.me };
-        let ask = async |node, address: &str| {
-            let exchange = async {
-                let tcp = connect(settings.dial(address)).await?;
-                let mut stream = trust::call(trust, tcp, node).await?;
-                handshake::say(&mut stream, &Greeting::Locate(question)).await?;
-                handshake::hear(&mut stream, ANSWER_BYTES_MAX).await
-            };
-            within(HANDSHAKE_LIMIT, exchange).await.unwrap_or(Location::Unknown)
+    async fn check_original_is_gone(
+        &self,
+        dialler: Dialler<'_>,
+        is_reached: &AtomicBool,
+    ) -> Result<(), StartError> {
+        let (me, here, folder) = (self.me, &self.profile.peer, dialler.settings.data_dir.display());
+        let mut has_warned = false;
+        let why = loop {
+            match self.find_original(dialler).await {
+                Original::RunsAt(address) => {
+                    break format!(
+                        "node {me} still runs at {address}, and {folder} is a copy of its data; to \
+                         move the node, stop it there first, and then copy its folder"
+                    );
+                }
+                Original::LastSeen(latest) if latest.address != *here && latest > self.previous => {
+                    break format!(
+                        "another disk has taken the place of node {me}, at {}, since {folder} was \
+                         copied or left behind; to move the node, copy the folder that it has \
+                         there; if that is lost, start this one at that address, or empty it to \
+                         join as a new node",
+                        latest.address
+                    );
+                }
+                Original::LastSeen(latest)
+                    if latest.address == *here && !is_reached.load(Relaxed) =>
+                {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            "node {me} is dialled at {here}, which does not lead to this process, \
+                             so {folder} may be a copy; waiting for a peer's call"
+                        );
+                    }
+                    sleep(ASK_AGAIN_PAUSE).await;
+                }
+                Original::LastSeen(_) | Original::Unknown => return Ok(()),
+            }
         };
+        Err(StartError::Dismissed(format!("{why}; to try a backup, give an export to --restore")))
+    }
 
-        let others = self.map.nodes().filter(|&(node, _)| node != self.me);
-        let mut others: Vec<_> = others.map(|(node, it)| (node, &it.profile.peer)).collect();
-        others.sort_by_key(|(_, address)| !settings.seeds.contains(address));
+    async fn find_original(&self, dialler: Dialler<'_>) -> Original {
+        let ask = async |node, address: String| {
+            let answer = dialler.ask(node, &address, Greeting::Locate(self.name()));
+            (within(HANDSHAKE_LIMIT, answer).await.unwrap_or(Location::Unknown), address)
+        };
+        let members = self.map.nodes().map(|(node, it)| (node, it.profile.peer.clone()));
+        let (listed, mut others): (Vec<_>, Vec<_>) = members.partition(|it| it.0 == self.me);
+        for (node, address) in &mut others {
+            self.latest.get(node).inspect(|latest| address.clone_from(&latest.address));
+        }
+        others.sort_by_key(|(_, address)| !dialler.settings.seeds.contains(address));
         others.truncate(INFORMANTS_MAX);
-        let mut addresses = BTreeSet::from([listed]);
-        for answer in join_all(others.iter().map(|&(node, address)| ask(node, address))).await {
-            if let Location::LastSeenAt(address) = answer {
-                addresses.insert(address);
+        let mut tried = BTreeSet::from([self.profile.peer.clone(), self.previous.address.clone()]);
+        tried.extend(listed.into_iter().map(|(_, address)| address));
+        let asked = tried.iter().map(|address| (self.me, address.clone())).chain(others);
+        let mut answers: FuturesUnordered<_> = asked.map(|(node, at)| ask(node, at)).collect();
+
+        let (mut latest, mut deadline) = (None, Instant::now() + HANDSHAKE_LIMIT * 2);
+        while let Ok(Some((answer, from))) = timeout_at(deadline, answers.next()).await {
+            match answer {
+                Location::Here => return Original::RunsAt(from),
+                Location::RunsAt(address) => return Original::RunsAt(address),
+                Location::ListedAt(address) if tried.insert(address.clone()) => {
+                    answers.push(ask(self.me, address));
+                }
+                Location::LastSeen(seen) => {
+                    // A member that hangs must not hold up every plain restart.
+                    if seen.address == self.profile.peer {
+                        deadline = deadline.min(Instant::now() + STRAGGLER_PATIENCE);
+                    }
+                    latest = latest.max(Some(seen));
+                }
+                Location::ListedAt(_) | Location::Unknown => {}
             }
         }
-        let answers = join_all(addresses.iter().map(|address| ask(self.me, address))).await;
-        addresses.into_iter().zip(answers).find(|(_, it)| *it == Location::Here).map(|it| it.0)
+        latest.map_or(Original::Unknown, Original::LastSeen)
+    }
+
+    /// Notes whether a call for this node arrives, be it its own. It hangs up on all, since nodes that start
+    /// together ask each other, and must not wait for the answer.
+    async fn note_calls(
+        &self,
+        listener: &TcpListener,
+        trust: Option<&Trust>,
+        is_reached: &AtomicBool,
+    ) -> ! {
+        let own = self.name();
+        let hear = async |tcp| {
+            let opened = within(HANDSHAKE_LIMIT, handshake::open(trust, tcp)).await;
+            let is_for_this_node = match &opened {
+                Ok(Some((_, Greeting::Locate(caller)))) => *caller == own,
+                Ok(Some((_, Greeting::Identify(caller)))) => caller.cluster == own.cluster,
+                _ => false,
+            };
+            is_reached.fetch_or(is_for_this_node, Relaxed);
+        };
+        let mut calls = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                (tcp, _) = accept(listener), if calls.len() < CALLS_MAX => calls.push(hear(tcp)),
+                Some(()) = calls.next() => {}
+            }
+        }
+    }
+
+    fn name(&self) -> NodeName {
+        NodeName { cluster: self.map.charter().id, node: self.me }
     }
 }

@@ -365,7 +365,16 @@ fn a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_rem
     let (own, trust) = (Incarnation::default().replaced(&profile.peer), cluster.trust(STALE));
     let (address, successor) = (profile.peer.clone(), Some(own.replaced(&profile.peer)));
     let memo = crank_storage::Claim::new(cluster.folder.path().join("disk")).unwrap().memo();
-    let mut disk = Membership { me, profile, map, own, latest: [].into(), successor, memo };
+    let mut disk = Membership {
+        previous: Default::default(),
+        me,
+        profile,
+        map,
+        own,
+        latest: [].into(),
+        successor,
+        memo,
+    };
     // Each caller tells of another successor, which shows whose call was taken.
     let call = async |node, disk| {
         let (incarnation, address) = (Incarnation::default(), address.clone());
@@ -402,7 +411,7 @@ fn a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_rem
         let port = port.unwrap();
         tokio::select! {
             biased;
-            done = disk.come_back(&settings, (&port, Some(&trust))) => done.unwrap(),
+            done = disk.take_place(&settings, (&port, Some(&trust))) => done.unwrap(),
             () = calls => {}
         }
     });
