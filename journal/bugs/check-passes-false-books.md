@@ -1,16 +1,21 @@
-# `crank snapshot tuesday --check --keys keys.json` says "the tables follow from the history, which a majority has signed" of folders whose books are false
+# The check of a snapshot passed false books
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/check-passes-false-books.py) is expected to fail.
+**Fixed in part.** Found by an independent check of feeds and closes.
 
-`crank snapshot tuesday --check --keys keys.json` says "the tables follow from the history, which a majority has signed" of folders
-whose books are false. Nobody needs a key for it: copying files is enough.
+## How it showed
 
-1. One more file, `balances/.parquet`. The manual's query, `'tuesday/balances/*.parquet'`, reads it, and finds 2,700 cash where there is 2,000.
-2. Monday's tables, with Monday's `kernels` in Tuesday's `snapshot.json`. The check vouches for them under Tuesday's id, though the
-   signed history in that very folder ends later, and a receipt for Tuesday's transfer passes beside them.
+`crank snapshot --check --keys` passed a folder with an added `balances/.parquet`, and Monday's books under Tuesday's id.
 
-Promises: N178 (`--check` recomputes every row), N193 and D94.
-Takes: whoever can write to the folder between the close and the auditor.
-Causes: 1. crates/audit/src/snapshot/tables.rs, `check_snapshot`, drops names whose `extension()` is not `parquet`, and `.parquet` has none.
-2. crates/cli/src/snapshot.rs, `check`, trusts `snapshot.json`, which nobody has signed. Its `id` and `time_ms` are not compared with the batches' times.
-Control: the true folder passes, and one with a file `extra.parquet`, or with Monday's tables alone, fails.
+## Cause
+
+A name that begins with its only dot has no extension. Nothing tied the unsigned `snapshot.json` to the history.
+
+## Fix
+
+Every name that ends in `.parquet` is compared. The snapshot's time, and the time in its id, must be that of the batches which took the cut. A first try compared it with the snapshot's last batches, and refused every true snapshot.
+Where the history ends at the snapshot, those batches are missing, so a whole folder that is given a later date still passes. The signed `as_of` of each end could close that.
+The id's last twelve digits are in no history, so two snapshots of one second differ only by `time_ms`.
+
+## Test
+
+`a_check_finds_a_hidden_table_and_a_false_date`.

@@ -1,13 +1,24 @@
-# Copies of the data folders that start with the live nodes' own `--advertise` shut every kernel of the live cluster, until a forced recovery
+# Copies that advertised the live nodes' addresses shut every kernel
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/core/copy-with-same-address-shuts-kernels.py) is expected to fail.
+**Fixed.** Found by an independent check of the core.
 
-Copies of the data folders that start with the live nodes' own `--advertise` shut every kernel of the live cluster, until a forced recovery.
+## How it showed
 
-Clones of the three machines boot with their settings unchanged, as in a drill with disk snapshots. The live nodes run and answer, so the copies should refuse to start. They do not.
-The operator stops the clones and restarts the live nodes, on their intact disks. Every kernel, the control plane too, then says "shut: the disks of nodes 1, 2, 3 are blank or damaged".
+Clones of three machines ran for 8 s. Afterwards every kernel said that its disks were blank or damaged.
 
-Promise: N141, "A copy of a data folder refuses to start while its node still runs" (CHANGELOG.md). docs/operations/backups.md does warn against starting copies.
-Takes: copies started where they can reach the cluster, with the same --advertise. No node is down or out of reach.
-Cause: `find_original` in crates/server/src/cluster/join/original.rs asks nobody if the address is the listed one, and `Membership::establish` skips `is_taken` likewise.
-Each live node then hears of a later start at its own address, starts itself again, and `complete_comeback` in comeback.rs marks its logs as damaged.
+## Cause
+
+A start at its listed address asked nobody. Each live node heard of a later start at its own address, and came back as a damaged disk.
+
+## Fix
+
+[Every start asks first](old-machine-displaces-moved-node.md), also at its own address. If a member dials the node there, the start waits until a call to that address arrives.
+A clone that neither a member nor its original answers still starts (K7).
+
+## Test
+
+`a_copy_that_advertises_its_original_s_address_is_refused`.
+
+## Cost
+
+A node that can call its peers, but that neither they nor it can call, does not start until that is mended.

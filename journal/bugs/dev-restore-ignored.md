@@ -1,11 +1,23 @@
-# The manual's rehearsal of a restore, `crank dev --restore EXPORT`, passes without reading the export if the folder has been used before
+# A rehearsal of a restore passed without reading the export
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/dev-restore-ignored.py) is expected to fail.
+**Fixed.** Found by an independent check of the operator's tools.
 
-The manual's rehearsal of a restore, `crank dev --restore EXPORT`, passes without reading the export if the folder has been used before.
+## How it showed
 
-The first rehearsal restores Monday's backup. The next names Tuesday's, whose history files are gone. It prints "The cluster serves", warns of nothing, and serves Monday's data.
-The control tries the same broken backup in a fresh folder, and is refused.
+`crank dev --restore` in a used folder served the earlier cluster, though the export had no history files.
 
-Promise: D90, and "To rehearse, use `crank dev --restore EXPORT`" in docs/operations/backups.md. Only --help says that a cluster that exists takes no notice. Takes: a second rehearsal in one place.
-Cause: crates/cli/src/dev/plan.rs, `Plan::check`, refuses a changed --nodes or --kernels, but does not look at --restore.
+## Cause
+
+Nodes restore only as they are founded, and `crank dev` did not compare the flag with its folder.
+
+## Fix
+
+The plan records the export's place and fingerprint, and `crank dev` refuses any other.
+
+## Test
+
+`a_rehearsal_in_a_folder_that_holds_another_cluster_is_refused`.
+
+## Cost
+
+A folder that an earlier build restored resumes only without `--restore`.

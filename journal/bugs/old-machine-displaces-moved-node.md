@@ -1,14 +1,32 @@
-# After a node has been moved to a new machine, the folder that was left on the old one displaces it, and confirmed calls can be gone in silence
+# A folder that a move had left behind displaced the running node
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/core/old-machine-displaces-moved-node.py) is expected to fail.
+**Fixed.** Found by an independent check of the core.
 
-After a node has been moved to a new machine, the folder that was left on the old one displaces it, and confirmed calls can be gone in silence.
+## How it showed
 
-Nodes 4, 5 and 6 are moved as the manual says: stop, copy the folder, start at the new address, wait for /readyz. Later the old machines boot, and their service starts as it always did.
-The live nodes run and answer, so the copies should refuse to start. Instead each live node exits with 2, and tells its operator to empty its folder. That happens every time.
-The rest is a race. In 2 runs of 8 the kernel went on from the old copies: it said `serving`, the 40 calls since the move were gone, a spent key ran again, and there was no incident.
-In 3 it was shut, and in 3 a copy caught up just before the last live node stopped. With one old machine, only a healthy node is lost.
+After three nodes had moved, their old machines booted. The live nodes exited, and in two runs of eight, 40 of 50 confirmed calls were gone.
 
-Promise: N141, "A copy of a data folder refuses to start while its node still runs" (CHANGELOG.md); then B2 and D6.
-Takes: a move by copying, and a boot of the old machines. No node is down or out of reach.
-Cause: `find_original` in crates/server/src/cluster/join/original.rs asks nobody if the folder's own map lists its address. A folder that was left behind always has such a map.
+## Cause
+
+A start looked for its original only if its own map listed another address, and a folder that is left behind never has such a map. The later start then won.
+
+## Fix
+
+Every start asks the members first, and is saved only once it has passed. A member calls the node's address itself, and names the latest start that it knows of.
+The folder is refused if the node runs, or has since run from another folder at another address. A move also raises the disk's number by one, so a folder that was left behind
+is outranked even if it starts while nobody answers.
+
+This covers K7 in part: a copy from before the node's latest start is refused at another address, even while the node is down. A copy of the latest start, or one that no member answers,
+still counts as a move, since a real move looks the same. A flag that consents to a move would end that, but would break the documented procedure.
+K11 is unchanged: replaced disks that hear only each other have nobody to bar them.
+
+## Test
+
+`a_folder_that_a_move_has_left_behind_is_refused_even_while_the_node_is_down`. `of_two_copies_of_one_disk_the_one_that_ran_first_stops` demanded that an outdated copy wins, and now copies the latest start.
+
+## Cost
+
+- A start takes one more round trip, and up to 3 s if no member answers and some hang.
+- A move cannot be taken back by booting the old folder. Copy the folder back, or empty it. The same holds for an original whose copy has counted as a move.
+- A folder that was too full to save its last start looks outdated, and must start once at its old address before it moves.
+- The handshake has one more greeting and two more answers. An older build hangs up on the greeting, which counts as no answer.

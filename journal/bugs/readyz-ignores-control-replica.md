@@ -1,12 +1,23 @@
-# Replacing disks one at a time, just as the manual says, loses every disk of the control plane
+# A node was ready while its replica of the control kernel was blank
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/core/readyz-ignores-control-replica.py) is expected to fail.
+**Fixed.** Found by an independent check of the core.
 
-Replacing disks one at a time, just as the manual says, loses every disk of the control plane. Nothing then heals, joins or moves, and no token can be revoked, until a forced recovery.
+## How it showed
 
-The manual says: "Before replacing the next, wait for /readyz, and for crank_index_missing_batches to reach 0". But /readyz is 200 while the node's replica of the control kernel is
-still blank. On a node that holds no other kernel, it is 200 at once. Once that kernel is shut, /readyz stays 200, so the procedure goes on and wipes its last good disks too.
+Replacing five disks one at a time, and waiting for `/readyz`, lost every replica of the control kernel.
 
-Promise: D72 (/readyz is 200 only while the node's replicas serve), D78, and docs/operations/recovery.md, "Replacing a node or a disk".
-Takes: five nodes, of which two hold only the control kernel, and a script that goes on as soon as /readyz is 200.
-Cause: `is_needed` in crates/server/src/http/probes.rs leaves the control kernel out of /readyz, and not only out of /readyz/traffic.
+## Cause
+
+`/readyz` shared its choice of replicas with `/readyz/traffic`. It also passed over replicas that had not started.
+
+## Fix
+
+It goes through every group in which the map gives this node a place.
+
+## Test
+
+`a_node_is_not_ready_while_its_replica_of_the_control_kernel_is_blank`.
+
+## Cost
+
+`/readyz` fails on the control kernel's nodes while that kernel is down. `/readyz/traffic` does not.
