@@ -49,6 +49,8 @@ The reproductions of `hot-actor-starves-neighbours`, `unread-answers-fill-memory
 
 ## Still open
 
+This was [fixed later](k39-messages-fill-memory.md).
+
 A crank that a message, a reply or an answer from outside began sends whatever waits already. One vat is parked for that, but very many admitted requests in many vats are not bounded. Nor are the replies that tell of a failure,
 of up to 4 KiB each. `kernel/backlogs::the_messages_that_requests_send_at_a_reply_are_bounded` shows it, and is expected to fail.
 

@@ -31,6 +31,9 @@ pub struct Options {
     /// Keep new requests waiting until no trade is open, for 300 ms at most, so that the books balance
     #[arg(long, conflicts_with_all = ["id", "check"])]
     close: bool,
+    /// Close although the changes since the last close do not add up, because the difference was paid in or out
+    #[arg(long, requires = "close")]
+    accept_difference: bool,
     /// Take none, but write out one that was taken earlier
     #[arg(long, value_parser = id, conflicts_with = "check")]
     id: Option<String>,
@@ -61,7 +64,10 @@ impl Options {
         }
         let runtime = Runtime::new()?;
         self.prepare().with_context(|| format!("cannot write to {folder}"))?;
-        let order = json!({"close": self.close}).to_string();
+        let order = match self.accept_difference {
+            true => json!({"close": true, "accept_difference": true}).to_string(),
+            false => json!({"close": self.close}).to_string(),
+        };
         let snapshot = runtime.block_on(async {
             match &self.id {
                 Some(id) => find(&self.remote, id).await,
@@ -74,7 +80,10 @@ impl Options {
         let rows = self.write(&snapshot, &place, &runtime).with_context(unwritten)?;
         let SnapshotRows { balances, actors, rows: map_rows, in_flight, open_trades } = rows;
         let verdict = match open_trades {
-            0 => "No trade was open.",
+            0 if *close || in_flight == 0 => "No trade was open.",
+            0 => {
+                "Work was unfinished, so the balances need not add up. --close checks that they do."
+            }
             _ => "Trades were open, so the balances need not add up. --close waits for them.",
         };
         let words = format!(

@@ -62,6 +62,8 @@ pub(crate) enum Section {
     DeadLetters = 19,
     Stalled = 20,
     Eras = 22,
+    Traces = 64,
+    Imbalance = 65,
     Logbook = 23,
     Quotas = 24,
     VatLimits = 25,

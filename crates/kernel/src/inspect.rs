@@ -150,7 +150,10 @@ impl Kernel {
                 state.combine(principal, envelope, branches, fuel)?
             }
             Query::Ping => Answer::Pong,
-            Query::Cut => Answer::Cut(state.head.cut, state.last_cut.clone()),
+            Query::Cut => match state.last_cut.clone() {
+                Some((end, Some(imbalance))) => Answer::CountedCut(end, imbalance),
+                last => Answer::Cut(state.head.cut, last.map(|(end, _)| end)),
+            },
             Query::Actors(filter) => Answer::Actors(state.list_actors(filter, fuel)),
             Query::Tasks(filter) => Answer::Tasks(state.list_tasks(filter)?),
             Query::Callees(calls) => Answer::Callees(state.find_callees(calls)?),

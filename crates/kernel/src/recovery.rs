@@ -18,6 +18,7 @@
 pub mod doubt;
 pub mod lost_splits;
 pub mod lost_work;
+pub mod repeats;
 pub mod roll_call;
 pub mod withheld_calls;
 pub mod witness;
@@ -64,6 +65,7 @@ impl State {
         if era <= self.eras.own {
             return Ok(());
         }
+        self.begin_withholding();
         let (batch, time) = (self.head.batch, self.head.time);
         if !self.eras.is_reconciling() {
             // Inputs ahead of this one may have numbered messages, which must not be left half sent.
@@ -99,6 +101,7 @@ impl State {
         if packet.era > known {
             self.eras.peers.insert(peer, packet.era);
             self.eras.peer_reopened_in = self.head.batch;
+            self.begin_withholding();
         }
         if !packet.is_tally() {
             if self.eras.is_reconciling() {
@@ -228,6 +231,9 @@ impl State {
         let evidence = mem::take(&mut self.eras.evidence);
         let passed_on = self.doubt(&evidence)?;
         let doubted = Vec::from_iter(self.eras.doubts.keys().copied().map(Sign::of_request));
+        if self.repeats_need_consent() {
+            self.traces.note(evidence.traces(), self.head.time);
+        }
         self.eras.repeated.extend(doubted);
         if losses.values().any(|loss| loss.suspect_from.is_some()) {
             self.note_spent_requests(&passed_on, &evidence);

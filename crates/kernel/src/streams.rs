@@ -7,3 +7,4 @@ pub mod parcel;
 pub mod recent;
 pub mod search;
 pub mod stream;
+pub mod traces;

@@ -213,7 +213,16 @@ fn a_call_that_the_lost_cluster_has_made_is_not_unsent_after_a_restore() {
 
     // It may call nobody.
     let new = setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export]);
-    let told: Vec<String> = new.start().unwrap().result(&request).unwrap();
+    let mut new = new.start().unwrap();
+    let withheld = |new: &Cluster| {
+        let list = crate::crank(new, &["incidents", "list"]);
+        let mut stalled = list["stalled"].as_array()?.iter();
+        let incident = stalled.find(|it| it["detail"].to_string().contains("/pay"))?;
+        Some(format!("0:{}", incident["number"]))
+    };
+    let name = new.wait_for("the call to be withheld", withheld).unwrap();
+    passes(&new, &["incidents", "retry", &name, "--accept-repeat"]);
+    let told: Vec<String> = new.result(&request).unwrap();
     assert!(told[1].starts_with("Timeout: it may have been"), "{told:?}");
 }
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Failure, VatId};
+use crank_abi::{Failure, FailureKind, VatId};
 use crank_json::{Argument, write_json};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -94,6 +94,11 @@ impl Incident {
     /// Names the request that has led to it.
     pub fn request_tag(&self) -> RequestTag {
         RequestTag(self.origin.account)
+    }
+
+    /// Whether the kernel itself has opened it with these words. An app's failure has another kind, whatever it says.
+    pub(crate) fn is_notice(&self, first_words: &str) -> bool {
+        self.failure.kind == FailureKind::Stalled && self.failure.message.starts_with(first_words)
     }
 
     /// Nobody knows what lost batches have done.
@@ -266,10 +271,16 @@ impl Incidents {
         self.first_runs.range(keys).filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
     }
 
-    /// The first page of those incidents for all vats.
+    /// Those incidents for all vats.
+    pub fn first_runs_of_request(&self, account: Account) -> impl Iterator<Item = &Incident> {
+        let keys = self.first_runs.range((account, VatId(0), None, 0)..);
+        let keys = keys.take_while(move |key| key.0 == account);
+        keys.filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
+    }
+
+    /// The first page of them.
     pub fn lost_messages(&self, RequestTag(account): RequestTag) -> Vec<Incident> {
-        let keys = self.first_runs.iter().filter(|key| key.0 == account);
-        page(keys.filter_map(|(.., number)| self.stalled.get(number)))
+        page(self.first_runs_of_request(account))
     }
 
     /// The repairs that wait for their outcome, each with the vat that is to hear of it.
@@ -295,7 +306,7 @@ impl Incidents {
     }
 
     pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
-        page(self.dead_letters.range(after.saturating_add(1)..).map(|(_, letter)| letter))
+        page(self.dead_letters.range(after.saturating_add(1)..).map(|(_, letter)| &**letter))
     }
 
     pub fn all_dead_letters(&self) -> impl Iterator<Item = &Incident> {
@@ -307,11 +318,11 @@ impl Incidents {
     }
 
     pub fn stalled(&self, after: u64) -> Vec<Incident> {
-        page(self.stalled.range(after.saturating_add(1)..).map(|(_, task)| task))
+        page(self.stalled.range(after.saturating_add(1)..).map(|(_, task)| &**task))
     }
 }
 
-fn page<'a>(incidents: impl Iterator<Item = &'a Arc<Incident>>) -> Vec<Incident> {
+fn page<'a>(incidents: impl Iterator<Item = &'a Incident>) -> Vec<Incident> {
     let (mut page, mut bytes) = (Vec::new(), 0);
     for incident in incidents.take(LISTED_MAX) {
         if bytes >= LISTED_BYTES_MAX {

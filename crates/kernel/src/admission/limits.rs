@@ -79,6 +79,13 @@ impl PeerLimits {
         all.any(|limits| limits.stopped.contains(account))
     }
 
+    /// False only if no account's messages are stopped, for any kernel.
+    #[inline(always)]
+    pub fn stop_any_messages(&self) -> bool {
+        let Culprits { methods, targets } = &self.own().backlogged[1];
+        methods.len() | targets.len() | self.heard.len() != 0
+    }
+
     pub fn stop_messages(&self, account: Account, to: KernelId) -> bool {
         let stops = |limits: &Limits| limits.backlogged[1].contains(account);
         stops(self.own()) || self.heard.get(&to).is_some_and(stops)

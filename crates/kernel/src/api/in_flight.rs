@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Hash, Invocation, KernelId, RequestId, Source, StreamPosition, Time};
+use crate::{
+    BatchIndex, Hash, Imbalance, Invocation, KernelId, RequestId, Source, StreamPosition, Time,
+};
 
 /// One piece of unfinished work.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,16 +87,30 @@ pub struct CutEnd {
     /// The time of the batch after it.
     pub time: Time,
     pub(crate) streams: Vec<StreamPosition>,
-    /// Some of those that lie here, and the last that was sent to each peer. They have no arguments.
-    pub(crate) open_trades: Vec<InFlight>,
+    /// Of the open trades and of the suspects, some that lie here, and the last that was sent to each peer. They have no arguments.
+    pub(crate) work: Vec<InFlight>,
 }
 
 impl CutEnd {
     /// Some of the trades that are open at a cut, and none only if none is. It takes every kernel's end, in order.
     pub fn open_trades(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
+        Self::work_at(ends).filter(|work| work.is_open_trade)
+    }
+
+    /// Likewise, the other work that may complete a trade.
+    pub fn suspects(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
+        Self::work_at(ends).filter(|work| !work.is_open_trade)
+    }
+
+    /// Whether amounts are unaccounted for since the last close, which unfinished work may be about to put right.
+    pub fn are_in_doubt(ends: &[Self], imbalance: Option<Imbalance>, last: Imbalance) -> bool {
+        imbalance != Some(last) && Self::suspects(ends).next().is_some()
+    }
+
+    fn work_at(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
         (0..).map(KernelId).zip(ends).flat_map(move |(from, end)| {
             let streams_of = move |to: KernelId| &ends[to.0 as usize].streams[..];
-            end.open_trades.iter().filter(move |work| !work.has_arrived(from, streams_of))
+            end.work.iter().filter(move |work| !work.has_arrived(from, streams_of))
         })
     }
 }

@@ -16,6 +16,7 @@ pub(crate) struct Origin {
     /// It has one only if its kernel knew of a [full queue](crate::admission::backpressure) when it came in.
     pub trail: Option<Trail>,
     /// The mark of the last restore, if the request is known to be younger than that, and not in doubt at both ends of a message.
+    /// [A few other values](crate::streams::era::Mark) say more.
     pub mark: u32,
 }
 

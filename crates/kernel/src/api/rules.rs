@@ -36,8 +36,8 @@ pub(crate) struct Rules {
 
     /// What lost batches may have done is done again only with an operator's consent.
     pub repeats_need_consent: bool,
-    /// Every change to amounts marks its work as a trade, which a close must not cut.
-    pub marks_every_trade: bool,
+    /// The kernel adds up the changes to its escrows, so that a close can tell whether the books balance.
+    pub counts_imbalance: bool,
 
     /// All growth of state, tasks and messages is judged, in whichever step of a request it comes.
     pub bounds_all_growth: bool,
@@ -60,7 +60,7 @@ impl Rules {
             checks_map_names: version >= 3,
 
             repeats_need_consent: version >= 3,
-            marks_every_trade: version >= 3,
+            counts_imbalance: version >= 3,
 
             bounds_all_growth: version >= 3,
 
@@ -134,6 +134,9 @@ pub(crate) const ROW_KEY_BYTES_MAX: usize = 1024;
 pub(crate) const PAGED_VALUE_BYTES_MAX: usize = 1024;
 /// What a stored value weighs besides its bytes, when [memory](crate::crank::admit::memory) is short.
 pub(crate) const VALUE_ENTRY_BYTES: i64 = 64;
+/// While memory is full, a task that has made no more calls than this may still add so many bytes in a step, so that it can end.
+pub(crate) const SHORT_TASK_CALLS: u32 = 16;
+pub(crate) const SMALL_STEP_BYTES: i64 = 4096;
 /// A failure's message is cut to this length.
 pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
 /// A range scan stops once it has gathered this much.

@@ -117,6 +117,7 @@ impl State {
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
                 (self.eras.mark, self.eras.restored_by) = (*mark, crate::Time(u64::MAX));
+                self.begin_withholding();
                 return Ok(());
             }
             Command::Revise(revision) if note.is_empty() => {
@@ -162,6 +163,7 @@ impl State {
             Command::AdoptRules { rules } => {
                 // To refuse would be to part ways with the replicas that do know them.
                 Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?;
+                self.prepare_imbalance_for(*rules)?;
                 self.head.adopted = *rules;
             }
         }

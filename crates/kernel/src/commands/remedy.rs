@@ -17,7 +17,10 @@ use crate::messages::message::{
 };
 use crate::parts::ESCROW;
 use crate::recovery::doubt::GOES_ON;
+use crate::recovery::lost_work::NEVER_LEFT;
 use crate::state::State;
+use crate::streams::era::Mark;
+use crate::streams::evidence::Sign;
 use crate::{
     ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
     REMEDY_BYTES_MAX, Remedy, Repair,
@@ -72,7 +75,11 @@ impl State {
         let advice =
             "only the escrow may send that; to end a stalled task's holds, close its incident";
         require(!is_escrows, Code::Forbidden, advice)?;
-        let (sender, calls) = calls_for(kind, &incident, remedy)?;
+        let goes_on = match self.repeats_need_consent() {
+            true => incident.is_notice(GOES_ON),
+            false => incident.failure.message.starts_with(GOES_ON),
+        };
+        let (sender, calls) = calls_for((kind, goes_on), &incident, remedy)?;
         // An undo is a call from an actor to itself, whoever has sent it.
         let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.is_receivers_undo(call);
         let senders = calls.iter().map(|it| if is_undo(it) { &it.actor } else { &sender });
@@ -88,7 +95,11 @@ impl State {
             target.map(|target| target.vat).map_err(Problem::unresolved)
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
-        let may_repeat = calls.iter().any(|call| self.may_repeat(kind, &incident, call));
+        let is_cautious = self.repeats_need_consent();
+        let may_repeat = match is_cautious {
+            true => self.repair_may_repeat(kind, &incident),
+            false => calls.iter().any(|call| self.may_repeat(kind, &incident, call)),
+        };
         let warning =
             "this repair may do a second time what lost batches have done, such as a payment";
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
@@ -112,6 +123,14 @@ impl State {
                 // Lost batches may have made this call, and its calls to the outside.
                 origin.mark = !self.eras.mark;
             }
+            if is_cautious && may_repeat {
+                let is_retraced = incident.lost_run == Some(lineage);
+                origin.mark =
+                    self.eras.mark_for(if is_retraced { Mark::Retraced } else { Mark::Accepted });
+            }
+            if is_cautious && name == 0 && incident.is_notice(NEVER_LEFT) {
+                self.traces.note([Sign::of_message(incident.lineage)], self.head.time);
+            }
             let body = Body::Start(Start { lineage, origin, written_for, ..start });
             let letter = Letter { source: incident.source(attempt), body };
             let lane = Lane { to, from: Sender::Vat(incident.vat) };
@@ -133,7 +152,7 @@ impl State {
         Ok(None)
     }
 
-    /// Whether a repair's call may repeat work of batches that a vouch or a restore has lost, without that being recognised.
+    /// Before version 3 of the rules: whether a repair's call may repeat work of lost batches, without that being recognised.
     fn may_repeat(&self, kind: Kind, incident: &Incident, call: &Invocation) -> bool {
         let recovery = self.eras.recoveries.last();
         // The lost batches may have held any number of repairs of an incident that was already open.
@@ -219,7 +238,7 @@ impl State {
 
 /// The calls that a remedy makes, and in whose name.
 fn calls_for(
-    kind: Kind,
+    (kind, goes_on): (Kind, bool),
     incident: &Incident,
     remedy: &Remedy,
 ) -> Result<(ActorId, Vec<Invocation>), Problem> {
@@ -247,7 +266,7 @@ fn calls_for(
         (Kind::Stalled, _) if !incident.failed_undos.is_empty() => {
             Ok((failed.actor, incident.failed_undos.clone()))
         }
-        (Kind::Stalled, _) if incident.failure.message.starts_with(GOES_ON) => Err(conflict(
+        (Kind::Stalled, _) if goes_on => Err(conflict(
             "its request has gone on by itself, and owes no call; \
              discard it once you have looked for what lost batches did",
         )),

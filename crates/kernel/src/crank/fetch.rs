@@ -29,7 +29,7 @@ impl Crank<'_> {
         fetch.key = self.state.fetches.unused(fetch.key);
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
-        if let Some(request) = self.request_to_withhold(&fetch) {
+        if let Some(request) = self.request_to_withhold(&fetch, task) {
             return self.withhold(task, (fetch, call), &request);
         }
         let origin = task.origin;

@@ -9,6 +9,7 @@ pub mod branch_timers;
 pub mod branches;
 pub mod delivery;
 pub mod holds;
+mod imbalance;
 pub mod old_rows;
 pub mod store;
 pub mod totals;

@@ -7,12 +7,10 @@
 use std::collections::BTreeMap;
 
 use crate::api::in_flight::CutEnd;
-use crate::inspect::in_flight::Wanted;
+use crate::api::rules::Rules;
+use crate::inspect::in_flight::{NAMED_MAX, Wanted};
 use crate::state::State;
 use crate::{Command, Fault, Input, Time};
-
-/// How many of the open trades that lie on one kernel are named.
-const NAMED_MAX: usize = 16;
 
 impl State {
     /// Takes the cut that the inputs of the next batch call for, if any does.
@@ -33,20 +31,35 @@ impl State {
 
     #[cold]
     fn take_cut(&mut self, number: u64, time: Time) -> Result<(), Fault> {
-        let (mut open_trades, mut last_sent) = (Vec::new(), BTreeMap::new());
-        self.visit_in_flight(Wanted::OpenTrades, &mut |mut work| {
+        let (mut named, mut last_sent) = ([Vec::new(), Vec::new()], BTreeMap::new());
+        self.visit_in_flight(Wanted::ForClose, &mut |mut work| {
             work.invocation.iter_mut().for_each(|it| it.argument = Default::default());
+            let of_its_kind = &mut named[usize::from(work.is_open_trade)];
             match work.sent {
-                Some((peer, _)) => _ = last_sent.insert(peer, work),
-                None if open_trades.len() < NAMED_MAX => open_trades.push(work),
+                Some((peer, _)) => _ = last_sent.insert((peer, work.is_open_trade), work),
+                None if of_its_kind.len() < NAMED_MAX => of_its_kind.push(work),
                 None => {}
             }
         })?;
-        open_trades.extend(last_sent.into_values());
+        let work = named.into_iter().flatten().chain(last_sent.into_values()).collect();
         self.head.cut = number;
         let (batch, hash, time) = (self.head.batch, self.head.hash, time.max(self.head.time));
         let streams = self.mail.streams.positions();
-        self.last_cut = Some(Box::new(CutEnd { number, batch, hash, time, streams, open_trades }));
+        let imbalance = self.head.rules()?.counts_imbalance.then_some(*self.imbalance);
+        self.last_cut =
+            Some((Box::new(CutEnd { number, batch, hash, time, streams, work }), imbalance));
+        Ok(())
+    }
+
+    /// A trade that is open as the counting begins has changes that were not counted. The books must not seem to add up meanwhile.
+    pub fn prepare_imbalance_for(&mut self, rules: u8) -> Result<(), Fault> {
+        let mut is_open = false;
+        if !self.head.rules()?.counts_imbalance
+            && Rules::of(rules).is_some_and(|it| it.counts_imbalance)
+        {
+            self.visit_in_flight(Wanted::All, &mut |work| is_open |= work.is_open_trade)?;
+        }
+        self.imbalance.add(b"", is_open.into());
         Ok(())
     }
 }

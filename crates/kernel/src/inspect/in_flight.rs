@@ -1,39 +1,59 @@
 //! The work that a kernel has begun and not ended, and which of it keeps the books from balancing.
 //!
 //! Once a handler has changed or held an amount, itself or through its calls, **it and all that it causes from then on are a
-//! trade, which is open until all of that has ended**: calls and their replies, messages, timers, undos, and the incidents and
-//! repairs of any that fail. Any of them may be the one that puts the amount back.
+//! trade, which is open until all of that has ended**: calls and their replies, messages, undos, and the incidents and repairs
+//! of any that fail. So is a one-way message from an actor that has an escrow to another, and all that a loss of batches has left.
 //!
-//! A one-way message from an actor that has an escrow to another actor counts too while it is on its way, since its sender may
-//! have made the change just after sending it.
+//! Nothing in a timer says whether it is a reminder or a credit, and a credit may also be arranged before its debit. So all
+//! other work is *suspect*. It stands in the way of a close only if the [imbalance](crate::Imbalance) has changed since the last.
 
-use crank_abi::Caller;
+use crank_abi::{Caller, FailureKind};
 
 use crate::api::id::{Due, InVat};
 use crate::api::in_flight::{InFlight, InFlightKind};
 use crate::crank::parts::holds::abandoned_task;
-use crate::messages::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
+use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Verdict, Waiter};
+use crate::parts::{ESCROW, wire};
 use crate::state::State;
 use crate::tasks::task::{Task, open_start};
-use crate::{Fault, KernelId, RequestId, Source};
+use crate::{Attempt, Fault, Incident, KernelId, RequestId, Source, escrow};
+
+/// How many of the open trades that lie on one kernel a cut names, and how many of the suspects.
+pub(super) const NAMED_MAX: usize = 16;
 
 /// Which work to list.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Wanted {
     All,
-    OpenTrades,
+    /// The open trades and, if the kernel keeps its imbalance, at least some suspects.
+    ForClose,
 }
 
 impl State {
-    /// Shows each piece of work, in an order that is the same on every replica.
+    /// Shows each piece of work. If all is wanted, the order is the same on every replica.
     pub fn visit_in_flight(
         &self,
         wanted: Wanted,
         visit: &mut dyn FnMut(InFlight),
     ) -> Result<(), Fault> {
-        let is_wanted = |is_open_trade| is_open_trade || wanted == Wanted::All;
-        let mut tasks = Vec::from_iter(self.tasks.values().filter(|it| is_wanted(is_trading(it))));
+        let is_counted = self.head.rules()?.counts_imbalance;
+        // The tables of a snapshot under earlier rules must come out as they did then.
+        let minds_losses = is_counted || wanted == Wanted::ForClose;
+        let is_wanted = |is_open_trade| is_open_trade || is_counted || wanted == Wanted::All;
+        if minds_losses && (self.eras.is_reconciling() || self.eras.roll_call.is_some()) {
+            // Its incidents are yet to be listed.
+            let source = Source::Request(Attempt { batch: self.head.batch, position: 0 });
+            let (invocation, request, time, sent) = Default::default();
+            let kind = InFlightKind::Stalled;
+            visit(InFlight { kind, invocation, source, request, time, sent, is_open_trade: true });
+        }
+        let mut tasks = Vec::from_iter(
+            self.tasks.values().filter(|it| is_trading(it) || wanted == Wanted::All),
+        );
         tasks.sort_unstable_by_key(|task| task.id);
+        if is_counted && wanted == Wanted::ForClose {
+            tasks.extend(self.tasks.values().filter(|it| is_suspect(it)).take(NAMED_MAX));
+        }
         for task in tasks {
             visit(InFlight {
                 kind: InFlightKind::Task,
@@ -54,6 +74,7 @@ impl State {
             .all_dead_letters()
             .map(|it| (InFlightKind::DeadLetter, it, it.has_changed_escrow));
         for (kind, incident, is_open_trade) in stalled.chain(dead_letters) {
+            let is_open_trade = is_open_trade || (minds_losses && is_of_a_loss(incident));
             if is_wanted(is_open_trade) {
                 visit(InFlight {
                     kind,
@@ -67,7 +88,7 @@ impl State {
             }
         }
         let mut show = |message: &Message, time, sent| {
-            let work = self.describe_message(message, wanted)?;
+            let work = self.describe_message(message, (is_counted, minds_losses), is_wanted)?;
             work.into_iter().for_each(|work| visit(InFlight { time, sent, ..work }));
             Ok::<_, Fault>(())
         };
@@ -75,7 +96,14 @@ impl State {
         let show = |(due, alarm): (&InVat<Due>, _)| show(alarm, Some(due.0.0), None);
         match wanted {
             Wanted::All => self.alarms.range(..).try_for_each(show),
-            Wanted::OpenTrades => self.alarms.in_trades().try_for_each(show),
+            Wanted::ForClose if is_counted => {
+                // A recovery lists its corrections by timers that are due at once.
+                let is_due = |it: &(&InVat<Due>, _)| it.0.0.0 <= self.head.time;
+                let later = self.alarms.range(..).skip_while(is_due).filter(|it| is_apps(it.1));
+                let due = self.alarms.range(..).take_while(is_due);
+                due.chain(later.take(NAMED_MAX)).try_for_each(show)
+            }
+            Wanted::ForClose => self.alarms.in_trades().try_for_each(show),
         }
     }
 
@@ -102,11 +130,15 @@ impl State {
     fn describe_message(
         &self,
         message: &Message,
-        wanted: Wanted,
+        (is_counted, minds_losses): (bool, bool),
+        is_wanted: impl Fn(bool) -> bool,
     ) -> Result<Option<InFlight>, Fault> {
         let letter = message.open()?;
         let (kind, envelope, is_open_trade) = match letter.body {
             Body::Wake(..) | Body::Cancel(_) => return Ok(None),
+            Body::Start(start) if minds_losses && is_of_a_recovery(&start) => {
+                (InFlightKind::Message, Some(start.envelope), true)
+            }
             Body::Start(start) if start.is_between_parts() && abandoned_task(start).is_none() => {
                 return Ok(None);
             }
@@ -118,7 +150,8 @@ impl State {
                     Manner::OneWay => InFlightKind::Message,
                     Manner::Timer(..) | Manner::BranchTimer(_) => InFlightKind::Timer,
                 };
-                let is_open_trade = start.handover.has_changed_escrow
+                let is_left_to_the_count = is_counted && kind == InFlightKind::Timer;
+                let is_open_trade = (start.handover.has_changed_escrow && !is_left_to_the_count)
                     || (kind == InFlightKind::Message && self.may_carry_amounts(&start));
                 (kind, Some(start.envelope), is_open_trade)
             }
@@ -130,7 +163,7 @@ impl State {
             }
             Body::Reply(..) => (InFlightKind::Reply, None, false),
         };
-        Ok((is_open_trade || wanted == Wanted::All).then(|| {
+        Ok(is_wanted(is_open_trade).then(|| {
             let (invocation, source) = (envelope.map(Into::into), letter.source);
             let (request, time, sent) = Default::default();
             InFlight { kind, invocation, source, request, time, sent, is_open_trade }
@@ -148,4 +181,38 @@ fn is_trading(task: &Task) -> bool {
     task.undos.has_changed_escrow()
         || task.claims.has_holds()
         || task.calls.iter().any(|call| call.purpose.is_escrows())
+}
+
+/// A client's handler that has had no effect is no half of anything, and the escrow's own tasks act for a handler.
+fn is_suspect(task: &Task) -> bool {
+    let is_first = matches!(task.start.lane.from, Sender::Client(_));
+    !is_trading(task) && (!is_first || task.undos.has_effects()) && is_apps(&task.start)
+}
+
+/// Whether a message runs one of an app's methods. Damage is reported by its delivery or the scrub.
+fn is_apps(message: &Message) -> bool {
+    message.open().is_ok_and(|it| matches!(it.body, Body::Start(start) if !start.is_escrows()))
+}
+
+/// Nobody knows what lost batches have done. An amount that a recovery has raised is a dead letter of the escrow's.
+fn is_of_a_loss(incident: &Incident) -> bool {
+    incident.failure.kind == FailureKind::Stalled
+        || incident.invocation.as_ref().is_some_and(|it| it.method == ESCROW)
+}
+
+/// Whether an actor is working out its books anew, after a loss.
+fn is_of_a_recovery(start: &Start<'_>) -> bool {
+    use escrow::Message::{Corrected, Lost, Rebuild, Recover, Report, Surrender, Surrendered};
+    start.is_escrows()
+        && matches!(
+            wire::read(start.envelope.argument),
+            Some(
+                Lost | Recover
+                    | Surrender { .. }
+                    | Report { .. }
+                    | Surrendered { .. }
+                    | Rebuild { .. }
+                    | Corrected { .. }
+            )
+        )
 }

@@ -10,9 +10,9 @@ use crate::api::pause::ParkedVat;
 use crate::apps::App;
 use crate::{
     ActorFilter, ActorId, BranchRead, BranchResults, Callee, CutEnd, Era, FeedPage, Fetch,
-    Finished, Framing, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry, Packet,
-    Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing, StreamPosition,
-    TaskFilter, TaskName, Traffic, Version,
+    Finished, Framing, Imbalance, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry,
+    Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing,
+    StreamPosition, TaskFilter, TaskName, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -182,6 +182,8 @@ pub enum Answer {
     Logs(LogPage),
     /// The request's actor and method.
     Handler(ActorId, String),
+    /// The answer to [`Query::Cut`] in place of [`Self::Cut`], if the kernel kept its imbalance at that cut.
+    CountedCut(Box<CutEnd>, Imbalance),
 }
 
 /// What has become of a request.

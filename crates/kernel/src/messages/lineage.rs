@@ -105,6 +105,11 @@ impl Offspring {
         Self([messages, escrows, fetches, 0])
     }
 
+    /// Whether an app has sent a message, made a call or set a timer.
+    pub fn has_messages(self) -> bool {
+        self.0[Kind::Message as usize] > 0
+    }
+
     pub fn add(&mut self, more: Self) {
         self.0.iter_mut().zip(more.0).for_each(|(count, more)| *count += more);
     }

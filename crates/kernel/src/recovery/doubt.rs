@@ -20,7 +20,7 @@ use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::message::{Body, Handle, Manner, Message, Verdict, Waiter};
 use crate::state::State;
-use crate::streams::evidence::Evidence;
+use crate::streams::evidence::{Evidence, Sign};
 use crate::tasks::task::{OpenCall, Past, Phase, Purpose, Task, Wait};
 use crate::{Fault, Incident, KernelId, Time};
 
@@ -76,6 +76,9 @@ impl State {
             let Body::Start(start) = message.open()?.body else { continue };
             let has_client = matches!(start.manner, Manner::Call(it) if self.is_own_clients(it));
             self.eras.doubts.entry(start.origin.account).or_default().may_be_answered |= has_client;
+            if self.repeats_need_consent() {
+                self.traces.note([Sign::of_request(start.origin.account)], self.head.time);
+            }
         }
         if self.mail.streams.received(peer) >= Some(last) {
             self.eras.unacknowledged.remove(&peer);
@@ -143,12 +146,13 @@ impl State {
         for (_, task) in self.tasks.sorted() {
             let handles = task.waiters().map(|waiter| Handle { vat: task.start.lane.to, waiter });
             events.extend(handles.filter(|it| evidence.may_have_answered(*it)).map(ended));
-            // Almost anything may have ended a wait for the escrow or for a condition.
-            for call in task
-                .calls
-                .iter()
-                .filter(|it| it.is_ended_by_escrow() || it.purpose == Purpose::Condition)
-            {
+            // A cancel ends any wait. Almost anything may have ended one for the escrow or for a condition.
+            let may_be_cancelled = self.repeats_need_consent()
+                && matches!(task.phase, Phase::Waiting { .. })
+                && evidence.has_undo_of(task.origin.account);
+            for call in task.calls.iter().filter(|it| {
+                may_be_cancelled || it.is_ended_by_escrow() || it.purpose == Purpose::Condition
+            }) {
                 let waiter = Waiter::Task(task.id, call.name());
                 events.push((Handle { vat: task.start.lane.to, waiter }, timed_out));
             }

@@ -9,11 +9,12 @@
 //!
 //! The last may come again, since the peer is given again whatever it had not acknowledged. It then has the same
 //! [`Lineage`]. So it is not run, but answered as it was the first time. That makes the work whole, and closes the incident.
+//! Any [other message of its request](crate::recovery::repeats) may be the same effect in another form, and stalls.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use crank_abi::{Failure, FailureKind, VatId};
+use crank_abi::{Caller, Envelope, Failure, FailureKind, VatId};
 
 use crate::admin::incident::{FirstRun, Kind};
 use crate::api::id::InVat;
@@ -21,10 +22,15 @@ use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Handover, Manner, Message, Start, Verdict, Waiter};
+use crate::parts::{ESCROW, wire};
 use crate::state::State;
+use crate::streams::era::Mark;
 use crate::streams::loss::Loss;
 use crate::streams::recent::Way;
-use crate::{Content, Fault, Incident, KernelId, Repeated, Source};
+use crate::{Content, Fault, Incident, KernelId, Repeated, Source, escrow};
+
+/// How the incident of an unconfirmed message begins.
+pub(crate) const NEVER_LEFT: &str = "this may never have left";
 
 /// Replies, by who waited for them.
 type Replies<'a> = BTreeMap<(VatId, Waiter), (Source, Verdict<'a>)>;
@@ -85,7 +91,7 @@ impl State {
                 continue;
             }
             let words = format!(
-                "this may never have left, if its batch was not committed; kernel {peer} has forgotten \
+                "{NEVER_LEFT}, if its batch was not committed; kernel {peer} has forgotten \
                  what it took in under its number, and only its history has that"
             );
             let incident = self.incident_of(message, &start, letter.source, words, work)?;
@@ -102,6 +108,8 @@ impl State {
         replies: &mut Replies<'_>,
         work: &mut Work,
     ) -> Result<(), Fault> {
+        let unconfirmed = self.incidents.all_stalled().filter(|it| it.is_notice(NEVER_LEFT));
+        let unconfirmed = BTreeMap::from_iter(unconfirmed.map(|it| (it.lineage, it.number)));
         for message in messages {
             let letter = message.open()?;
             let Body::Start(start) = letter.body else { continue };
@@ -111,6 +119,9 @@ impl State {
             if is_told || start.is_between_parts() || did_nothing(reply.as_ref()) {
                 continue;
             }
+            if self.repeats_need_consent() && !self.make_way_for_listing(&start, &unconfirmed) {
+                continue;
+            }
             let words = format!(
                 "kernel {peer} lost the batches that took this in, so what it did there is gone"
             );
@@ -118,6 +129,21 @@ impl State {
             self.incidents.add_stalled(Incident { lost_run: Some(start.lineage), ..incident });
         }
         Ok(())
+    }
+
+    /// Sees that a lost message has one incident, should it have been listed as unconfirmed. Says whether it needs any.
+    fn make_way_for_listing(
+        &mut self,
+        start: &Start<'_>,
+        unconfirmed: &BTreeMap<Lineage, u64>,
+    ) -> bool {
+        if self.traces.is_replaced(start.lineage) {
+            return false;
+        }
+        if let Some(number) = unconfirmed.get(&start.lineage) {
+            self.incidents.set(Kind::Stalled, *number, None);
+        }
+        true
     }
 
     /// Lists the replies that were believed, to calls that came there earlier or by way of a third kernel. Such a call may be
@@ -171,6 +197,7 @@ impl State {
     ) -> Result<(), Fault> {
         let waiting = BTreeSet::from_iter(waiting.iter().map(|it| it.letter.checksum()));
         let (mut incidents, mut callers) = (Vec::new(), BTreeSet::new());
+        let mut receivers = BTreeSet::new();
         for message in messages.iter().rev() {
             let (letter, checksum) = (message.open()?, message.letter.checksum());
             let Body::Start(start) = letter.body else { continue };
@@ -184,6 +211,10 @@ impl State {
                 Some(Waiter::Task(task, _)) => callers.insert(task),
                 _ => true,
             };
+            // So may any other task of its request.
+            let to = start.envelope.to;
+            let is_newest = receivers.insert((start.origin.account, to.actor_type, to.id));
+            let is_last = is_last && (is_newest || !self.repeats_need_consent());
             let result = match (start.manner, reply) {
                 (Manner::OneWay, _) => Some(Bytes::new()),
                 (_, Some((_, Verdict::Returned { result, .. }))) if is_last => {
@@ -243,7 +274,8 @@ impl State {
             }
     }
 
-    /// The open incident of a message's first run, if it has had one. Once an operator has begun to mend that, it does not count.
+    /// Before version 3 of the rules: the open incident of a message's first run, if it has had one.
+    /// Once an operator has begun to mend that, it does not count.
     fn first_run_of(&self, message: &Message, start: &Start<'_>) -> Option<Incident> {
         let from =
             message.lane.from.kernel(self.mail.slots).filter(|_| !start.manner.is_timer())?;
@@ -271,7 +303,16 @@ impl Crank<'_> {
     /// Deals with a message if lost batches had sent it before, and says whether they had.
     #[cold]
     pub fn take_repeat(&mut self, message: &Message, start: &Start<'_>) -> Result<bool, Fault> {
-        let Some(mut first) = self.state.first_run_of(message, start) else { return Ok(false) };
+        let is_cautious = self.state.repeats_need_consent();
+        let first = match is_cautious {
+            true => self.state.lost_message_like(message, start),
+            false => self.state.first_run_of(message, start),
+        };
+        let Some(mut first) = first else { return Ok(false) };
+        // An undo may have gone to a third kernel. A one-way message has none.
+        let is_undone = start.origin.mark == self.state.eras.mark_for(Mark::Undone)
+            && handle_of(start).is_some();
+        let stands = !is_cautious || (first.repairs.is_empty() && !is_undone);
         let is_equal = first.invocation == Some(start.envelope.into());
         let (number, run) = (first.number, first.first_run.as_mut().expect("it was found by that"));
         let is_same = is_equal && run.lineage == Some(start.lineage);
@@ -287,10 +328,13 @@ impl Crank<'_> {
                 run.waits = self.held_back.is_some();
                 self.state.incidents.set(Kind::Stalled, number, Some(first));
             }
-            Some(result) if is_same => {
+            Some(result) if is_same && stands => {
                 let verdict = Verdict::Returned {
                     result,
-                    handover: Handover::MARKED,
+                    handover: Handover {
+                        has_changed_escrow: self.state.head.rules()?.counts_imbalance,
+                        ..Handover::MARKED
+                    },
                     account: start.origin.account,
                 };
                 self.reply(handle_of(start), verdict)?;
@@ -301,9 +345,24 @@ impl Crank<'_> {
                     "not delivered, since lost batches had sent it before: see incident {number}"
                 );
                 self.write_off(message, Failure::new(FailureKind::Stalled, words))?;
+                if is_cautious && start.is_escrows() {
+                    self.free_hold_of(start)?;
+                }
             }
         }
         Ok(true)
+    }
+
+    /// No task or incident has a hold whose commit was not delivered, so its actor's recovery must free it.
+    fn free_hold_of(&mut self, undelivered: &Start<'_>) -> Result<(), Fault> {
+        use escrow::Message::{CommitUndoable, EndHold, Recover};
+        let Envelope { to, argument, .. } = undelivered.envelope;
+        let Some(EndHold { .. } | CommitUndoable { .. }) = wire::read(argument) else {
+            return Ok(());
+        };
+        let envelope = Envelope { to, method: ESCROW, argument: &wire::write(&Recover) };
+        let message = self.address(Start::new(Caller::Actor(to), envelope, Manner::OneWay));
+        self.post(message)
     }
 }
 

@@ -1,8 +1,9 @@
-//! Calls to the outside that lost batches of format 5 may have made.
+//! Calls to the outside that lost batches may have made.
 //!
-//! Within a format such a call is simply made again, since its [lineage](crate::messages::lineage) gives it the same key. Across
-//! [the upgrade](crate::import) nothing can promise that. Undos have moved from callers to callees, and a rebuilt module may send its
-//! messages in another order. So the call is withheld, its task waits, and an incident asks an operator what the outside has seen.
+//! Such a call often has the same key again, by its [lineage](crate::messages::lineage), but nothing can promise that. Its request may
+//! hold the time, its handler may meet another state, and a client's key may give another lineage. So the call is withheld, its task
+//! waits, and an incident asks an operator what the outside has seen. Before version 3 of the rules, that was so only across
+//! [the upgrade](crate::import) from format 5.
 //!
 //! A timer can keep a request going for ever, and only an operator knows how far the lost batches got. So one further incident, the
 //! *notice*, lets the operator end the withholding on its kernel.
@@ -24,14 +25,13 @@ use crate::{Code, Fault, Fetch, Incident, Outcome, Problem, Remedy};
 /// How much of a URL or a body an incident shows.
 const SHOWN_CHARACTERS_MAX: usize = 400;
 
-const NOTICE: &str = "this kernel withholds each call to the outside that format 5 may have made in batches that are \
-                      lost; once you know that no further call can repeat one of those, retry this with \
-                      --accept-repeat, which sends all that are withheld and withholds no more";
-
 impl Crank<'_> {
     /// The request of a call, if that must be withheld. One that only reads, or that has a key of its own, is safe to repeat.
-    pub fn request_to_withhold(&self, fetch: &Fetch) -> Option<HttpRequest> {
-        if !fetch.may_be_repeat || self.state.eras.withholding == Withholding::Off {
+    pub fn request_to_withhold(&self, fetch: &Fetch, task: &Task) -> Option<HttpRequest> {
+        if !fetch.may_be_repeat
+            || self.state.eras.withholding == Withholding::Off
+            || self.state.has_consent(task.origin.mark)
+        {
             return None;
         }
         // No node sends one that is malformed.
@@ -50,15 +50,21 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         let has_notice = matches!(self.state.eras.withholding, Withholding::Noticed(number)
             if self.state.incidents.find(number).is_some());
+        let maker = if self.state.repeats_need_consent() { "the cluster" } else { "format 5" };
         if !has_notice {
-            let notice = self.incident_for_attention(task, NOTICE.into())?;
+            let words = format!(
+                "this kernel withholds each call to the outside that {maker} may have made in batches that are \
+                 lost; once you know that no further call can repeat one of those, retry this with \
+                 --accept-repeat, which sends all that are withheld and withholds no more"
+            );
+            let notice = self.incident_for_attention(task, words)?;
             self.state.eras.withholding = Withholding::Noticed(notice.number);
             let (invocation, sender, origin) = (None, None, Origin::default());
             self.state.incidents.add_stalled(Incident { invocation, sender, origin, ..notice });
         }
         let (key, line) = (fetch.key, format!("{method} {url}"));
         let words = format!(
-            "this waits for a call to the outside that was not sent, since format 5 may have made it under \
+            "this waits for a call to the outside that was not sent, since {maker} may have made it under \
              another key than {key}; if the server has not had it, retry this with --accept-repeat, and \
              otherwise have this succeed with the server's response: \
              {line:.SHOWN_CHARACTERS_MAX$} {body:.SHOWN_CHARACTERS_MAX$}"
@@ -72,6 +78,13 @@ impl Crank<'_> {
 }
 
 impl State {
+    /// Batches were lost, here or on a peer whose requests may come here.
+    pub fn begin_withholding(&mut self) {
+        if self.repeats_need_consent() && self.eras.withholding == Withholding::Off {
+            self.eras.withholding = Withholding::On;
+        }
+    }
+
     /// Whether an incident is the notice, or that of a withheld call.
     pub fn is_about_withholding(&self, incident: u64) -> bool {
         self.eras.withholding == Withholding::Noticed(incident)

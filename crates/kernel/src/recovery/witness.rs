@@ -19,11 +19,13 @@ impl State {
             if *number <= theirs.sent && checksums.len() < ENTRIES_MAX {
                 checksums.insert(*number, frame.checksum());
             }
-            let Some(sign) = Sign::of_frame(frame)? else { continue };
-            if sent.len() < ENTRIES_MAX {
-                sent.entry(sign).or_insert(*number);
-            } else if !sent.contains_key(&sign) && *number > missing.0 {
-                missing = (*number, Time(u64::MAX));
+            let undo = Sign::of_undo_in(frame)?.filter(|_| self.repeats_need_consent());
+            for sign in Sign::of_frame(frame)?.into_iter().chain(undo) {
+                if sent.len() < ENTRIES_MAX {
+                    sent.entry(sign).or_insert(*number);
+                } else if !sent.contains_key(&sign) && *number > missing.0 {
+                    missing = (*number, Time(u64::MAX));
+                }
             }
         }
 

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::origin::Account;
 use crate::streams::evidence::{Evidence, Sign, Testimony};
@@ -109,6 +110,17 @@ pub(crate) enum Withholding {
     Noticed(u64),
 }
 
+/// What a message's origin can say of lost batches, besides whether its request is younger than they are.
+#[derive(Clone, Copy)]
+pub(crate) enum Mark {
+    /// They had begun to undo its request, so what they sent may no longer stand.
+    Undone,
+    /// An operator has had a lost message run again. It may call the outside, and peers still look for its first run.
+    Retraced,
+    /// An operator has accepted that it may repeat anything.
+    Accepted,
+}
+
 impl Tally {
     pub fn is_possible(&self) -> bool {
         /// No stream gets near this, and nothing below it overflows.
@@ -127,6 +139,18 @@ impl Eras {
     #[inline(always)]
     pub fn has_doubts(&self) -> bool {
         !self.doubts.is_empty()
+    }
+
+    /// The number that stands for a mark. Each further loss changes it, so consent covers only the losses that were known.
+    pub fn mark_for(&self, mark: Mark) -> u32 {
+        let eras = self.peers.values().fold(self.own.0, |sum, era| sum.wrapping_add(era.0));
+        xxh3_64([self.mark, eras, mark as u32].map(u32::to_le_bytes).as_flattened()) as u32
+    }
+
+    /// A time by which all of this kernel's lost batches had run, if it was ever restored or reopened.
+    pub fn last_own_loss(&self) -> Option<Time> {
+        let restore = (self.mark != 0).then_some(self.restored_by);
+        restore.max(self.recoveries.last().map(|recovery| recovery.time))
     }
 
     pub fn is_reconciling(&self) -> bool {

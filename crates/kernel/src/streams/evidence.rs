@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::origin::Account;
 use crate::collections::encoding::encode;
+use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Message};
 use crate::streams::parcel::Frame;
 use crate::streams::search::Unnamed;
@@ -73,6 +74,22 @@ impl Sign {
         Self::of(&(principal, method, actor, request))
     }
 
+    /// Of the undos and repairs of a request.
+    pub fn of_undo(account: Account) -> Self {
+        Self::of(&("undo", Self::of_request(account)))
+    }
+
+    pub fn of_message(lineage: Lineage) -> Self {
+        Self::of(&("message", lineage.to_bytes()))
+    }
+
+    /// Nothing unless the frame is part of an undo or a repair.
+    pub fn of_undo_in(frame: &Frame) -> Result<Option<Self>, Fault> {
+        let Some(message) = frame.message() else { return Ok(None) };
+        let Body::Start(start) = message.open()?.body else { return Ok(None) };
+        Ok(start.origin.is_undo.then(|| Self::of_undo(start.origin.account)))
+    }
+
     pub fn of_call(handle: &Handle) -> Self {
         Self::of(handle)
     }
@@ -123,6 +140,16 @@ impl Evidence {
     /// Whether a peer has a message that lost batches sent for a request, or their reply to one of these calls.
     pub fn has_trace_of(&self, account: Account, handles: &[Handle]) -> bool {
         Sign::all_of(account, handles).any(|sign| self.sent.contains(&sign))
+    }
+
+    /// Whether a peer has an undo or a repair that they sent for a request.
+    pub fn has_undo_of(&self, account: Account) -> bool {
+        self.sent.contains(&Sign::of_undo(account))
+    }
+
+    /// All that the peers have named of what they sent.
+    pub fn traces(&self) -> impl Iterator<Item = Sign> {
+        self.sent.iter().copied()
     }
 
     /// Those of the expected requests that lost batches may have passed on.

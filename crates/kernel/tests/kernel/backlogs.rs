@@ -1,6 +1,6 @@
-//! When too many messages wait on a kernel, those who add to them are refused or put off. Nobody fails for it.
+//! When too many messages wait on a kernel, those who add to them are refused or put off. Only one that adds much, and cannot wait, fails.
 
-use crank_kernel::{Command, Request};
+use crank_kernel::{Command, InFlight, InFlightKind, Request};
 use probe_actors::Step::*;
 
 use crate::cluster::{Cluster, Ticket, encode};
@@ -116,9 +116,7 @@ fn large_replies_after_a_sleep_wait_too_and_no_message_becomes_a_dead_letter() {
     assert_eq!(cluster.count("payee"), 2);
 }
 
-/// This is the known issue `messages-under-way-have-no-bound`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "messages of a megabyte wait")]
 fn the_messages_that_requests_send_at_a_reply_are_bounded() {
     let mut cluster = cluster(1);
     let script = [Call("clock".into(), vec![Sleep(DAY_MS)]), LargeSend("store".into(), MB)];
@@ -126,8 +124,14 @@ fn the_messages_that_requests_send_at_a_reply_are_bounded() {
     cluster.drain();
     cluster.pull("puppet/store", Command::Pause);
     cluster.pass_time(DAY_MS);
-    let sent = tickets.len() - count_open(&cluster, &tickets);
+    let mut sent = 0;
+    let count = |work: InFlight| sent += usize::from(work.kind == InFlightKind::Message);
+    cluster.members[0].kernel.visit_in_flight(count).unwrap();
     assert!(sent < 550, "{sent} messages of a megabyte wait");
+    let has_failed =
+        |it: &&Ticket| format!("{:?}", cluster.fate(**it)).contains("far too many messages");
+    assert_eq!(tickets.iter().filter(has_failed).count(), tickets.len() - sent);
+    cluster.assert_no_incidents();
 }
 
 /// This is the known issue `timer-waits-for-its-own-flood`, so the test is expected to fail.

@@ -2,8 +2,8 @@
 
 use bank_actors::{Op, Target};
 use crank_kernel::{
-    ActorId, Answer, BranchRead, Command, CutEnd, InFlightKind, Input, Kernel, KernelId, Query,
-    Remedy,
+    ActorId, Answer, BranchRead, Command, CutEnd, Imbalance, InFlightKind, Input, Kernel, KernelId,
+    Query, Remedy,
 };
 use probe_actors::Step::{Add, Call, Sleep};
 use rand::RngExt;
@@ -14,23 +14,32 @@ use crate::transfers::{MINUTE_MS, Market};
 
 impl Cluster {
     /// Tells the kernels of a cut one by one, with batches in between, so that packets tell some of them first.
-    fn cut(&mut self, number: u64) -> Vec<CutEnd> {
+    pub fn counted_cut(&mut self, number: u64) -> (Vec<CutEnd>, Option<Imbalance>) {
         let end = |kernel| {
             let ticket = self.submit_to(kernel, Input::Command(Command::Cut { number }));
             self.wait(ticket);
-            let Answer::Cut(_, Some(end)) = self.query(kernel, &Query::Cut) else {
-                panic!("kernel {kernel} has taken no cut")
+            let (end, imbalance) = match self.query(kernel, &Query::Cut) {
+                Answer::Cut(_, Some(end)) => (end, None),
+                Answer::CountedCut(end, imbalance) => (end, Some(imbalance)),
+                _ => panic!("kernel {kernel} has taken no cut"),
             };
             assert_eq!(end.number, number);
-            *end
+            (*end, imbalance)
         };
-        (0..3).map(end).collect()
+        let (ends, imbalances): (_, Vec<_>) = (0..3).map(end).unzip();
+        (ends, imbalances.into_iter().sum())
     }
 
-    /// The kinds of work that the next cut names as open trades.
+    fn cut(&mut self, number: u64) -> Vec<CutEnd> {
+        self.counted_cut(number).0
+    }
+
+    /// The kinds of work that keep the next cut from being the first close.
     fn open_trades(&mut self) -> Vec<InFlightKind> {
-        let next = self.members[0].kernel.pressure().cut + 1;
-        CutEnd::open_trades(&self.cut(next)).map(|it| it.kind).collect()
+        let (ends, imbalance) = self.counted_cut(self.members[0].kernel.pressure().cut + 1);
+        let is_in_doubt = CutEnd::are_in_doubt(&ends, imbalance, Imbalance::default());
+        let suspects = CutEnd::suspects(&ends).filter(|_| is_in_doubt);
+        CutEnd::open_trades(&ends).chain(suspects).map(|it| it.kind).collect()
     }
 
     /// What an index keeps of a firm's branches at a cut must be what those would have answered.
@@ -46,13 +55,22 @@ impl Cluster {
         }
     }
 
-    /// The same kernels as they stood at a cut.
-    fn at(&self, ends: &[CutEnd]) -> Self {
+    /// The same kernels as they stood at a cut or, with no ends, before their first batches.
+    pub fn at(&self, ends: &[CutEnd]) -> Self {
         let mut past = Self::with_settings(&self.settings, &[], Calm, 0);
+        for (id, member) in (0..).map(KernelId).zip(&mut past.members) {
+            member.kernel = Kernel::new(id, self.settings.clone(), SANDBOX.clone());
+        }
+        past.advance_to(self, ends);
+        past
+    }
+
+    /// Runs another cluster's batches up to a cut.
+    pub fn advance_to(&mut self, present: &Self, ends: &[CutEnd]) {
         for (index, end) in ends.iter().enumerate() {
-            let mut kernel =
-                Kernel::new(KernelId(index as u32), self.settings.clone(), SANDBOX.clone());
-            for (batch, _) in &self.members[index].log[..end.batch.0 as usize] {
+            let kernel = &mut self.members[index].kernel;
+            let batches = kernel.batch().0 as usize..end.batch.0 as usize;
+            for (batch, _) in &present.members[index].log[batches] {
                 for input in &batch.inputs {
                     if let Input::Packet(packet) = input {
                         assert!(packet.batch <= ends[packet.from.0 as usize].batch);
@@ -61,9 +79,7 @@ impl Cluster {
                 kernel.run(batch).unwrap();
             }
             assert_eq!(kernel.hash(), end.hash);
-            past.members[index].kernel = kernel;
         }
-        past
     }
 }
 
@@ -252,14 +268,16 @@ fn a_trade_whose_call_fails_after_its_caller_has_ended_is_open_at_every_step() {
 }
 
 #[test]
-fn a_timer_or_a_failed_call_from_before_any_change_opens_no_trade() {
+fn a_timer_or_a_failed_call_from_before_any_change_is_only_suspect() {
     let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
     let call = Op::Call(Target { id: "b".into(), is_nearest: false }, 1_000, vec![Op::Refuse]);
     let ops = [Op::Later(60_000, vec![]), Op::Abandon(vec![call]), Op::Apply(10, false)];
+    // A change that nothing makes up for is no opening balance, and may be half of a trade.
     cluster.call("ledger/a", "run", &ops).bytes();
     cluster.drain();
     assert_eq!(cluster.all_incidents().len(), 1);
-    assert_eq!(cluster.open_trades(), []);
+    assert_eq!(CutEnd::open_trades(&cluster.cut(1)).next(), None);
+    assert_eq!(cluster.open_trades(), [InFlightKind::DeadLetter, InFlightKind::Timer]);
 }
 
 #[test]

@@ -176,6 +176,7 @@ fn a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore() {
     let mut cluster = Cluster::new(2, &["probe"], Weather::Calm, 1);
     let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
     let is_repeat = |cluster: &mut Cluster| {
+        cluster.send_withheld();
         cluster.run_until(|cluster| !open(cluster).is_empty());
         let fetch = open(cluster).remove(0);
         answer(cluster, &fetch, "");
@@ -193,6 +194,15 @@ fn a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore() {
         let before_ms = cluster.time.0;
         cluster.pass_time(1000);
         cluster.command(&Command::Restored { mark }).unwrap();
+        // Any key may be an old one, until an operator ends the withholding.
+        cluster.begin(&near, &[post()]);
+        cluster.begin(&far, &[post()]);
+        cluster.drain();
+        for kernel in 0..2 {
+            let notice = cluster.incidents(kernel).remove(0);
+            cluster.resolve_accepting_repeat(&notice, crank_kernel::Remedy::Retry);
+        }
+        assert!(is_repeat(&mut cluster));
         cluster.begin(&far, &[Step::Call(near.clone(), vec![post()])]);
         assert!(!is_repeat(&mut cluster));
         send_under_uuid(&mut cluster, before_ms);
@@ -217,6 +227,7 @@ fn a_call_may_be_a_repeat_if_its_key_was_made_between_the_cut_and_the_restore() 
     let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
     let request = cluster.request("puppet/a", "perform", encode(&[post()]));
     cluster.submit(Request { key, ..request });
+    cluster.send_withheld();
     cluster.run_until(|cluster| !open(cluster).is_empty());
     assert!(open(&cluster)[0].may_be_repeat);
 }
@@ -232,6 +243,7 @@ fn a_call_may_be_a_repeat_if_its_own_kernel_and_its_callers_have_both_lost_batch
     (0..2).for_each(|kernel| cluster.lose(kernel, survive[kernel]));
     cluster.drain();
     cluster.pass_time(1000);
+    cluster.send_withheld();
     cluster.run_until(|cluster| !open(cluster).is_empty());
     assert!(open(&cluster)[0].may_be_repeat);
 }
@@ -263,6 +275,7 @@ fn a_call_may_be_a_repeat_if_lost_batches_may_have_gone_on_with_its_request() {
     keys(&mut cluster, 1);
     cluster.forget_after(0, saved);
     cluster.command(&Command::Reopen { era: crank_kernel::Era(1) }).unwrap();
+    cluster.send_withheld();
     cluster.run_until(|cluster| !open(cluster).is_empty());
     assert!(open(&cluster)[0].may_be_repeat);
 }

@@ -447,7 +447,10 @@ fn an_old_task_that_fails_lists_its_undos_and_sends_none() {
             let incident = incident_of(cluster, &fate);
             assert!(incident.failure.message.contains("its undos were not sent"));
             let [refund] = &incident.undos[..] else { panic!("{incident:?}") };
-            assert_eq!(cluster.resolve(&incident, Remedy::Call(refund.clone())), Fate::Done);
+            assert_eq!(
+                cluster.resolve_accepting_repeat(&incident, Remedy::Call(refund.clone())),
+                Fate::Done
+            );
             cluster.drain();
             assert_eq!(charged(cluster, wallet), 0);
         }
@@ -482,7 +485,9 @@ fn incidents_can_be_mended_and_decisions_and_settings_stand() {
         let incidents = all_incidents(cluster);
         assert_eq!((incidents.len(), charged(cluster, "frozen")), (2, 80));
         cluster.call("wallet/frozen", "freeze", &false).bytes();
-        incidents.iter().for_each(|it| assert_eq!(cluster.resolve(it, Remedy::Retry), Fate::Done));
+        incidents.iter().for_each(|it| {
+            assert_eq!(cluster.resolve_accepting_repeat(it, Remedy::Retry), Fate::Done)
+        });
         cluster.drain();
         assert_eq!(charged(cluster, "frozen"), 80 - 40 + 1);
 

@@ -130,6 +130,7 @@ fn a_task_that_waits_for_the_outside_goes_on_and_is_listed_whatever_lost_batches
         cluster.lose(0, survives);
         for _ in 0..2 {
             cluster.drain();
+            cluster.send_withheld();
             open(&cluster).iter().for_each(|fetch| answer(&mut cluster, fetch, "kept"));
         }
         assert_eq!(cluster.wait(ticket).result::<Vec<String>>(), ["200 kept"; 2]);
@@ -147,6 +148,7 @@ fn a_task_that_calls_the_outside_after_an_overdue_sleep_is_listed_and_one_that_s
         lose_another_request(&mut cluster, &ids, &[vec![Count]]);
         cluster.drain();
         cluster.pass_time(MINUTE_MS);
+        cluster.send_withheld();
         open(&cluster).iter().for_each(|fetch| answer(&mut cluster, fetch, ""));
         cluster.wait(ticket).bytes();
         match sleep_ms < MINUTE_MS {

@@ -149,7 +149,7 @@ fn mend(mut cluster: Cluster, [_, b, c]: [String; 3], remedy: impl Fn(&Incident)
     cluster.drain();
     assert_eq!((cluster.count(&b), cluster.count(&c), cluster.incidents(2).len()), (0, 5, 1));
     let incident = cluster.all_incidents().remove(0);
-    cluster.resolve(&incident, remedy(&incident));
+    cluster.resolve_accepting_repeat(&incident, remedy(&incident));
     cluster.drain();
     assert_eq!((cluster.count(&b), cluster.count(&c), cluster.incidents(2).len()), (1, 5, 0));
     cluster.assert_replays(5);
@@ -178,7 +178,7 @@ fn nor_does_one_whose_first_attempt_fails_at_once() {
     cluster.drain();
     let again = |incident: &Incident| Remedy::Call(incident.invocation.clone().unwrap());
     let incident = cluster.all_incidents().remove(0);
-    cluster.resolve(&incident, again(&incident));
+    cluster.resolve_accepting_repeat(&incident, again(&incident));
     cluster.drain();
     cluster.tell(&b, &[Add(-1)]);
     mend(cluster, [a, b, c], again);
@@ -198,8 +198,8 @@ fn nor_does_one_whose_first_attempt_has_only_asked_another_actor() {
     cluster.drain();
     let incident = cluster.all_incidents().remove(0);
     let again = Remedy::Call(incident.invocation.clone().unwrap());
-    for _attempt in 0..2 {
-        cluster.resolve(&incident, again.clone());
+    for attempt in [Cluster::resolve_accepting_repeat, Cluster::resolve] {
+        attempt(&mut cluster, &incident, again.clone());
         cluster.drain();
         cluster.tell(&guard, &[Add(-1)]);
     }
@@ -280,7 +280,7 @@ fn a_lost_call_is_made_again_in_its_senders_name() {
     cluster.lose(1, survives);
     cluster.drain();
     let [incident] = cluster.incidents(0).try_into().unwrap();
-    cluster.resolve(&incident, Remedy::Call(incident.invocation.clone().unwrap()));
+    cluster.resolve_accepting_repeat(&incident, Remedy::Call(incident.invocation.clone().unwrap()));
     cluster.drain();
     let told = Outcome::Returned(crate::cluster::encode(&[format!("puppet/{a}")]));
     assert_eq!(cluster.incidents(0)[0].repairs[0].outcome, Some(told));

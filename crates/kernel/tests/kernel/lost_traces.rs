@@ -115,6 +115,8 @@ fn a_message_that_is_delivered_again_is_listed_if_it_calls_the_outside_and_a_lat
     cluster.drain();
     cluster.tell(&b, &[Send(a.clone(), vec![post()])]);
     cluster.drain();
+    assert_eq!(open(&cluster).len(), 1);
+    cluster.send_withheld();
     assert_eq!(open(&cluster).len(), 2);
     cluster.assert_go_on(0, 1, "called the outside");
     cluster.assert_replays(1);
@@ -130,7 +132,7 @@ fn a_message_is_listed_if_both_of_its_ends_may_have_lost_it() {
     cluster.pass_time(1_000);
     assert_eq!(open(&cluster).len(), 1);
     (0..2).for_each(|kernel| cluster.lose(kernel, survive[kernel]));
-    cluster.drain();
+    cluster.send_withheld();
     assert_eq!(open(&cluster).len(), 1);
     cluster.assert_go_on(1, 1, "called the outside");
     cluster.assert_replays(1);

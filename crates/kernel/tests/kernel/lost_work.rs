@@ -163,7 +163,7 @@ fn a_reply_from_a_lost_batch_is_not_believed_though_an_election_has_taken_its_nu
 }
 
 /// Has kernel 2 forget what kernel 1 has sent it so far.
-fn flood(c: &str) -> Vec<Step> {
+pub fn flood(c: &str) -> Vec<Step> {
     vec![Send(c.into(), vec![Put(1, "x".repeat(200_000))]); 4]
 }
 

@@ -1,5 +1,6 @@
 //! When batches say that memory is running out, growth is refused and other work goes on.
 
+use bank_actors::{Op, Target};
 use crank_kernel::{Code, Memory};
 use probe_actors::Step::{self, *};
 
@@ -70,4 +71,57 @@ fn while_memory_is_full_tasks_and_undos_go_on_and_a_timer_that_grows_waits() {
     cluster.pass_time(1000);
     assert_ne!(cluster.peek(&c, &[Get(1)]), ["none"]);
     cluster.assert_no_incidents();
+}
+
+#[test]
+fn while_memory_is_full_no_task_or_undo_goes_on_growing() {
+    let import = |wait: Step, bytes| {
+        Vec::from_iter((0..40).flat_map(|key| [wait.clone(), Fill(key, key + 1, bytes)]))
+    };
+    let call = || Call("other".into(), vec![]);
+    let scripts = [
+        (import(Sleep(1), 100_000), 0, true),
+        (import(Sleep(1), 100), 16, true),
+        (import(call(), 100_000), 0, false),
+        (import(call(), 100), 16, false),
+        (vec![Undoable(1, import(Sleep(1), 100)), Sleep(1), Refuse], 16, true),
+    ];
+    for (script, rows_max, waits) in scripts {
+        let (mut cluster, [a, ..]) = stage(Calm, 0);
+        [&a, "other"].into_iter().for_each(|id| _ = cluster.tell(id, &[Add(1)]));
+        let ticket = cluster.begin(&a, &[vec![Sleep(1000)], script].concat());
+        cluster.drain();
+        cluster.memory = Memory::Full;
+        (0..50).for_each(|_| cluster.pass_time(1000));
+        let rows = |cluster: &Cluster| {
+            (0..40).filter(|key| cluster.peek(&a, &[Get(*key)]) != ["none"]).count()
+        };
+        assert!(rows(&cluster) <= rows_max, "{} rows", rows(&cluster));
+        assert_eq!(cluster.fate(ticket).is_open(), waits);
+        cluster.memory = Memory::Enough;
+        (0..50).for_each(|_| cluster.pass_time(1000));
+        assert_eq!(rows(&cluster) == 40, waits);
+    }
+}
+
+#[test]
+fn the_waiting_transfers_of_one_request_count_against_its_room() {
+    // With so many kernels a request has the least room on each.
+    let mut cluster = Cluster::new(16, &["bank"], Calm, 0);
+    let [payer, payee] = ["payer", "payee"].map(|stem| cluster.id_on(0, "ledger", stem));
+    let transfer = |_| vec![Op::Transfer(payer.clone(), payee.clone(), 1, Some(u32::MAX.into()))];
+    let issuer = |number: usize| {
+        let id = cluster.id_on(1 + number % 15, "ledger", &format!("issuer{number}-"));
+        Op::Send(Target { id, is_nearest: false }, vec![Op::Join((0..100).map(transfer).collect())])
+    };
+    let ops = Vec::from_iter((0..120).map(issuer));
+    cluster.call("ledger/all", "run", &ops).bytes();
+    cluster.drain();
+    let letters = cluster.all_incidents();
+    assert!(!letters.is_empty());
+    assert!(
+        letters.iter().all(|it| it.failure.message.contains("one request may have at most")),
+        "{:?}",
+        letters[0].failure
+    );
 }

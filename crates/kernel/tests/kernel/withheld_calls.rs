@@ -69,11 +69,11 @@ fn an_operator_sends_a_withheld_call_or_answers_it_or_gives_it_up() {
 }
 
 #[test]
-fn reads_and_new_requests_go_out_and_an_operator_can_end_the_withholding() {
+fn reads_go_out_and_an_operator_can_end_the_withholding() {
     let pay_after = |sleeps| vec![Step::Sleep(sleeps * SLEEP_MS), fetch("POST", "pay")];
     let scripts = [vec![fetch("GET", "rate")], pay_after(0), pay_after(10), pay_after(20)];
     let (mut cluster, puppet, _) = restore("relics", scripts);
-    cluster.begin(&puppet, &[fetch("POST", "new")]);
+    cluster.begin(&puppet, &[fetch("GET", "new")]);
     cluster.pass_time(1000);
     assert_eq!(sent(&cluster).len(), 2);
 
@@ -110,8 +110,11 @@ fn a_key_from_a_fast_clock_may_be_that_of_a_lost_request() {
 }
 
 #[test]
-fn a_cluster_that_lost_nothing_in_format_5_withholds_nothing() {
-    let (cluster, ..) = restore("tidewater", [vec![fetch("POST", "pay")]]);
+fn a_cluster_that_lost_nothing_withholds_nothing() {
+    let apps = ["probe", "tidewater"].map(|app| crank_forge::app(app).into());
+    let mut cluster = Recording::read("tidewater").end().convert(&apps).unwrap();
+    cluster.begin("p", &[fetch("POST", "pay")]);
+    cluster.drain();
     assert_eq!(sent(&cluster).len(), 1);
     cluster.assert_no_incidents();
 }

@@ -91,6 +91,7 @@ impl Replica {
                 };
                 match answer {
                     Answer::Cut(number, _) => lead.streams.hear_of_cut(number),
+                    Answer::CountedCut(end, _) => lead.streams.hear_of_cut(end.number),
                     Answer::Streams(positions) => {
                         for packet in lead.streams.take_over(cx, positions, batch) {
                             self.take_packet(cx, packet);

@@ -72,7 +72,10 @@ impl State {
         // An older UUIDv7 may have been sent to the cluster that was lost, and gives the same lineage.
         let is_old = claim.made.is_some_and(|made| self.may_predate_restore(made));
         let mark = if is_old { 0 } else { self.eras.mark };
-        let origin = Origin { trail, mark, ..Account::new(client, envelope, claim.digest).into() };
+        let mark = if self.may_have_lost_key(claim) { !self.eras.mark } else { mark };
+        let account = Account::new(client, envelope, claim.digest);
+        self.refusal_for_lost_key(account, claim).map_or(Ok(()), Err)?;
+        let origin = Origin { trail, mark, ..account.into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
         work.needs.note_actor(vat, to);

@@ -1,12 +1,15 @@
 //! What a kernel does when its batch says that [memory](Memory) is running out.
 //!
-//! The kernel keeps no account of its size. It only judges the *first* step of a handler, which can be taken back with
-//! nothing to undo. Tasks that have begun, and undos, always go on, since their end is what frees memory.
+//! The kernel keeps no account of its size, and only judges each step of a handler by what it adds. A first step can be taken
+//! back with nothing to undo, so it may add nothing. A short task may add a little, and a short undo anything, since their end
+//! is what frees memory. A long one may never end, so it is judged like a first step.
 
 use crank_abi::{Failure, FailureKind};
 
 use crate::actors::Value;
-use crate::api::rules::{SMALL_OUTCOME_BYTES, VALUE_ENTRY_BYTES};
+use crate::api::rules::{
+    SHORT_TASK_CALLS, SMALL_OUTCOME_BYTES, SMALL_STEP_BYTES, VALUE_ENTRY_BYTES,
+};
 use crate::crank::Crank;
 use crate::crank::admit::room::{Prospect, Shortage};
 use crate::tasks::task::{Phase, Task, Wait};
@@ -37,14 +40,33 @@ impl Crank<'_> {
 
     /// Why a run that has ended well cannot be kept, if memory is full.
     pub fn shortage_of_memory(&self, task: &Task) -> Option<Shortage> {
-        let is_judged = self.work.memory == Memory::Full
-            && matches!(task.phase, Phase::New)
-            && !task.origin.is_undo;
-        (is_judged && self.grows()).then(|| {
-            let message = "this kernel is out of memory, so no handler may begin by adding actors, rows, timers or sleeps";
-            let failure = Failure::new(FailureKind::Violation, message);
-            Shortage { failure, prospect: Prospect::Later }
-        })
+        if self.work.memory != Memory::Full {
+            return None;
+        }
+        let message = if matches!(task.phase, Phase::New) && !task.origin.is_undo && self.grows() {
+            "this kernel is out of memory, so no handler may begin by adding actors, rows, timers or sleeps"
+        } else if self.state.bounds_all_growth() && self.outgrows_allowance(task) {
+            "this kernel is out of memory, so no handler may go on adding rows, timers or messages"
+        } else {
+            return None;
+        };
+        let failure = Failure::new(FailureKind::Violation, message);
+        Some(Shortage { failure, prospect: Prospect::Later })
+    }
+
+    /// Whether work that was admitted adds more than it needs to end.
+    fn outgrows_allowance(&self, task: &Task) -> bool {
+        let (effects, added) = (&self.work.effects, self.added_bytes());
+        let is_long = task.next_call > SHORT_TASK_CALLS;
+        if task.is_awaited_undo() {
+            // Its callees are undos too, and would do its growing for it.
+            return is_long && (added >= VALUE_ENTRY_BYTES || !effects.messages.is_empty());
+        }
+        // Messages and timers that nobody waits for can follow each other, and multiply, for ever.
+        let is_unawaited = matches!(task.phase, Phase::New) && task.handle.is_none();
+        let multiplies = effects.has_fallible_send && (is_long || effects.messages.len() > 1);
+        added + self.added_message_bytes(task).max(0) > SMALL_STEP_BYTES
+            || ((is_long || is_unawaited) && (added >= VALUE_ENTRY_BYTES || multiplies))
     }
 
     /// A number that gains a digit is not growth, and a new value always is.

@@ -3,6 +3,7 @@
 //! A request that has outgrown its own limit fails. If other requests have taken the room, the crank is taken back and
 //! *put off*, provided that a timer, a sleep or a timeout began it: those may come late. A message from another vat cannot
 //! wait, since all that is behind it in its lane would wait too, and that may be what would free the room.
+//! Such a crank fails, and is undone. For messages that is the last resort, and only if it adds much to its own request's flood.
 //!
 //! Requests that are put off can hold all the room between them. So one at a time is [favoured](Favour) with some more.
 
@@ -15,17 +16,20 @@ use crate::admission::usage::{Held, LITTLE_BYTES, Usage};
 use crate::api::id::Due;
 use crate::api::origin::{Account, Origin};
 use crate::api::rules::{
-    FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS,
+    ALARM_ENTRY_BYTES, FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS,
+    SMALL_STEP_BYTES,
 };
 use crate::checkpoint::chain::Link;
 use crate::collections::encoding::encode;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
-use crate::messages::message::Body;
+use crate::escrow::{self, Aim};
+use crate::messages::message::{Body, Start};
+use crate::parts::wire;
 use crate::state::State;
 use crate::tasks::alarms::timer_usage;
 use crate::tasks::effects::Effects;
-use crate::tasks::task::Task;
+use crate::tasks::task::{Phase, Task};
 use crate::{Alarm, Fault, Memory, Problem, Time};
 
 /// Why there is no room for what a run would leave behind.
@@ -49,7 +53,10 @@ impl Crank<'_> {
     pub fn may_lack_room(&self) -> bool {
         let Effects { alarms, fetches, has_fallible_send, .. } = &self.work.effects;
         let leaves_more = alarms.len() | fetches.len() != 0 || *has_fallible_send;
-        leaves_more || self.work.memory == Memory::Full || !self.state.holds_little(0)
+        leaves_more
+            || self.work.memory == Memory::Full
+            || !self.state.holds_little(0)
+            || (self.state.limits.stop_any_messages() && self.state.bounds_all_growth())
     }
 
     /// Why a run that has ended well, and leaves its task so, cannot be kept.
@@ -69,8 +76,9 @@ impl Crank<'_> {
 
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();
         let of_memory = self.shortage_of_memory(task);
+        let of_messages = self.shortage_for_large_messages(task);
         let of_tasks = || grows.then(|| self.shortage_for_tasks(task.origin, new, own)).flatten();
-        of_memory.or(of_letters).or_else(of_tasks)
+        of_memory.or(of_letters).or(of_messages).or_else(of_tasks)
     }
 
     /// Undos and repairs are let through, or an operator could not retry the very letters that fill the room. But their
@@ -85,8 +93,8 @@ impl Crank<'_> {
         })
     }
 
-    /// Why a run that has ended well should wait for messages to be delivered. None fails for that, since a paused actor or
-    /// a kernel that is down must cost only time. A short reply and an undo do not even wait.
+    /// Why a run that has ended well should wait for messages to be delivered. Few fail for that, since a paused actor or
+    /// a kernel that is down should cost only time. A short reply and an undo do not even wait.
     fn shortage_for_messages(&self, task: &Task) -> Option<Failure> {
         let Effects { messages, answer, forwarded_to, .. } = &self.work.effects;
         let caller = task.handle.filter(|_| answer.len() > FAILURE_BYTES_MAX).map(|it| it.vat);
@@ -96,6 +104,37 @@ impl Crank<'_> {
             let message = "far too many messages of requests like this one wait to be delivered";
             Failure::new(FailureKind::Violation, message)
         })
+    }
+
+    /// A crank that adds much to such messages is not kept even if it cannot wait.
+    fn shortage_for_large_messages(&self, task: &Task) -> Option<Shortage> {
+        let is_large =
+            self.state.bounds_all_growth() && self.added_message_bytes(task) > SMALL_STEP_BYTES;
+        let failure = is_large.then(|| self.shortage_for_messages(task))??;
+        Some(Shortage { failure, prospect: Prospect::Later })
+    }
+
+    /// What the crank under way sends and answers, less the message that it has used up.
+    pub(super) fn added_message_bytes(&self, task: &Task) -> i64 {
+        let Effects { messages, answer, .. } = &self.work.effects;
+        let sent = messages.iter().map(|it| it.letter.len()).sum::<usize>() + answer.len();
+        let used = if matches!(task.phase, Phase::New) { task.start.letter.len() } else { 0 };
+        sent as i64 - used as i64
+    }
+
+    /// Why a transfer or one of its sides may not begin. Each is a task like a handler's. Nothing that ends or undoes one is refused.
+    pub fn shortage_for_transfer(&mut self, task: &Task, start: &Start<'_>) -> Option<Failure> {
+        if self.state.holds_little(0) || !self.state.bounds_all_growth() {
+            return None;
+        }
+        let calls = match wire::read(start.envelope.argument)? {
+            escrow::Message::Transfer(it) if it.aim != Aim::Undo => it.parties.len() as u64,
+            escrow::Message::Side(it) if it.aim != Aim::Undo => 1,
+            _ => return None,
+        };
+        let shortage =
+            self.shortage_for_tasks(task.origin, calls * ALARM_ENTRY_BYTES, task.weight());
+        shortage.map(|it| it.failure)
     }
 
     fn shortage_for_tasks(&mut self, origin: Origin, new: u64, own: u64) -> Option<Shortage> {
@@ -188,6 +227,10 @@ impl Crank<'_> {
 }
 
 impl State {
+    pub fn bounds_all_growth(&self) -> bool {
+        self.head.rules().is_ok_and(|rules| rules.bounds_all_growth)
+    }
+
     /// Whether the kernel holds so little that nobody can be at a limit, even with so much more. It usually does, and
     /// nothing need then be known of who holds what.
     #[inline]

@@ -74,6 +74,10 @@ pub enum Op {
     Until(i64, u64),
     /// Emit an event that may stay after a failure.
     Note,
+    /// Remove the ledger, with its amounts.
+    Destroy,
+    /// Return an error with these words.
+    Complain(String),
     /// Return an error.
     Refuse,
     /// Panic, which also ends the other parts of a join.
@@ -206,6 +210,8 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
             _ = ctx.wait_until(ms(timeout_ms), |it| it.field == field).await?
         }
         Op::Note => ctx.keep_on_failure(|| ctx.emit("note", &())),
+        Op::Destroy => ctx.destroy(),
+        Op::Complain(words) => bail!("{words}"),
         Op::Refuse => bail!("refused"),
         Op::Panic => panic!("panicked"),
     }

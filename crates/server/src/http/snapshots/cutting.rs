@@ -1,5 +1,5 @@
 //! Has all kernels take a cut. For a close, their leaders keep new requests waiting, and cuts are taken one after
-//! another until one finds no trade open.
+//! another until one finds no trade open, and the books in no doubt.
 //!
 //! Whether a cut is a close follows from what the kernels held at it. So a leader that fails, or lets requests go too early, can
 //! only make a close fail.
@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use crank_kernel::{Answer, CutEnd, InFlight, InFlightKind, KernelId, Query, Source};
+use crank_kernel::{Answer, CutEnd, Imbalance, InFlight, KernelId, Query, Source};
 use crank_node::{Freshness, LONGEST_HOLD, Operation, Reply};
 use futures_util::future::join_all;
 use tokio::time::Instant;
@@ -21,24 +21,60 @@ const NAMED_MAX: usize = 10;
 /// How often a cut is taken again, because another has overtaken it or a replica has restarted since.
 const LOST_CUTS_MAX: u32 = 3;
 
-/// Every kernel's end, in order. The cut is later than every answer that was given before this began.
-pub async fn cut(api: &ApiState, close: bool) -> Result<Vec<CutEnd>, ApiError> {
+/// What a cut must be like to be a close.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// That of the last close.
+    pub imbalance: Imbalance,
+    /// Whether an operator has said that any difference from that was paid in or out.
+    pub accepts_difference: bool,
+}
+
+/// Where the kernels stood at one cut.
+pub struct Cut {
+    /// Every kernel's, in order.
+    pub ends: Vec<CutEnd>,
+    /// Nothing if a kernel's rules are too old to keep it.
+    pub imbalance: Option<Imbalance>,
+}
+
+impl Cut {
+    pub fn is_in_doubt(&self, terms: Terms) -> bool {
+        CutEnd::are_in_doubt(&self.ends, self.imbalance, terms.imbalance)
+    }
+}
+
+/// The cut is later than every answer that was given before this began.
+pub async fn cut(api: &ApiState, close: Option<Terms>) -> Result<Cut, ApiError> {
     // Nobody is kept waiting unless every kernel is there.
     let mut number = latest(&ask_all(api, Freshness::Linearizable).await?);
-    let deadline = Instant::now() + if close { LONGEST_HOLD } else { Duration::ZERO };
-    let mut lost_cuts = 0;
+    let deadline = Instant::now() + close.map_or(Duration::ZERO, |_| LONGEST_HOLD);
+    let (mut lost_cuts, mut in_doubt) = (0, None);
     let outcome = loop {
         let hold = deadline.saturating_duration_since(Instant::now());
         let wanted = number.saturating_add(1);
         let answers = ask_all(api, Freshness::Cutting { number: wanted, hold }).await?;
         number = latest(&answers);
-        let ends = answers.into_iter().map(|(_, end)| end.filter(|end| end.number == wanted));
-        match ends.collect::<Option<Vec<_>>>() {
-            Some(ends) if !close || CutEnd::open_trades(&ends).next().is_none() => break Ok(ends),
-            Some(ends) if Instant::now() >= deadline => break Err(still_open(&ends)),
-            Some(_) => {}
-            None if lost_cuts < LOST_CUTS_MAX => lost_cuts += 1,
-            None => break Err(ApiError::unavailable("another snapshot is being taken; try again")),
+        let Some(cut) = join(answers, wanted) else {
+            lost_cuts += 1;
+            if lost_cuts > LOST_CUTS_MAX {
+                break Err(ApiError::unavailable("another snapshot is being taken; try again"));
+            }
+            continue;
+        };
+        let Some(terms) = close else { break Ok(cut) };
+        let is_open = CutEnd::open_trades(&cut.ends).next().is_some();
+        if !is_open && !cut.is_in_doubt(terms) {
+            break Ok(cut);
+        }
+        // A difference is accepted only once all that was about to end has had its time.
+        match (is_open, Instant::now() >= deadline) {
+            (false, false) => in_doubt = Some(cut),
+            (true, false) => {}
+            (false, true) => break accept(cut, terms),
+            (true, true) => {
+                break in_doubt.map_or_else(|| Err(still_open(&cut.ends)), |it| accept(it, terms));
+            }
         }
     };
     if Instant::now() < deadline {
@@ -48,11 +84,18 @@ pub async fn cut(api: &ApiState, close: bool) -> Result<Vec<CutEnd>, ApiError> {
     outcome
 }
 
-/// A kernel's last cut, and its end if that is still known.
-type Standing = (u64, Option<CutEnd>);
+/// A kernel's last cut, and its end and its imbalance if those are known.
+type Standing = (u64, Option<CutEnd>, Option<Imbalance>);
 
 fn latest(answers: &[Standing]) -> u64 {
-    answers.iter().map(|(number, _)| *number).max().unwrap_or(0)
+    answers.iter().map(|(number, ..)| *number).max().unwrap_or(0)
+}
+
+/// Nothing unless all kernels still know of this cut.
+fn join(answers: Vec<Standing>, number: u64) -> Option<Cut> {
+    let imbalance = answers.iter().map(|(.., imbalance)| *imbalance).sum();
+    let ends = answers.into_iter().map(|(_, end, _)| end.filter(|end| end.number == number));
+    Some(Cut { ends: ends.collect::<Option<_>>()?, imbalance })
 }
 
 async fn ask_all(api: &ApiState, freshness: Freshness) -> Result<Vec<Standing>, ApiError> {
@@ -62,11 +105,14 @@ async fn ask_all(api: &ApiState, freshness: Freshness) -> Result<Vec<Standing>, 
         let patience = deadline.saturating_duration_since(Instant::now());
         match api.inbox.perform(kernel, Operation::Read(Query::Cut, freshness), patience).await {
             Reply::Read(Answer::Cut(number, end), _) if number >= least => {
-                return Ok((number, end.map(|end| *end)));
+                return Ok((number, end.map(|end| *end), None));
+            }
+            Reply::Read(Answer::CountedCut(end, imbalance), _) if end.number >= least => {
+                return Ok((end.number, Some(*end), Some(imbalance)));
             }
             // The read has overtaken its command.
-            Reply::Read(Answer::Cut(..), _) if !patience.is_zero() => {}
-            Reply::Read(Answer::Cut(..), _) => {
+            Reply::Read(Answer::Cut(..) | Answer::CountedCut(..), _) if !patience.is_zero() => {}
+            Reply::Read(Answer::Cut(..) | Answer::CountedCut(..), _) => {
                 return Err(ApiError::unavailable(format!(
                     "kernel {kernel} logs nothing; try again"
                 )));
@@ -79,17 +125,27 @@ async fn ask_all(api: &ApiState, freshness: Freshness) -> Result<Vec<Standing>, 
 
 fn still_open(ends: &[CutEnd]) -> ApiError {
     let named = Vec::from_iter(CutEnd::open_trades(ends).take(NAMED_MAX).map(describe));
-    let mut detail = format!(
+    let detail = format!(
         "trades were still open after {} ms, so nothing was closed: {}. `crank tasks` says what \
          they wait for, and `crank incidents` lists those that have stalled",
         LONGEST_HOLD.as_millis(),
         named.join("; ")
     );
-    if CutEnd::open_trades(ends).any(|work| work.kind == InFlightKind::Timer) {
-        detail += ". A timer that is set after a change to an escrow may have to complete that \
-                   trade; set any other before the change";
-    }
     ApiError::refused(StatusCode::CONFLICT, "trades_open", detail)
+}
+
+fn accept(cut: Cut, terms: Terms) -> Result<Cut, ApiError> {
+    if terms.accepts_difference {
+        return Ok(cut);
+    }
+    let named = Vec::from_iter(CutEnd::suspects(&cut.ends).take(NAMED_MAX).map(describe));
+    let detail = format!(
+        "the changes since the last close do not add up, and unfinished work may hold their other half, \
+         so nothing was closed: {}. Take a snapshot without `close`, and compare its balances with the last \
+         close's. If the difference was paid in or out, close with `accept_difference` (`--accept-difference`)",
+        named.join("; ")
+    );
+    Err(ApiError::refused(StatusCode::CONFLICT, "trades_open", detail))
 }
 
 fn describe(work: &InFlight) -> String {

@@ -16,12 +16,15 @@ use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use self::cutting::Terms;
 use super::directives::Answered;
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Shared};
 
 const NOTES: &str = "snapshot/";
+/// The note with the imbalance of the last close. It outlasts that snapshot's own.
+const IMBALANCE: &str = "imbalance";
 /// Every node keeps the map in memory and writes it whole. This is some 3,000 snapshots of 64 kernels.
 const NOTES_BYTES_MAX: usize = 4 << 20;
 
@@ -32,6 +35,8 @@ type Named = Result<Path<String>, PathRejection>;
 struct Order {
     #[serde(default)]
     close: bool,
+    #[serde(default)]
+    accept_difference: bool,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -39,7 +44,9 @@ pub fn routes() -> Vec<Route> {
     let all = object(json!({"snapshots": list_of(object(members.clone()))}));
     members["kernels"] = list_of(object(json!({"batch": number(), "hash_start": text()})));
     let order = json!({
-        "type": "object", "properties": {"close": members["close"]}, "additionalProperties": false,
+        "type": "object",
+        "properties": {"close": members["close"], "accept_difference": {"type": "boolean"}},
+        "additionalProperties": false,
     });
     vec![
         Route::post("/v1/snapshots", Need::Operate, take)
@@ -59,7 +66,7 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
-    let Order { close } = api.read_json(body).await?;
+    let Order { close, accept_difference } = api.read_json(body).await?;
     // An id ends in this, so that a repeat finds the snapshot that the first try has taken.
     let order = postcard::to_allocvec(&(by.pass.principal(), &by.key, close)).expect("it encodes");
     let tag = format!("-{:.12}", Hash::of(&order).to_string());
@@ -73,15 +80,26 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
         return Err(Problem::new(Code::Conflict, detail).into());
     }
 
-    let ends = cutting::cut(&api, close).await?;
-    let mut snapshot = SnapshotCut::new(String::new(), close, &ends);
+    let imbalance = map.note(IMBALANCE).and_then(|note| postcard::from_bytes(note).ok());
+    let terms =
+        Terms { imbalance: imbalance.unwrap_or_default(), accepts_difference: accept_difference };
+    let cut = cutting::cut(&api, close.then_some(terms)).await?;
+    let mut snapshot = SnapshotCut::new(String::new(), close, &cut.ends);
     let time =
         humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(snapshot.time_ms.0));
     snapshot.id = time.to_string().replace(['-', ':'], "") + &tag;
     let note = postcard::to_allocvec(&snapshot).expect("it encodes");
-    let fact = Fact::Note(format!("{NOTES}{}", snapshot.id), Some(note.into()));
-    let unless_there = |map: &Map| Ok(Vec::from_iter(first(map).is_none().then(|| fact.clone())));
-    let map = api.control.amend(unless_there).await?;
+    let mut facts = vec![Fact::Note(format!("{NOTES}{}", snapshot.id), Some(note.into()))];
+    if let Some(imbalance) = cut.imbalance.filter(|it| close && *it != terms.imbalance) {
+        let note = postcard::to_allocvec(&imbalance).expect("it encodes");
+        facts.push(Fact::Note(IMBALANCE.into(), Some(note.into())));
+    }
+    let unless_there =
+        |map: &Map| Ok(if first(map).is_none() { facts.clone() } else { Vec::new() });
+    // The logbook then says who has vouched for the books.
+    let consent = format!("AcceptDifference({})", snapshot.id);
+    let consent = (close && cut.is_in_doubt(terms)).then_some((&by, &*consent));
+    let map = api.control.amend_for(consent, unless_there).await?;
     tracing::info!(close, "{} took snapshot {}", by.pass.principal(), snapshot.id);
     Ok(Json(json!(first(&map).unwrap_or(snapshot))))
 }

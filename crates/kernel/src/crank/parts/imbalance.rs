@@ -1,0 +1,56 @@
+//! Keeps a kernel's [`Imbalance`](crate::Imbalance), by which [a close](crate::inspect::in_flight) knows that the books add up.
+//!
+//! It is taken from the rows that a crank has written, so no way of changing an amount can be forgotten. It leaves out
+//! what cannot be half of a trade: payments in and out, and what the parts of one actor hand to each other.
+
+use crate::Fault;
+use crate::actors::{Place, Value};
+use crate::crank::Crank;
+use crate::crank::parts::holds::abandoned_task;
+use crate::messages::message::{Manner, Sender};
+use crate::parts::rows::{ACCOUNTS, read_account};
+use crate::tasks::task::{Phase, Task, open_start};
+
+impl Crank<'_> {
+    /// Counts the changes of a crank that is about to be committed.
+    pub fn count_imbalance(&mut self, task: &Task, runs_on: bool) -> Result<(), Fault> {
+        if !self.state.head.rules()?.counts_imbalance || !self.may_be_a_leg(task, runs_on)? {
+            return Ok(());
+        }
+        let actors = &self.state.actors;
+        let is_opening = is_admission(task)
+            && actors.written().any(|it| it.place == Place::Root && it.before.is_none());
+        for written in actors.written() {
+            let Place::Row(row) = &written.place else { continue };
+            let (map, asset) = row.map_and_key();
+            // What an actor starts with, as a client creates it, is paid in.
+            if map == ACCOUNTS.as_bytes() && !(is_opening && written.before.is_none()) {
+                let change = owned(written.after)?.wrapping_sub(owned(written.before)?);
+                self.state.imbalance.add(asset, change);
+            }
+        }
+        Ok(())
+    }
+
+    fn may_be_a_leg(&self, task: &Task, runs_on: bool) -> Result<bool, Fault> {
+        let effects = &self.work.effects;
+        if effects.has_no_guest {
+            let start = open_start(&task.start)?;
+            return Ok(matches!(start.manner, Manner::Call(_)) || abandoned_task(start).is_some());
+        }
+        // A request that is over after one crank has no other leg.
+        Ok(!is_admission(task)
+            || runs_on
+            || !effects.calls.is_empty()
+            || effects.forwarded_to.is_some()
+            || effects.offspring.has_messages())
+    }
+}
+
+fn is_admission(task: &Task) -> bool {
+    matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)))
+}
+
+fn owned(row: Option<Value<'_>>) -> Result<i64, Fault> {
+    row.map_or(Ok(0), |row| Ok(read_account(row.read()?)?.owned()))
+}

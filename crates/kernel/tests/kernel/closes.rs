@@ -1,0 +1,181 @@
+//! A cut is a close only if the books add up, however a trade's legs are arranged, and a reminder does not stand in its way.
+
+use bank_actors::{End, Op, Target};
+use crank_kernel::{CutEnd, Imbalance, Remedy};
+use rand::RngExt;
+
+use crate::cluster::Cluster;
+use crate::network::Weather::{self, Calm, Stormy};
+
+const MONTH_MS: u64 = 30 * 86_400_000;
+
+impl Cluster {
+    /// Has a ledger with 100 on each kernel.
+    pub fn of_ledgers(weather: Weather, seed: u64) -> (Self, [String; 3]) {
+        let mut cluster = Self::new(3, &["bank"], weather, seed);
+        let ids = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
+        ids.iter().for_each(|id| _ = cluster.call(&format!("ledger/{id}"), "fund", &100).bytes());
+        (cluster, ids)
+    }
+
+    pub fn cash(&self, id: &str) -> i64 {
+        self.combined::<([i64; 3], u64)>(&format!("ledger/{id}"), "books").0[2]
+    }
+
+    /// The next cut, if it can follow a close with this imbalance.
+    fn close_after(&mut self, last: Imbalance) -> Option<(Vec<CutEnd>, Imbalance)> {
+        let (ends, imbalance) = self.counted_cut(self.members[0].kernel.pressure().cut + 1);
+        let is_in_doubt = CutEnd::are_in_doubt(&ends, imbalance, last);
+        let is_close = CutEnd::open_trades(&ends).next().is_none() && !is_in_doubt;
+        is_close.then_some((ends, imbalance.unwrap_or_default()))
+    }
+
+    fn can_close(&mut self) -> bool {
+        self.close_after(Imbalance::default()).is_some()
+    }
+
+    fn run_ops(&mut self, id: &str, ops: &[Op]) {
+        self.start(&format!("ledger/{id}"), "run", &ops);
+        self.drain();
+    }
+}
+
+fn to(id: &str) -> Target {
+    Target { id: id.into(), is_nearest: true }
+}
+
+fn call(id: &str, ops: Vec<Op>) -> Op {
+    Op::Call(to(id), MONTH_MS, ops)
+}
+
+fn reminder() -> Op {
+    Op::Later(MONTH_MS, vec![Op::Note])
+}
+
+/// One of the ways to have a ledger make a change, now or a little later.
+fn leg(way: u32, id: &str, amount: i64) -> Op {
+    let change = || Op::Apply(amount, false);
+    match way {
+        0 => change(),
+        1 => call(id, vec![change()]),
+        2 => Op::Later(200, vec![call(id, vec![change()])]),
+        3 => Op::Send(to(id), vec![Op::Sleep(200), change()]),
+        4 => Op::Try(to(id), 1, vec![Op::Sleep(200), change()]),
+        5 => call(id, vec![Op::Hold(amount, vec![Op::Sleep(20)], End::Commit), reminder()]),
+        _ => Op::Send(to(id), vec![Op::Await(amount, false, 100)]),
+    }
+}
+
+#[test]
+fn a_credit_that_is_arranged_before_its_debit_keeps_the_day_open() {
+    for way in 2..=4 {
+        let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+        cluster.run_ops(&a, &[leg(way, &b, 10), Op::Apply(-10, false)]);
+        cluster.pass_time(10);
+        assert!(cluster.cash(&a) + cluster.cash(&b) == 190 && !cluster.can_close(), "way {way}");
+        cluster.pass_time(1000);
+        assert!(cluster.can_close());
+    }
+}
+
+#[test]
+fn a_credit_that_is_a_dead_letter_from_before_its_debit_keeps_the_day_open() {
+    let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[Op::Send(to(&b), vec![Op::Refuse]), Op::Apply(-10, false)]);
+    assert!(!cluster.can_close());
+}
+
+#[test]
+fn the_amounts_of_a_destroyed_actor_keep_the_day_open_until_its_heir_has_them() {
+    let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[Op::Destroy, call(&b, vec![Op::Sleep(1000), Op::Apply(100, false)])]);
+    assert!(!cluster.can_close());
+    cluster.pass_time(1000);
+    assert!(cluster.cash(&b) == 200 && cluster.can_close());
+}
+
+#[test]
+fn a_reminder_after_a_whole_trade_or_an_opening_lets_the_day_close() {
+    let (mut cluster, [a, b, c]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&c, &[Op::Transfer(a.clone(), b.clone(), 10, None), reminder()]);
+    cluster.run_ops(&a, &[Op::Apply(-10, true), reminder(), leg(5, &b, 10)]);
+    cluster.run_ops("new", &[Op::Field(1, false), Op::Apply(7, false), reminder()]);
+    cluster.pass_time(1000);
+    // These are paid out and in.
+    cluster.run_ops(&b, &[Op::Apply(-3, false)]);
+    cluster.call(&format!("ledger/{c}"), "fund", &50).bytes();
+    assert!(cluster.can_close());
+}
+
+#[test]
+fn a_payment_of_several_steps_matters_only_beside_unfinished_work_and_until_the_next_close() {
+    let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[leg(1, &b, -10)]);
+    let (_, imbalance) = cluster.close_after(Imbalance::default()).unwrap();
+    cluster.run_ops(&a, &[reminder()]);
+    assert!(!cluster.can_close() && cluster.close_after(imbalance).is_some());
+}
+
+#[test]
+fn no_cut_is_a_close_from_a_loss_until_its_incidents_are_closed() {
+    for (is_split, steps) in [false, true].into_iter().flat_map(|it| (0..12).map(move |n| (it, n)))
+    {
+        let (mut cluster, [a, b, c]) = Cluster::of_ledgers(Calm, 0);
+        is_split.then(|| cluster.call(&format!("ledger/{b}"), "split", &()));
+        cluster.drain();
+        let survives = cluster.batch(0);
+        cluster.run_ops(&a, &[leg(1, &b, 30), Op::Apply(-30, false)]);
+        // A branch's credit is lost with its kernel, so the recovery must raise what has been spent of it.
+        cluster.run_ops(&b, &[Op::Apply(-130, false), leg(1, &c, 130)]);
+        cluster.lose(0, survives);
+        (0..3 * steps + 3).for_each(|_| cluster.step());
+        let is_open = |cluster: &mut Cluster, number| {
+            CutEnd::open_trades(&cluster.counted_cut(number).0).next().is_some()
+        };
+        assert!(is_open(&mut cluster, 1), "after {steps} steps");
+        cluster.pass_time(1000);
+        assert!(is_open(&mut cluster, 2));
+        cluster.all_incidents().iter().for_each(|it| _ = cluster.resolve(it, Remedy::Discard));
+        assert!(cluster.can_close());
+    }
+}
+
+#[test]
+fn every_close_of_generated_trades_adds_up_and_the_last_succeeds() {
+    let (mut closed, mut unbalanced) = (0, 0);
+    for seed in 0..8 {
+        let (mut cluster, ids) = Cluster::of_ledgers(Stormy, seed);
+        let mut past = cluster.at(&[]);
+        ids.iter().for_each(|id| _ = cluster.call(&format!("ledger/{id}"), "fund", &999_900));
+        for turn in 0..16 {
+            let [by, first, second] = [(); 3].map(|()| &ids[cluster.random.random_range(0..3)]);
+            let [one, other, pause] = [7, 7, 3].map(|end| cluster.random.random_range(0..end));
+            // No two trades can make up for each other, and no ledger runs short.
+            let amount = (1 << turn) * if cluster.random.random() { 1 } else { -1 };
+            let mut ops = vec![leg(one, first, amount)];
+            ops.extend((pause == 0).then_some(Op::Sleep(50)));
+            ops.extend([leg(other, second, -amount), reminder()]);
+            cluster.start(&format!("ledger/{by}"), "run", &ops);
+            cluster.start(&format!("ledger/{first}"), ["split", "merge"][turn % 2], &());
+            // Cuts follow each other as closely as they can.
+            for _ in 0..cluster.random.random_range(1..120) {
+                let (ends, imbalance) =
+                    cluster.counted_cut(cluster.members[0].kernel.pressure().cut + 1);
+                past.advance_to(&cluster, &ends);
+                let cash: i64 = ids.iter().map(|id| past.cash(id)).sum();
+                let is_close = CutEnd::open_trades(&ends).next().is_none()
+                    && !CutEnd::are_in_doubt(&ends, imbalance, Imbalance::default());
+                assert!(!is_close || cash == 3_000_000, "seed {seed}, turn {turn}: {cash}");
+                closed += u32::from(is_close);
+                unbalanced += u32::from(cash != 3_000_000);
+            }
+        }
+        (0..5).for_each(|_| cluster.pass_time(1000));
+        cluster.assert_no_incidents();
+        assert!(cluster.can_close(), "seed {seed}");
+    }
+    assert!(
+        closed >= 100 && unbalanced >= 100,
+        "{closed} closed, and {unbalanced} did not balance"
+    );
+}

@@ -1,0 +1,23 @@
+# A close ignored a trade that a forced recovery had cut in two
+
+**Fixed.** An independent check of closes and feeds found it.
+
+## How it showed
+
+A close had 2,300 of 2,000, while the transfer's incident was listed.
+
+## Cause
+
+That incident was made from a new task, which had changed nothing.
+
+## Fix
+
+Every incident that the kernel opens after a loss is an open trade, and so is every incident of the escrow's messages. So is the recovery itself, until it has listed them: the tallies, the roll call, and each split actor's count. This holds under all rules.
+
+## Test
+
+`kernel/closes::no_cut_is_a_close_from_a_loss_until_its_incidents_are_closed`.
+
+## Cost
+
+All such incidents must be closed before the day can be, even those that moved no amount.
