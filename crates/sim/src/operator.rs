@@ -34,12 +34,14 @@ pub(crate) struct Operator {
     /// Whether a module was installed again after a vouch, and whether nothing else is to be put back.
     pub has_reinstalled: bool,
     resumes_only_held: bool,
+    ends_withholding: bool,
 }
 
 enum Plan {
     Send(KernelId, Operation),
     Repeat(KernelId, Operation),
     Review,
+    ReviewWithheld,
 }
 
 impl Operator {
@@ -57,6 +59,7 @@ impl Operator {
             is_restoring,
             has_reinstalled,
             resumes_only_held,
+            ends_withholding: false,
         }
     }
 
@@ -100,7 +103,7 @@ impl Operator {
     /// Drops all plans, and leaves the kernels as they are.
     pub fn stop(&mut self) {
         (self.agenda, self.pause_odds, self.is_restoring) = (Agenda::new(), 0.0, false);
-        self.resumes_only_held = false;
+        (self.resumes_only_held, self.ends_withholding) = (false, false);
     }
 
     /// From now on, puts back all that was changed, but for `runaway_backlog`: parked vats must go on by themselves.
@@ -111,6 +114,12 @@ impl Operator {
         if self.has_commanded || self.has_reinstalled {
             self.agenda.add(world.now(), Plan::Review);
         }
+    }
+
+    /// From now on, consents to the calls to the outside that a reopening has had withheld.
+    pub fn end_withholding(&mut self, world: &World) {
+        self.ends_withholding = true;
+        self.agenda.add(world.now(), Plan::ReviewWithheld);
     }
 
     pub fn due(&self) -> Duration {
@@ -132,6 +141,12 @@ impl Operator {
                     return Some((kernel, operation));
                 }
                 Plan::Repeat(..) => {}
+                Plan::ReviewWithheld => {
+                    for kernel in world.shape.placement.kernels() {
+                        self.read(world.now(), kernel, Query::Stalled { after: 0 });
+                    }
+                    self.agenda.add(world.now() + REVIEW_INTERVAL, Plan::ReviewWithheld);
+                }
                 Plan::Review => {
                     for kernel in world.shape.placement.kernels() {
                         self.read(world.now(), kernel, Query::Standing);
@@ -145,6 +160,20 @@ impl Operator {
     /// Acts on what a kernel has answered.
     pub fn hear(&mut self, world: &World, kernel: KernelId, answer: Answer) {
         let commands = match answer {
+            Answer::Stalled(incidents) if self.ends_withholding => {
+                if let Some(last) = incidents.last() {
+                    self.read(world.now(), kernel, Query::Stalled { after: last.number });
+                }
+                let asking =
+                    incidents.iter().filter(|it| it.failure.message.contains("--accept-repeat"));
+                let consent = |it: &Incident| Command::Resolve {
+                    incident: it.number,
+                    key: 0,
+                    remedy: Remedy::Retry,
+                    accept_repeat: true,
+                };
+                asking.map(consent).collect()
+            }
             Answer::DeadLetters(incidents) | Answer::Stalled(incidents) => {
                 let some = incidents.iter().take(self.chance.scale(1..=20) as usize);
                 some.map(|incident| self.resolve(incident)).collect()

@@ -263,6 +263,7 @@ impl Run {
             self.pass(span, |_| false);
         }
         self.clients.operator.restore(&self.world);
+        self.clients.operator.end_withholding(&self.world);
         self.demand("work after it was reopened", |run| run.clients.are_done());
         self.demand("come to rest after it was reopened", |run| {
             run.world.now() >= run.world.last_write + QUIET && run.world.agrees()

@@ -215,7 +215,7 @@ fn a_call_that_the_lost_cluster_has_made_is_not_unsent_after_a_restore() {
     let new = setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export]);
     let mut new = new.start().unwrap();
     let withheld = |new: &Cluster| {
-        let list = crate::crank(new, &["incidents", "list"]);
+        let list = crate::stage::crank(new, &["incidents", "list"]);
         let mut stalled = list["stalled"].as_array()?.iter();
         let incident = stalled.find(|it| it["detail"].to_string().contains("/pay"))?;
         Some(format!("0:{}", incident["number"]))
