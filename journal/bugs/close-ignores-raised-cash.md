@@ -12,7 +12,7 @@ The escrow's own message lacked the bit that makes a trade.
 
 ## Fix
 
-Every incident that the kernel opens after a loss is an open trade, and so is every incident of the escrow's messages. So is the recovery itself, until it has listed them: the tallies, the roll call, and each split actor's count. This holds under all rules.
+Every incident that the kernel opens after a loss is an open trade, and so is every incident of the escrow's messages. So is the recovery itself, until it has listed them: the tallies, the roll call, and each split actor's count. Under earlier rules the incidents count too, but a close can still slip in before all are listed.
 
 ## Test
 
