@@ -1,12 +1,23 @@
-# A close succeeds with cash that a forced recovery has made
+# A close ignored an amount that a recovery had raised
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/close-ignores-raised-cash.py) is expected to fail.
+**Fixed.** An independent check of closes and feeds found it.
 
-Tidewater. A forced recovery raises a split firm's cash from -300 to 0, and lists that as a dead letter. While it is still listed,
-`crank snapshot --close` succeeds, says "No trade was open", and has 3,000,300 cash where there were 3,000,000.
+## How it showed
 
-Promises: D139 (at a close every asset adds up, or the close fails) and N173.
-Takes: a forced recovery that loses a sale at a firm's branch, whose proceeds the firm has spent on another kernel.
-Cause: the kernel lists the correction by failing a `#escrow` message of its own, `Corrected`. crates/kernel/src/crank/unwind.rs, `report`, gives
-that dead letter the message's `has_changed_escrow`, which is not set. So inspect/in_flight.rs does not count it.
-Control: the same recovery, with both trades made before the lost batches.
+A close had 300 too much, while the correction was listed as a dead letter.
+
+## Cause
+
+The escrow's own message lacked the bit that makes a trade.
+
+## Fix
+
+Every incident that the kernel opens after a loss is an open trade, and so is every incident of the escrow's messages. So is the recovery itself, until it has listed them: the tallies, the roll call, and each split actor's count. Under earlier rules the incidents count too, but a close can still slip in before all are listed.
+
+## Test
+
+`kernel/closes::no_cut_is_a_close_from_a_loss_until_its_incidents_are_closed`.
+
+## Cost
+
+All such incidents must be closed before the day can be, even those that moved no amount.

@@ -1,7 +1,23 @@
-# After a restore, a lost request under a text key pays twice
+# A lost request that was sent again paid an outside server under a new key
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/k14-text-key-pays-twice.py) is expected to fail.
+**Fixed.** It covers K14, K15 and K112. The check of the promises found it, and an independent check of the operator's tools showed it on real nodes.
 
-K14. After a restore, a request from after the cut is sent again under its text key. The outside server gets its payment under a second key, and no incident is listed.
-Promise: D144, and "the server must deduplicate by the key" in docs/guide/outside.md. Takes: a restore, and a client that repeats its key. The control uses a UUIDv7.
-Cause: crates/kernel/src/messages/lineage.rs, `Lineage::of_request`, gives a text key a lineage from its batch.
+## How it showed
+
+After a restore, a client repeated a text key. The server had one payment under two keys, and no incident was listed.
+
+## Cause
+
+A call's key follows its request's lineage, which a text key does not fix, and its bytes, which may hold the time.
+
+## Fix
+
+By [one rule for all repeats](../repeats-after-a-loss.md), every restore and forced recovery begins the withholding that only the upgrade had. A UUIDv7 counts as old for 15 minutes beyond the loss, and any other key for one key window.
+
+## Test
+
+`kernel/lost_repeats::a_lost_request_calls_the_outside_again_only_with_consent`.
+
+## Cost
+
+Innocent calls wait too, until an operator ends the withholding on each kernel. Calls that only read or have their own keys do not.

@@ -1,12 +1,23 @@
-# A signed close succeeds, says "No trade was open", passes `--check`, and its `balances` lack 100 cash
+# A close missed a credit that was arranged before its debit
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/k20-credit-before-debit.py) is expected to fail.
+**Fixed.** It covers K20, which an independent check of closes and feeds showed on real nodes.
 
-K20. A signed close succeeds, says "No trade was open", passes `--check`, and its `balances` lack 100 cash.
+## How it showed
 
-Promise: D139.
-Takes: no fault. In one crank, a handler arranges the credit and then debits. It shows in three ways: by a timer, by a message whose
-handler waits, and by a message that has become a dead letter. The last is listed as an incident while the close succeeds.
-Cause: crates/kernel/src/crank/writer.rs, `start`, stamps a message with what the crank has changed so far, and not with what it has
-changed when it ends. inspect/in_flight.rs, `may_carry_amounts`, makes up for that only while a message is queued.
-Control: the same two steps in the other order, for which each close is refused.
+A signed close had 1,900 of 2,000, while the credit was a timer, a waiting handler or a dead letter.
+
+## Cause
+
+Only what followed a handler's first change counted as a trade.
+
+## Fix
+
+The kernel [adds up the changes](../adding-up-at-a-close.md). While they differ from the last close's, any unfinished work holds up the close. Differences that cancel exactly are not seen.
+
+## Test
+
+`kernel/closes::a_credit_that_is_arranged_before_its_debit_keeps_the_day_open` and `kernel/closes::every_close_of_generated_trades_adds_up_and_the_last_succeeds`.
+
+## Cost
+
+A day with a payment in or out of several steps, and any timer, needs `--accept-difference`.

@@ -1,7 +1,23 @@
-# One principal's messages fill a node's memory
+# Requests that sent much at a reply filled a node's memory
 
-**Open.** An independent check of the guards found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/guards/k39-messages-fill-memory.py) is expected to fail.
+**Fixed.** It covers K39, which an independent check of the guards showed on real nodes.
 
-K39. One principal's 400 small requests each wait for a reply, and then send 8 MB to a paused actor. The node takes it all, and aborts under a cap on memory.
-Promises: D34, D105. Takes: an app that sends much at a reply, in many vats, and a receiver that is paused or slow.
-Cause: crates/kernel/src/queue/mail/backlog.rs bounds no crank that a reply began, and `shortage_of_memory` in crank/admit/memory.rs judges only first steps.
+## How it showed
+
+400 small requests each sent 8 MB to a paused actor after a reply, and the node aborted.
+
+## Cause
+
+A crank that a reply or a message began cannot be put off, so it [was let through](messages-under-way-have-no-bound.md).
+
+## Fix
+
+It fails if half a GiB of its own kind's messages wait, and it would add over 4 KiB more than it used up. An earlier attempt failed every such crank, which stalled small trades beside a flood. Those go on, and so do undos.
+
+## Test
+
+`kernel/backlogs::the_messages_that_requests_send_at_a_reply_are_bounded`.
+
+## Cost
+
+Behind such a flood, a paused actor or a kernel that is down can fail a large sender, and not only delay it.

@@ -1,7 +1,25 @@
-# One request whose handler adds rows step by step kills all three nodes, and kills them again after each restart
+# One task that went on growing killed every replica
 
-**Open.** An independent check of the guards found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/guards/k52-one-task-kills-every-replica.py) is expected to fail.
+**Fixed in part.** It covers K52, which an independent check of the guards showed on real nodes.
 
-K52. One request whose handler adds rows step by step kills all three nodes, and kills them again after each restart.
-Promises: N215, D34, D27. Takes: one long import, and a cap on memory. The control stores the same with one request for each step, and is refused in time.
-Cause: `shortage_of_memory` in crates/kernel/src/crank/admit/memory.rs judges only a handler's first step.
+## How it showed
+
+A handler stored a megabyte after each sleep. All three nodes died, and again after their restart.
+
+## Cause
+
+Only a handler's first step was judged when memory was full.
+
+## Fix
+
+Every step is. A later one may add 4 KiB of state and messages, and an undo anything, so that short tasks end well. After 16 calls a task may add nothing. A step that a sleep began is put off, and one that a reply began fails.
+
+A new replica is still copied to a node before anyone knows that it fits.
+
+## Test
+
+`kernel/memory::while_memory_is_full_no_task_or_undo_goes_on_growing`.
+
+## Cost
+
+While memory is full, admitted work may fail, and stalls if it has effects without undos.

@@ -1,11 +1,23 @@
-# The books balance and no amount is on its way, yet every close fails with `trades_open`, also after a restart
+# One reminder held up every close
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/k60-timer-blocks-every-close.py) is expected to fail.
+**Fixed.** It covers K60, which an independent check of closes and feeds showed on real nodes.
 
-K60. The books balance and no amount is on its way, yet every close fails with `trades_open`, also after a restart.
+## How it showed
 
-Promise: D139 and N172 (the day can be closed).
-Takes: no fault. One handler makes a transfer, and then sets a timer that moves nothing: a reminder in 30 days.
-`crank tasks` and `crank incidents`, to which the error points, list nothing. A cancel gives `already_ended`.
-Cause: crates/kernel/src/inspect/in_flight.rs counts all that follows a change as an open trade, even after a transfer, whose legs add up to 0.
-Control: the timer is set before the transfer.
+A handler made a transfer and set a timer for next month. Ten closes of ten failed.
+
+## Cause
+
+Every timer that followed a change counted as an open trade.
+
+## Fix
+
+The kernel [adds up the changes](../adding-up-at-a-close.md), and a timer matters only if they do not come out. A trade's incident or waiting handler still holds up the close, and is listed where an operator can end it.
+
+## Test
+
+`kernel/closes::a_reminder_after_a_whole_trade_or_an_opening_lets_the_day_close`.
+
+## Cost
+
+A half trade that waits for a timer is missed if another difference makes up for it exactly.

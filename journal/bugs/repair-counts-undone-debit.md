@@ -1,13 +1,23 @@
-# After a forced recovery, the manual's repair makes money: a debit that lost batches had undone is answered as if it still stood
+# A debit that lost batches had undone was answered as if it stood
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/repair-counts-undone-debit.py) is expected to fail.
+**Fixed.** An independent check of the operator's tools found it.
 
-After a forced recovery, the manual's repair makes money: a debit that lost batches had undone is answered as if it still stood.
+## How it showed
 
-An order on kernel 0 has a cashier charge a wallet on kernel 1, and then credits a shop. The shop is closed, so the order fails, and its undo refunds the wallet. Kernel 0 loses those batches.
-The operator finds "what it did there is gone", and makes that exact call again. The charge is taken for a repeat: it is not run, and is answered with its first success. The shop is credited, and the repair ends well.
-The wallet has 100 and the shop 5, where there were 100 in all. In the control the order charges the wallet itself. The kernel then sees that it may have undone that, and credits nobody.
+An order had a cashier charge a wallet, failed, and refunded it. Those batches were lost. The repair got the first charge's answer, and credited 5 that nobody had paid.
 
-Promises: N144, N145 and B3. Takes: a forced recovery that loses a failed request whose change was made two calls deep.
-Cause: crates/kernel/src/recovery/lost_work.rs, `list_orphaned`, doubts a call's result only if the same task made a later call ("A later call of the same task may have undone this one").
-Since format 6, undos are handed up, and are sent by a caller's task.
+## Cause
+
+A result was doubted only if the same task had made a later call. An undo is sent by a caller's task, and may go to a third kernel.
+
+## Fix
+
+Peers name the requests of which they have had an undo. The reopened kernel marks all that it sends for those, and no peer replays a result for such a call. Nor does it if the same actor had a later message of the request. See [one rule for all repeats](../repeats-after-a-loss.md).
+
+## Test
+
+`kernel/lost_repeats::a_call_whose_undo_went_to_a_third_kernel_is_not_answered_as_if_it_stood`.
+
+## Cost
+
+Such a repair stalls as `not delivered`.

@@ -1,13 +1,23 @@
-# After a forced recovery, the manual's first repair of a lost call makes its transfer a second time, and is not refused
+# The first repair of a lost call made its transfer again
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/repair-repeats-transfer.py) is expected to fail.
+**Fixed.** An independent check of the operator's tools found it.
 
-After a forced recovery, the manual's first repair of a lost call makes its transfer a second time, and is not refused.
+## How it showed
 
-A desk on kernel 1 calls a deal on kernel 0, which moves 5 between two firms on kernel 1. Kernel 0 loses those batches. The operator finds the incident "what it did there is gone", and
-makes that exact call again. docs/operations/recovery.md says: "On that first attempt, what it had already passed on is not run twice". But the payer has now paid 10.
-In the control the deal moves the 5 by two ordinary calls, and they are recognised.
+A lost call had moved 5 between two firms on another kernel. After the repair they had 90 and 10. The same happened with no operator, if the caller's kernel sent the call again.
 
-Promises: N145 and N147. Takes: a forced recovery, and an app that uses `ctx.transfer`.
-Cause: crates/kernel/src/recovery/lost_work.rs, `list_orphaned`, keeps no lineage for a message of the escrow, and a transfer's sides are such messages. So they are never recognised.
-`may_repeat` in commands/remedy.rs still takes the repair for one that will be.
+## Cause
+
+A peer recognised only an app's messages and a branch's change. A transfer's sides are neither.
+
+## Fix
+
+By [one rule for all repeats](../repeats-after-a-loss.md), a peer that lists a lost message stalls every other message of that request from that kernel. Only a vote and the release of a hold pass.
+
+## Test
+
+`kernel/lost_repeats::a_transfer_is_made_once_whether_a_peer_or_an_operator_sends_its_call_again`.
+
+## Cost
+
+Such a repair ends as `not delivered`, and the operator finishes its handler's other work by hand.

@@ -1,11 +1,23 @@
-# After a forced recovery has lost a cancel, the client cancels again, and the escrow is refunded twice
+# A cancel that was lost and repeated refunded twice
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/repeated-cancel-refunds-twice.py) is expected to fail.
+**Fixed.** An independent check of the operator's tools found it.
 
-After a forced recovery has lost a cancel, the client cancels again, and the escrow is refunded twice. No operator's repair is needed.
+## How it showed
 
-A deal on kernel 0 has a firm on kernel 1 take 5 with `applyUndoable`, and sleeps. It is cancelled, and the firm has its 100 again. Kernel 0 loses that cancel, so the deal goes on, as docs/limits.md says.
-Its client sees that, and repeats the cancel. That gets 200, the request is `failed`, and the firm has 105. In the control the undo is the app's own, and its repeat is recognised.
+A forced recovery lost a cancel whose undo had reached another kernel. The request went on, its client cancelled again, and a firm had 105 where it had 100.
 
-Promises: D21, B3 and N144. Takes: a forced recovery that loses a cancel, and a second cancel or a later failure.
-Cause: crates/kernel/src/recovery/lost_work.rs, `first_run_of`, matches a message of the escrow only if it is a `Change`. An undo is a `Revert`.
+## Cause
+
+The peer did not recognise an escrow's undo as a repeat. The reopened kernel did not know that a cancel can move a task that only sleeps.
+
+## Fix
+
+A waiting task is given up if a peer has had an undo of its request from lost batches. So it can neither succeed nor refund again, even once the incidents are closed. See [one rule for all repeats](../repeats-after-a-loss.md).
+
+## Test
+
+`kernel/lost_repeats::a_cancel_that_was_lost_refunds_once_though_its_incidents_are_discarded`.
+
+## Cost
+
+The request ends as `stalled`, and not as cancelled.
