@@ -49,6 +49,12 @@ pub struct ConductView {
     pub fetches: Vec<crate::Json>,
     pub undos: Vec<CallView>,
     pub no_return: bool,
+    /// Whether it made a change with no undo, so that a later failure stalls.
+    pub lacks_undo: bool,
+    /// Whether it promised to undo by hand.
+    pub undoes_by_hand: bool,
+    /// Whether it became isolated, and goes on.
+    pub isolates: bool,
     pub outcome: Option<OutcomeView>,
     pub forward: Option<CallView>,
     pub waits: bool,
@@ -149,6 +155,9 @@ impl Difference {
             fetches: conduct.fetches.iter().map(|request| crate::Json::of(request)).collect(),
             undos: conduct.undos.iter().map(Into::into).collect(),
             no_return: conduct.no_return,
+            lacks_undo: conduct.lacks_undo,
+            undoes_by_hand: conduct.undoes_by_hand,
+            isolates: conduct.isolates,
             outcome: match &conduct.ending {
                 Some(Ending::Returned(result)) => {
                     Some(OutcomeView::Returned { result: crate::Json::of(result) })

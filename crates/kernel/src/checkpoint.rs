@@ -70,6 +70,8 @@ pub(crate) enum Section {
     Heirs = 28,
 
     WriteCounters = 31,
+    Lives = 120,
+    FailedUndoPremises = 121,
     Recent = 35,
     RecentMarks = 36,
     Registry = 40,

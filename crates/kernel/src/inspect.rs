@@ -20,6 +20,7 @@ use crate::actors::{ActorName, Place};
 use crate::api::id::InVat;
 use crate::api::objection::Objection;
 use crate::apps::candidate::Candidate;
+use crate::parts::rows::Rows;
 use crate::parts::rows::{is_escrows, shown_name, shown_value};
 use crate::{
     ActorId, Alarm, Answer, Fault, Finished, Hash, InFlight, Kernel, KernelId, NAME_BYTES_MAX,
@@ -77,7 +78,11 @@ impl Kernel {
     /// Every actor and branch that has anything stored, in order.
     pub fn actor_ids(&self) -> Vec<ActorId> {
         let id = |name: ActorName| name.address().map(|it| ActorId::new(it.actor_type, it.id));
-        let mut ids = Vec::from_iter(self.state.actors.names().filter_map(id));
+        let is_in_use = |name: &ActorName| {
+            let is_branch = name.address().is_some_and(|it| crank_abi::home_id(it.id) != it.id);
+            is_branch || Rows::new(&self.state.actors, name).is_in_use()
+        };
+        let mut ids = Vec::from_iter(self.state.actors.names().filter(is_in_use).filter_map(id));
         ids.sort_unstable();
         ids.dedup();
         ids

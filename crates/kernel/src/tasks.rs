@@ -9,6 +9,9 @@ pub mod effects;
 mod holders;
 pub mod isolation;
 pub mod live;
+pub mod lives;
+mod residents;
+pub mod step;
 pub mod task;
 pub mod undo;
 
@@ -30,6 +33,8 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::message::{Body, Handle, Message, Waiter};
 use crate::tasks::holders::Holders;
 use crate::tasks::isolation::WriteCounters;
+use crate::tasks::lives::{CrankLife, Lives};
+use crate::tasks::residents::Residents;
 use crate::tasks::task::{Phase, Task};
 use crate::{Fault, Hash};
 
@@ -41,6 +46,7 @@ type Counts = SmallVec<[(Hash, u64); 1]>;
 pub(crate) struct Tasks {
     table: HashedTable<InVat<TaskId>, Arc<Task>>,
     write_counters: WriteCounters,
+    lives: Lives,
     /// Derived. There are seldom more than two.
     counts: Counts,
     /// Derived: the sum of their weights.
@@ -54,6 +60,8 @@ pub(crate) struct Tasks {
     undecided: BTreeMap<VatId, u64>,
     /// Derived, when it is needed.
     holders: Holders,
+    /// Likewise.
+    residents: Residents,
 }
 
 impl Tasks {
@@ -75,6 +83,8 @@ impl Tasks {
             usage,
             undecided,
             holders: Holders::default(),
+            lives: Lives::restore(saved)?,
+            residents: Residents::default(),
         })
     }
 
@@ -87,6 +97,7 @@ impl Tasks {
         count_undecided(&mut self.undecided, &task, 1);
         self.weigh(task.origin, task.weight().cast_signed());
         self.holders.note(&task, true);
+        self.residents.note(&task, true);
         self.table.add(&task.name(), task);
     }
 
@@ -100,6 +111,7 @@ impl Tasks {
         count_undecided(&mut self.undecided, &task, -1);
         self.weigh(task.origin, -task.weight().cast_signed());
         self.holders.note(&task, false);
+        self.residents.note(&task, false);
         Some(task)
     }
 
@@ -114,6 +126,27 @@ impl Tasks {
 
     pub fn write_counters_mut(&mut self) -> &mut WriteCounters {
         &mut self.write_counters
+    }
+
+    pub fn lives(&self) -> &Lives {
+        &self.lives
+    }
+
+    pub fn lives_mut(&mut self) -> &mut Lives {
+        &mut self.lives
+    }
+
+    /// Takes over from a crank that is being committed. If it has destroyed its actor, the handlers that wait there outlive that.
+    #[inline]
+    pub fn commit_life(&mut self, actor: &ActorName, crank: &CrankLife) {
+        self.lives.commit(actor, crank);
+        if crank.has_destroyed() {
+            for id in self.residents.at(actor, self.table.values().map(|task| &**task)) {
+                let mut task = self.remove(&InVat(id, actor.vat())).expect("it was just listed");
+                Arc::make_mut(&mut task).isolation.outlive();
+                self.insert(task);
+            }
+        }
     }
 
     /// Saves what a [live](crate::tasks::live) task waits in.
@@ -223,6 +256,7 @@ impl Part for Tasks {
         self.saved_bytes = self.bytes;
         self.table.checkpoint(delta);
         self.write_counters.checkpoint(delta);
+        self.lives.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -235,9 +269,12 @@ impl Part for Tasks {
             usage: _,
             undecided,
             holders: _,
+            lives,
+            residents: _,
         } = self;
         table.list(listing);
         write_counters.list(listing);
+        lives.list(listing);
         listing.unsaved("Tasks::usage", || (bytes, self.usage().describe()));
         listing.unsaved("Tasks::undecided", || undecided);
         listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));

@@ -257,6 +257,10 @@ fn description(method: &Method) -> TokenStream {
     let argument = method.argument.as_ref().map_or(quote!(()), |(_, argument)| quote!(#argument));
     let result_schema =
         if method.returned.is_borrowed() { quote!(plain_schema) } else { quote!(schema) };
+    let mut result_schema = quote!(__sdk::#result_schema::<#result>());
+    if !method.is_view {
+        result_schema = quote!(__sdk::without_errors(#name, #result_schema));
+    }
     quote! {
         __sdk::abi::Method {
             name: #name.into(),
@@ -265,7 +269,7 @@ fn description(method: &Method) -> TokenStream {
             access: __sdk::abi::Access::#access,
             grants: ::std::vec![#(#grants.into()),*],
             argument_schema: __sdk::schema::<#argument>(),
-            result_schema: __sdk::#result_schema::<#result>(),
+            result_schema: #result_schema,
         }
     }
 }

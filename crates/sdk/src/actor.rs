@@ -145,7 +145,11 @@ fn answer_if<T: Serialize>(
             });
             question.tell();
         }
-        Ok(Answer::Forward(call)) => call.into_message().tell(Tag::Forward),
+        Ok(Answer::Forward(call)) => {
+            let message = call.into_message();
+            crate::isolation::note_call(&message);
+            message.tell(Tag::Forward);
+        }
         Ok(Answer::Undone(error)) => undone(&error),
         Err(error) => fail(&error),
     }

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use crank_abi::Ask;
 
 use crate::call::Message;
-use crate::{crank, host};
+use crate::{arms, crank, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -39,8 +39,8 @@ pub fn isolate() {
 /// The handler is about to read its actor.
 #[inline(always)]
 pub fn note_read() {
-    if STAGE.get() == Stage::Unread {
-        watch();
+    if STAGE.get() != Stage::Overlapping {
+        note_isolated_read();
     }
 }
 
@@ -66,6 +66,7 @@ pub fn check_conflict() {
     if IS_OVERTAKEN.get() {
         ask_for_check();
     }
+    arms::check_write();
 }
 
 #[cold]
@@ -73,6 +74,15 @@ pub fn check_conflict() {
 fn is_for_own_actor(message: &Message) -> bool {
     let to = message.envelope().to;
     crank::with(|crank| crank.is_running(to))
+}
+
+#[cold]
+#[inline(never)]
+fn note_isolated_read() {
+    if STAGE.get() == Stage::Unread {
+        watch();
+    }
+    arms::note_read();
 }
 
 #[cold]

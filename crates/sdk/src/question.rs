@@ -34,7 +34,6 @@ pub enum Tag {
     Put = 2,
     Send = 5,
     Call = 6,
-    Undo = 8,
     NoReturn = 9,
     Random = 12,
     Return = 15,
@@ -47,6 +46,7 @@ pub enum Tag {
     Waive = 28,
     EmitTo = 29,
     UndoByHand = 32,
+    UndoIfChanged = 33,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.
@@ -259,7 +259,7 @@ mod tests {
                 (written(Tag::Send, envelope), Ask::Send(message)),
                 (written(Tag::Call, call), Ask::Call { message, timeout_ms }),
                 (written(Tag::Call, plain_call), Ask::Call { message, timeout_ms: None }),
-                (written(Tag::Undo, envelope), Ask::Undo(message)),
+                (written(Tag::UndoIfChanged, envelope), Ask::UndoIfChanged(message)),
                 (Question::new(Tag::NoReturn), Ask::NoReturn),
                 (Question::new(Tag::Step), Ask::Step),
                 (written(Tag::Waive, |it| it.flag(true)), Ask::Waive(true)),

@@ -8,6 +8,7 @@
 //!
 //! A type that would not come back as it went is refused here, so its module can be neither deployed nor tested.
 
+mod errors;
 mod examples;
 mod expected;
 mod flattened;
@@ -26,6 +27,7 @@ use schemars::{JsonSchema, Schema};
 use serde::de::Expected;
 use serde_json::{Value, json};
 
+pub use self::errors::without_errors;
 pub use self::examples::{ADVICE, find_example, overhear_objection};
 use self::expected::Place;
 pub use self::flattened::Flattened;

@@ -32,6 +32,7 @@ pub trait RemovedUndo {}
 #[inline(always)]
 pub fn note_write() {
     IS_STEP_USED.set(true);
+    crate::arms::note_write();
 }
 
 #[inline(always)]
@@ -42,7 +43,7 @@ pub fn begin_step() {
     }
 }
 
-/// Registers the step's undos, unless it has written nothing that they could take back.
+/// Registers the step's undos, if it has written. The kernel drops them if those writes have changed nothing.
 #[inline(always)]
 pub fn end_step() {
     let named = NAMED.take();
@@ -54,7 +55,7 @@ pub fn end_step() {
 #[inline(never)]
 fn tell_if_used(named: Vec<Message>) {
     if IS_STEP_USED.get() {
-        named.into_iter().for_each(|undo| undo.tell(Tag::Undo));
+        named.into_iter().for_each(|undo| undo.tell(Tag::UndoIfChanged));
     }
 }
 

@@ -2,7 +2,7 @@
 
 import { writeMessage } from "./runtime/blame.ts";
 import { type Codec, writeValue } from "./runtime/codec.ts";
-import { noteRead } from "./runtime/isolation.ts";
+import { noteRead, watchForForward } from "./runtime/isolation.ts";
 import { scene } from "./runtime/scene.ts";
 import { awaitReply } from "./runtime/task.ts";
 import { Ask, begin, cut, paste, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
@@ -45,6 +45,7 @@ export class Forward<T> extends Ending {
   }
 
   tell(): void {
+    if (Call.isForOwnActor(this.call)) watchForForward();
     const start = begin(Ask.Forward);
     Call.writeEnvelope(this.call);
     tell(start);
@@ -139,6 +140,11 @@ export class Call<T> implements PromiseLike<T> {
     return item;
   }
 
+  /** Whether it goes to the actor that is running. */
+  static isForOwnActor(call: Call<unknown>): boolean {
+    return call.id === scene.id && call.target.actorType === scene.type.name;
+  }
+
   /** Writes the bare message, for the uses in which nobody here waits for its reply. */
   static writeEnvelope(call: Call<unknown>): void {
     writeString(call.target.actorType);
@@ -165,7 +171,7 @@ export class Call<T> implements PromiseLike<T> {
     if (this.timeoutMs !== undefined) writeVarint(this.timeoutMs);
     this.reply = awaitReply(start, this.target.result);
     // The reply from its own actor may tell the handler of the state.
-    if (this.id === scene.id && this.target.actorType === scene.type.name) noteRead();
+    if (Call.isForOwnActor(this)) noteRead();
   }
 
   /** Begins the ask that sends this. */
@@ -189,7 +195,7 @@ export class Call<T> implements PromiseLike<T> {
   }
 }
 
-export function registerUndo(ask: Ask.Undo | Ask.AttachUndo, undo: Call<unknown>): void {
+export function registerUndo(ask: Ask.Undo | Ask.UndoIfChanged | Ask.AttachUndo, undo: Call<unknown>): void {
   const start = begin(ask);
   Call.writeEnvelope(undo);
   tell(start);

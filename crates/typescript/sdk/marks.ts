@@ -1,6 +1,6 @@
 // The marks on classes and methods. `crank build` reads them in the source.
 
-import { isolate } from "./runtime/isolation.ts";
+import { isolateAsMarked } from "./runtime/isolation.ts";
 
 type Class = abstract new (...parameters: any[]) => object;
 type ClassMark = (marked: Class) => void;
@@ -53,7 +53,7 @@ export const isolated: MethodMark = (_owner, _name, method) => {
   const handler = method.value;
   // The mark also holds where an overlapping method calls this one as a plain function.
   method.value = function (this: unknown, argument: unknown) {
-    isolate();
+    isolateAsMarked();
     return handler.call(this, argument);
   };
 };

@@ -1,5 +1,6 @@
 // Ordered maps that live on the host, so that a crank costs only the rows that it touches.
 
+import { arms, spell } from "./runtime/arms.ts";
 import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
 import { changes, checkAlive, noteChange } from "./runtime/state.ts";
@@ -112,6 +113,7 @@ export class Table<K extends Key, V> {
       let last: number[] = [];
       for (const [key, value] of rows) {
         last = keyBytes(codec, key);
+        arms?.read(`${this.name}[${spell(key)}]`);
         yield [key, value];
         if (changes !== readAt) {
           [more, limit] = [true, 1];
@@ -144,6 +146,7 @@ export class Table<K extends Key, V> {
 
   private begin(ask: wire.Ask, key: K): number {
     if (this.name === undefined) throw new TypeError("a table works only as a field of an actor's class");
+    arms?.[ask === wire.Ask.Get ? "read" : "write"](`${this.name}[${spell(key)}]`);
     const start = wire.begin(ask);
     wire.writeString(this.name);
     writeKey(this.keyCodec, key);

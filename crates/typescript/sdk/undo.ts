@@ -4,35 +4,42 @@
 // The fields are stored once, as the crank ends, so `runtime/state.ts` is told where each callback begins and ends.
 
 import { Call, registerUndo } from "./call.ts";
-import { changes, noteBare, noteCovered } from "./runtime/state.ts";
+import { changes, isAsIn, noteBare, noteCovered, snapshot } from "./runtime/state.ts";
 import { Ask, begin, tell, waive } from "./runtime/wire.ts";
 
-let isInStep = false;
+/** In a step: the fields as it found them or `keepOnFailure` left them, and whether it had changed them before that. */
+let step: { fields: ArrayBuffer | undefined; hasChangedFields: boolean } | undefined;
 let isKeeping = false;
 
 export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
-  if (isInStep) throw new TypeError("a change has one undo: do not use `ctx.undoBy` inside another");
+  if (step !== undefined) throw new TypeError("a change has one undo: do not use `ctx.undoBy` inside another");
   if (isKeeping) noteCovered();
   else noteBare();
   tell(begin(Ask.Step));
-  isInStep = true;
+  const own = (step = { fields: snapshot(), hasChangedFields: false });
   try {
     const before = changes;
     const result = checkEnded(change());
-    // Only now, so that a callback which throws half way, or writes nothing, leaves no undo.
-    noteCovered(result, (hasChangedFields) => {
-      if (hasChangedFields || changes !== before) registerUndo(Ask.Undo, undo);
+    // Only now, so that a callback which throws half way, or changes nothing, leaves no undo.
+    noteCovered(result, (isTouched) => {
+      if (own.hasChangedFields || (isTouched && !isAsIn(own.fields))) registerUndo(Ask.Undo, undo);
+      else if (changes !== before) registerUndo(Ask.UndoIfChanged, undo);
     });
     return result;
+  } catch (error) {
+    if (own.hasChangedFields) noteBare(true);
+    throw error;
   } finally {
-    isInStep = false;
+    step = undefined;
     tell(begin(Ask.Step));
   }
 }
 
 export function keepOnFailure<R>(change: () => R): R {
-  if (isInStep || isKeeping) return checkEnded(waive(change));
-  noteBare();
+  if (isKeeping) return checkEnded(waive(change));
+  const around = step;
+  if (around === undefined) noteBare();
+  else noteCovered(undefined, (isTouched) => (around.hasChangedFields ||= isTouched && !isAsIn(around.fields)));
   isKeeping = true;
   let result: R | undefined;
   try {
@@ -40,6 +47,7 @@ export function keepOnFailure<R>(change: () => R): R {
   } finally {
     isKeeping = false;
     noteCovered(result);
+    if (around !== undefined) around.fields = snapshot();
   }
 }
 

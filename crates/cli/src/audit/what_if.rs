@@ -93,6 +93,9 @@ fn conduct(conduct: &ConductView) -> Vec<String> {
     lines.extend(conduct.fetches.iter().map(|request| format!("fetches {request}")));
     lines.extend(conduct.undos.iter().map(|undo| format!("undo    {}", words::call(undo))));
     lines.extend(conduct.no_return.then(|| "passes the point of no return".into()));
+    lines.extend(conduct.lacks_undo.then(|| "makes a change that has no undo".into()));
+    lines.extend(conduct.undoes_by_hand.then(|| "promises to undo by hand".into()));
+    lines.extend(conduct.isolates.then(|| "is isolated from here on".into()));
     lines.extend(conduct.outcome.iter().map(words::outcome));
     lines.extend(conduct.forward.iter().map(|call| format!("forwards to {}", words::call(call))));
     lines.extend(conduct.waits.then(|| "waits".into()));

@@ -28,8 +28,8 @@ pub(crate) struct Rules {
     pub tells_successors_apart: bool,
     /// An undo is sent exactly if its change was made and its request failed.
     pub undoes_exactly: bool,
-    /// Isolation holds across a forward, and between the arms of a join.
-    pub isolates_forwards_and_joins: bool,
+    /// Isolation holds across a forward to the same actor.
+    pub isolates_forwards: bool,
 
     /// Rows are written only to the maps that an actor's type declares.
     pub checks_map_names: bool,
@@ -55,7 +55,7 @@ impl Rules {
 
             tells_successors_apart: version >= 3,
             undoes_exactly: version >= 3,
-            isolates_forwards_and_joins: version >= 3,
+            isolates_forwards: version >= 3,
 
             checks_map_names: version >= 3,
 

@@ -60,6 +60,7 @@ impl State {
             let commits = matches!(remedy, Remedy::Decide(Outcome::Returned(_)));
             self.end_holds(&incident, commits, attempt, work);
             self.incidents.set(kind, number, None);
+            self.tasks.lives_mut().set_failed_undos(number, Vec::new());
             return Ok(decision);
         }
         if incident.repairs.len() >= REPAIRS_MAX {
@@ -103,6 +104,10 @@ impl State {
             start.handover.has_changed_escrow = incident.has_changed_escrow;
             let written_for = incident.module_for(kind, &invocation);
             let name = incident.name_of(kind, &invocation);
+            // A call that the operator has written is for whoever has the name now.
+            if *remedy == Remedy::Retry {
+                start.premise = self.tasks.lives().of_failed_undo(number, name);
+            }
             let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
             let lineage = incident.lineage_of(name, nth);
             let mut origin = incident.origin.undoing();

@@ -174,6 +174,7 @@ impl Crank<'_> {
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
+        self.state.tasks.commit_life(run.name, &self.work.effects.life);
         if !self.work.effects.alarms.is_empty() {
             self.set_alarms()?;
         }
@@ -202,6 +203,9 @@ impl Crank<'_> {
             cold_path();
             // It has answered, and stays only to see that hold released.
             task.undos.mark();
+            if !self.work.effects.is_undone && self.state.head.rules()?.undoes_exactly {
+                task.undos.make_final();
+            }
             let words = "the handler ended without waiting for a hold that it had asked for";
             self.fail(task, Failure::new(FailureKind::Stalled, words))?;
         } else {
@@ -374,7 +378,9 @@ impl Crank<'_> {
                 }
                 let mut buffer = Vec::new();
                 let (handle, handover) = self.hand_over(task, (runs_on, true), &mut buffer)?;
+                let premise = self.forward_watch(task, actor, envelope.to)?;
                 let message = self.address(Start {
+                    premise,
                     caller: Caller::Actor(actor),
                     envelope,
                     manner: handle.map_or(Manner::OneWay, Manner::Call),
@@ -427,11 +433,10 @@ impl Writer<'_, '_> {
     ) -> Result<Result<Option<Paused>, Failure>, Fault> {
         let Self { program, actor, name, .. } = self;
         let lens = Lens { state: self.crank.state, program, actor, name };
-        let is_overtaken = self.task.isolation.is_overtaken();
         let told = lens.write_entry(
             &mut self.crank.work.entry,
             cause,
-            is_overtaken,
+            self.task.isolation,
             &mut self.crank.fuel,
         )?;
         if let Err(failure) = told {
@@ -457,6 +462,11 @@ impl Writer<'_, '_> {
         {
             cold_path();
             return Ok(Err(Failure::new(FailureKind::Violation, why)));
+        }
+        if end.is_ok()
+            && let Some(failure) = self.objection_to_escrow()?
+        {
+            return Ok(Err(failure));
         }
         Ok(end)
     }

@@ -1,15 +1,17 @@
-//! Applies [the rule for awaits](crate::tasks::isolation) to what a handler asks.
+//! Applies [the rule for awaits](crate::tasks::isolation) and [that for `destroy`](crate::tasks::lives) to what a handler asks.
 
-use crank_abi::{Ask, EscrowAsk, Failure, FailureKind};
+use crank_abi::{Address, Ask, EscrowAsk, Failure, FailureKind, Leg, home_id};
 
+use crate::collections::encoding::decode;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
+use crate::parts::rows::Rows;
 use crate::tasks::isolation::Isolation;
 
 /// Whether [`check`] could do anything for an ask other than [`Ask::Watch`].
 #[inline(always)]
 pub(crate) fn may_matter(writer: &Writer<'_, '_>) -> bool {
-    writer.task.isolation == Isolation::Overtaken
+    matches!(writer.task.isolation, Isolation::Overtaken | Isolation::Outlived)
         || writer.crank.state.tasks.write_counters().is_watched(writer.name)
 }
 
@@ -19,6 +21,10 @@ pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Ha
     if writer.task.isolation == Isolation::Overtaken {
         if writes_state(writer, ask) || is_other_effect(ask) {
             return Err(conflict(writer));
+        }
+    } else if writer.task.isolation == Isolation::Outlived {
+        if reaches_successor(writer, ask) {
+            return Err(outlived(writer.actor));
         }
     } else if matches!(ask, Ask::Watch) {
         writer.crank.work.effects.access.begin_watch();
@@ -66,4 +72,33 @@ fn conflict(writer: &Writer<'_, '_>) -> Halt {
         writer.actor.actor_type, writer.actor.id
     );
     Halt::Failure(Failure::new(FailureKind::Conflict, message))
+}
+
+/// Whether an ask would change whichever actor has the name next, or read the rows of one that has it now.
+#[cold]
+fn reaches_successor(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
+    let Address { actor_type, id } = writer.actor;
+    let is_own = |to: Address<'_>| (to.actor_type, home_id(to.id)) == (actor_type, home_id(id));
+    match ask {
+        Ask::Get { .. } | Ask::Range { .. } => {
+            Rows::new(&writer.crank.state.actors, writer.name).is_in_use()
+        }
+        Ask::Send(message) | Ask::Call { message, .. } | Ask::Forward(message) => {
+            is_own(message.to)
+        }
+        Ask::SetTimer { .. } | Ask::CancelTimer(_) => true,
+        Ask::Escrow(EscrowAsk::Transfer(_, legs)) => decode::<Vec<Leg<'_>>>(legs)
+            .is_some_and(|legs| legs.iter().any(|leg| is_own(leg.from) || is_own(leg.to))),
+        Ask::Escrow(ask) => {
+            !matches!(ask, EscrowAsk::Standing | EscrowAsk::Resume(_) | EscrowAsk::EndHold(..))
+        }
+        _ => writes_state(writer, ask),
+    }
+}
+
+#[cold]
+pub(crate) fn outlived(Address { actor_type, id }: Address<'_>) -> Halt {
+    let message =
+        format!("{actor_type}/{}: the actor was destroyed after this work began", home_id(id));
+    Halt::Failure(Failure::new(FailureKind::Error, message))
 }

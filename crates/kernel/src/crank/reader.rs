@@ -13,6 +13,7 @@ use crate::crank::parts::totals::Adder;
 use crate::guest::wire::write_entry;
 use crate::guest::{Answers, Halt, NoActor, Returning, Viewed, check_size, run_guest};
 use crate::parts::rows;
+use crate::tasks::isolation::Isolation;
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX};
 
 #[inline(always)]
@@ -155,17 +156,17 @@ impl Lens<'_> {
         &self,
         entry: &mut Vec<u8>,
         cause: &Cause<'_>,
-        is_overtaken: bool,
+        isolation: Isolation,
         fuel: &mut u64,
     ) -> Result<Result<(), Failure>, Fault> {
-        let root = self.state.actors.root(self.name)?;
+        let root = self.state.actors.root(self.name)?.filter(|_| isolation != Isolation::Outlived);
         let root = match root.map(|stored| self.show(None, stored, fuel)).transpose() {
             Ok(root) => root,
             Err(halt) => return halt.into_failure().map(Err),
         };
         let now_ms = self.state.head.time.0;
         let scene = Scene { actor: self.actor, now_ms, root: root.as_deref() };
-        write_entry(entry, scene, cause, is_overtaken);
+        write_entry(entry, scene, cause, isolation.is_overtaken());
         Ok(Ok(()))
     }
 
@@ -178,7 +179,7 @@ impl Lens<'_> {
         branches: Option<&Branches<'_>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
-        if let Err(failure) = self.write_entry(entry, &cause, false, &mut fuel)? {
+        if let Err(failure) = self.write_entry(entry, &cause, Isolation::Unwatched, &mut fuel)? {
             return Ok((fuel, Err(failure)));
         }
         let (spent, result) = Reader { lens: Some(self), logs, branches }.run(

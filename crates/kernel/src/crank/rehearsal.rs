@@ -18,7 +18,8 @@ use crate::collections::encoding::decode;
 use crate::crank::Crank;
 use crate::crank::lens::Lens;
 use crate::crank::writer::Writer;
-use crate::messages::message::Start;
+use crate::messages::message::{Start, Waiter};
+use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{Phase, Task, open_start};
 use crate::{Alarm, Event, Fault, Invocation, Sent, Time, Write};
 
@@ -57,6 +58,12 @@ pub struct Conduct {
     pub undos: Vec<Invocation>,
     /// Whether it passed the point of no return.
     pub no_return: bool,
+    /// Whether it made a change with no undo, so that a later failure stalls.
+    pub lacks_undo: bool,
+    /// Whether it promised to undo by hand.
+    pub undoes_by_hand: bool,
+    /// Whether it became isolated, and goes on. Another delivery's write would then be a conflict.
+    pub isolates: bool,
     /// How it answered its caller, if it did.
     pub ending: Option<Ending>,
     /// Whether it waits to go on.
@@ -109,7 +116,7 @@ impl Crank<'_> {
             Some(failure) => Err(failure),
             None => writer.run(cause, image.map(Paused::from))?,
         };
-        let conduct = self.conduct(&end)?;
+        let conduct = self.conduct(task, &end)?;
         self.roll_back();
         (self.trace, self.fuel, *self.state.head) = before;
         Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten().map(Paused::into_image) })))
@@ -123,7 +130,7 @@ impl Crank<'_> {
         Rehearsal { conduct, image }: Rehearsal,
         end: &Result<Option<Paused>, Failure>,
     ) -> Result<(), Fault> {
-        let trial = Trial::of(self.conduct(end)?, conduct);
+        let trial = Trial::of(self.conduct(task, end)?, conduct);
         if let (Trial::Same, Some(image), Some(it)) = (&trial, image, &mut self.state.candidate) {
             it.keep_image(task.name(), image);
         }
@@ -165,7 +172,11 @@ impl Crank<'_> {
         self.state.apps.check_access(caller, app, to, method).err()
     }
 
-    fn conduct(&self, end: &Result<Option<Paused>, Failure>) -> Result<Conduct, Fault> {
+    fn conduct(
+        &self,
+        task: &Task,
+        end: &Result<Option<Paused>, Failure>,
+    ) -> Result<Conduct, Fault> {
         let (mut conduct, effects) = (Conduct::default(), &self.work.effects);
         match end {
             Ok(image) => conduct.waits = image.is_some(),
@@ -195,9 +206,17 @@ impl Crank<'_> {
             Some(Ask::Forward(envelope)) => Some(Ending::Forwarded(envelope.into())),
             _ => None,
         };
+        let goes_on = conduct.waits || matches!(conduct.ending, Some(Ending::Forwarded(_)));
+        let may_fail_later =
+            goes_on || task.handle.is_some_and(|it| matches!(it.waiter, Waiter::Task(..)));
         Ok(Conduct {
             events: effects.events.decode_all(),
             no_return: effects.undos.is_final(),
+            lacks_undo: effects.undos.is_marked() && may_fail_later,
+            undoes_by_hand: effects.undos.is_undone_by_hand() && conduct.waits,
+            isolates: effects.access.begins_watch()
+                && task.isolation == Isolation::Unwatched
+                && goes_on,
             ..conduct
         })
     }

@@ -12,11 +12,12 @@ use std::ops::Range;
 
 use crank_abi::{CallId, Caller, Failure, FailureKind};
 
+use crate::admin::incident::Kind;
 use crate::api::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{CallName, Handle, Manner, Stamp, Start, Verdict, Waiter};
+use crate::messages::message::{CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter};
 use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
@@ -39,6 +40,13 @@ impl Crank<'_> {
         self.leave_transfers(task)?;
         task.phase = Phase::Draining(failure);
         self.unwind(task)
+    }
+
+    /// Whether a task has answered with success, and ends like a failed one only to have a hold released.
+    pub fn has_succeeded(&self, task: &Task) -> bool {
+        task.answered
+            && task.undos.is_final()
+            && self.state.head.rules().is_ok_and(|it| it.undoes_exactly)
     }
 
     /// Goes on with a failed task, one of whose calls has ended.
@@ -74,6 +82,9 @@ impl Crank<'_> {
             && let Phase::Draining(failure) = &task.phase
         {
             task.phase = Phase::Undoing(failure.clone(), Vec::new());
+            if self.state.head.rules()?.undoes_exactly {
+                task.undos.drop_final(self.has_succeeded(task))?;
+            }
             // One that is not sent takes an id too, so that an id gives an undo's place.
             let count = task.undos.list().len();
             task.next_call += count as u32;
@@ -112,7 +123,8 @@ impl Crank<'_> {
             start.handover.has_changed_escrow = task.undos.has_changed_escrow();
             let (written_for, lineage) = (undo.written_for, undo.lineage);
             let origin = task.origin.undoing();
-            let message = self.address(Start { lineage, written_for, origin, ..start });
+            let premise = undo.premise()?;
+            let message = self.address(Start { lineage, written_for, origin, premise, ..start });
             self.fuel += EFFECT_FUEL;
             self.post(message)?;
         }
@@ -131,6 +143,8 @@ impl Crank<'_> {
                 incident.failure.message += UNDOS_UNSENT;
                 incident.has_unsent_undos = true;
             }
+            let premises = premises_of_failed_undos(task, &incident)?;
+            self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
         }
@@ -214,6 +228,21 @@ impl Crank<'_> {
                 .collect(),
         })
     }
+}
+
+fn premises_of_failed_undos(
+    task: &Task,
+    incident: &Incident,
+) -> Result<Vec<(u64, Premise)>, Fault> {
+    let (Phase::Undoing(_, failed), mut premises) = (&task.phase, Vec::new()) else {
+        return Ok(Vec::new());
+    };
+    for ((place, undo), call) in (0..).zip(task.undos.list()).zip(&incident.undos) {
+        if let Some(premise) = undo.premise()?.filter(|_| failed.contains(&place)) {
+            premises.push((incident.name_of(Kind::Stalled, call), premise));
+        }
+    }
+    Ok(premises)
 }
 
 /// How many of these undos do not go out together with the newest.

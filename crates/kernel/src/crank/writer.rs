@@ -4,14 +4,13 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, TimerId, home_id,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, TimerId,
 };
 
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
-use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
+use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::apps::Program;
-use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::emit::{emit, recipients};
 use crate::crank::lens::Lens;
@@ -25,8 +24,8 @@ use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Wai
 use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
+use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
-use crate::tasks::undo::{Status, Undo};
 use crate::{Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// How many of a branch's changes may wait for a home that is overloaded.
@@ -124,10 +123,8 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
-            Ask::Undo(envelope) => {
-                self.check_undo(envelope)?;
-                self.register_undo(envelope, Status::Due)?;
-            }
+            Ask::Undo(envelope) => self.undo_step(envelope, true)?,
+            Ask::UndoIfChanged(undo) => self.undo_step(undo, self.has_step_changed(converted)?)?,
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {
                 self.crank.work.effects.undos.end_step();
@@ -201,7 +198,8 @@ impl<'a> Writer<'a, '_> {
     }
 
     fn set_root(&mut self, value: &[u8]) -> Result<u64, Halt> {
-        if !self.keeps_newer_root()? {
+        // Only bookkeeping gets here from a task that has outlived its actor.
+        if self.task.isolation != Isolation::Outlived && !self.keeps_newer_root()? {
             let writes = self.crank.state.actors.writes();
             self.store(None, value)?;
             self.note_writes(writes);
@@ -251,7 +249,7 @@ impl<'a> Writer<'a, '_> {
     }
 
     #[inline]
-    fn lens(&self) -> Lens<'_> {
+    pub(super) fn lens(&self) -> Lens<'_> {
         let Self { program, actor, name, .. } = *self;
         Lens { state: self.crank.state, program, actor, name }
     }
@@ -279,9 +277,7 @@ impl<'a> Writer<'a, '_> {
     /// Notes for undo what an ask has written, if the crank has made more writes than `before`.
     #[inline]
     fn note_writes(&mut self, before: usize) {
-        if self.crank.state.actors.writes() != before {
-            self.crank.work.effects.undos.note_write();
-        }
+        self.crank.work.effects.undos.note_writes(before..self.crank.state.actors.writes());
     }
 
     /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
@@ -339,6 +335,7 @@ impl<'a> Writer<'a, '_> {
     pub fn remove_all(&mut self) -> Result<u64, Fault> {
         let places = Vec::from_iter(self.places());
         let fuel = EFFECT_FUEL * (1 + places.len() as u64);
+        self.end_life()?;
         self.remove(Place::Root);
         for place in places {
             match place {
@@ -435,57 +432,6 @@ impl<'a> Writer<'a, '_> {
             Fetch { key, delivery, opened: delivery.batch, app, request, may_be_repeat: false };
         self.crank.work.effects.fetches.push((fetch, waiter));
         Ok(call)
-    }
-
-    fn attach_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {
-        let effects = &mut self.crank.work.effects;
-        let fetch = effects.fetches.last().map(|(_, waiter)| *waiter);
-        let Some(call) = effects.calls.last_mut().filter(|call| {
-            call.purpose == Purpose::Plain && fetch == Some(Waiter::Task(self.task.id, call.name()))
-        }) else {
-            let message = "an undo was attached, but to no request to the outside that lacks one";
-            return Err(Halt::violation(message));
-        };
-        call.purpose = Purpose::UndoableFetch;
-        let status = Status::AwaitsFetch(call.id);
-        self.check_undo(envelope)?;
-        self.register_undo(envelope, status)
-    }
-
-    pub fn register_undo(&mut self, envelope: Envelope<'_>, status: Status) -> Result<(), Halt> {
-        let written_for = self.crank.state.apps.written_for(self.program, envelope.to);
-        let now = &mut self.crank.work.effects.offspring;
-        let lineage = self.task.lineage.next_undo(envelope.method, self.task.offspring, now);
-        let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
-        let undos = &mut self.crank.work.effects.undos;
-        undos.register(Undo { message, written_for, lineage, status });
-        if !self.task.undos.has_room_for(undos.list()) {
-            return Err(Halt::violation(format!(
-                "a task may have at most {TASK_CALLS_MAX} undo calls, and at most \
-                 {UNDO_BYTES_MAX} bytes of undo calls"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Refuses an undo that could never be delivered, so that its author learns of that before any request fails.
-    fn check_undo(&self, undo @ Envelope { to, method, .. }: Envelope<'_>) -> Result<(), Halt> {
-        check_envelope(undo)?;
-        if (to.actor_type, home_id(to.id)) != (self.actor.actor_type, home_id(self.actor.id)) {
-            return Err(Halt::violation(format!(
-                "an undo must go to the actor that registers it: have {}/{} register its own",
-                to.actor_type, to.id
-            )));
-        }
-        let manifest = &self.program.manifest;
-        let Some(method) = manifest.actor_type(to.actor_type).and_then(|it| it.method(method))
-        else {
-            return Err(Halt::violation(format!("an undo names no method: `{method}`")));
-        };
-        let apps = &self.crank.state.apps;
-        apps.check_access(Caller::Actor(to), &manifest.name, to, method).map_err(|refusal| {
-            Halt::violation(format!("an undo is a call from an actor to itself, but {refusal}"))
-        })
     }
 
     pub fn set_timer(&mut self, at: Time, envelope: Envelope<'_>) -> Result<TimerId, Fault> {

@@ -125,6 +125,7 @@ fn start<'a>(
         old::Manner::BranchTimer(split) => Manner::BranchTimer(split),
     };
     Ok(Start {
+        premise: None,
         lineage: Lineage::from_bytes(old.lineage),
         handover,
         written_for: ModuleTag(old.written_for),

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crank_abi::home_id;
 use serde::{Deserialize, Serialize};
 
+use crate::parts::rows::Rows;
 use crate::state::State;
 
 /// What a look at one actor's name counts for among a reader's views.
@@ -62,6 +63,7 @@ impl State {
                 && actor.actor_type == filter.actor_type
                 && is_early(actor.id)
                 && filter.admits(actor.id)
+                && Rows::new(&self.actors, &name).is_in_use()
                 && first.insert(actor.id.into())
                 && first.len() > most
             {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! letter = kind (1), source: kernel (4), batch (8), position (4); then by its kind
-//! start  = lineage (8), written for (8), account (12), mark (4), flags (1); [trail]; manner; caller; envelope; undos
+//! start  = lineage (8), written for (8), account (12), mark (4), flags (1); [trail]; [premise]; manner; caller; envelope; undos
 //! return = task (8), call (4), stamp (4), account (12), flags (1); result; undos
 //! other  = any body, as postcard
 //! ```
@@ -38,6 +38,7 @@ const IS_FROM_CLIENT: u8 = 16;
 /// The manner is a call from a task: its vat (8), task (8), call (4) and stamp (4). Any other is postcard.
 const IS_TASKS_CALL: u8 = 32;
 const HAS_CHANGED_ESCROW: u8 = 64;
+const HAS_PREMISE: u8 = 128;
 
 /// Writes fields of fixed sizes in one piece.
 macro_rules! put {
@@ -147,12 +148,13 @@ impl<'a> Letter<'a> {
 
 #[inline(always)]
 fn write_start(head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
-    let Start { caller, envelope, manner, lineage, handover, written_for, origin } = start;
+    let Start { caller, envelope, manner, lineage, handover, written_for, origin, premise } = start;
     let Origin { account, is_undo, trail, mark } = origin;
     let is_tasks_call = matches!(manner, Manner::Call(Handle { waiter: Waiter::Task(..), .. }));
     let flags = flags_of(handover)
         | flag(IS_UNDO, *is_undo)
         | flag(HAS_TRAIL, trail.is_some())
+        | flag(HAS_PREMISE, premise.is_some())
         | flag(IS_FROM_CLIENT, matches!(caller, Caller::Client(_)))
         | flag(IS_TASKS_CALL, is_tasks_call);
     write_within(
@@ -161,6 +163,7 @@ fn write_start(head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
         |pen| put!(head.write(pen), 33: lineage.to_bytes(), written_for.0, account_bytes(*account), mark.to_le_bytes(), [flags]),
     );
     trail.inspect(|trail| append(bytes, trail));
+    premise.inspect(|premise| append(bytes, premise));
     if !is_tasks_call {
         append(bytes, manner);
     }
@@ -193,6 +196,7 @@ fn read_start<'a>(rest: &mut Reader<'a>) -> Option<Start<'a>> {
     let (account, mark) = (read_account(&mut head)?, u32::from_le_bytes(head.fixed()?));
     let [flags] = head.fixed()?;
     let trail = if flags & HAS_TRAIL == 0 { None } else { Some(rest.value()?) };
+    let premise = if flags & HAS_PREMISE == 0 { None } else { Some(rest.value()?) };
     let manner = match flags & IS_TASKS_CALL {
         0 => rest.value()?,
         _ => Manner::Call(Handle {
@@ -208,7 +212,7 @@ fn read_start<'a>(rest: &mut Reader<'a>) -> Option<Start<'a>> {
     let origin = Origin { account, is_undo: flags & IS_UNDO != 0, trail, mark };
     let handover = read_handover(flags, rest)?;
     rest.0.is_empty().then_some(())?;
-    Some(Start { caller, envelope, manner, lineage, handover, written_for, origin })
+    Some(Start { caller, envelope, manner, lineage, handover, written_for, origin, premise })
 }
 
 #[inline(always)]

@@ -14,6 +14,8 @@ use crate::checkpoint::stored::Stored;
 use crate::messages::cancel::Cancel;
 use crate::messages::lineage::Lineage;
 use crate::parts::{ESCROW, wire};
+use crate::tasks::isolation::Isolation;
+use crate::tasks::lives::Life;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
 
 /// Names the FIFO from one sender to one vat.
@@ -113,13 +115,27 @@ pub(crate) struct Start<'a> {
     /// The module whose method its sender had in mind.
     pub written_for: ModuleTag,
     pub origin: Origin,
+    /// Only [a letter's own layout](crate::messages::letter) has room for it.
+    #[serde(skip)]
+    pub premise: Option<Premise>,
+}
+
+/// What must still be true of its receiver for a message to change it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Premise {
+    /// For an undo: it is the actor that made the change.
+    Lives(Life),
+    /// For the undo of a `destroy`: nobody has taken the name. The actor then gets back the life that it had.
+    IsVacant(Option<Life>),
+    /// For the forward of an isolated method: nobody has written it since this watch began.
+    IsUnwritten(Isolation),
 }
 
 impl<'a> Start<'a> {
     /// A message for the active module, which comes after no effects and from no request.
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
         let (lineage, handover, written_for, origin) = Default::default();
-        Self { caller, envelope, manner, handover, lineage, written_for, origin }
+        Self { caller, envelope, manner, handover, lineage, written_for, origin, premise: None }
     }
 
     /// Whether one actor sends it to another, and not to a part of itself.

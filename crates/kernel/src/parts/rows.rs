@@ -87,6 +87,20 @@ impl<'a> Rows<'a> {
         !matches!(self.actors.row(self.name, STATUS, ONLY_KEY), Ok(None))
     }
 
+    /// Whether there is an actor of this name. The escrow also keeps rows for one that was destroyed, or only named in a transfer.
+    pub fn is_in_use(self) -> bool {
+        let is_apps = |place| !matches!(place, Place::Row(row) if is_escrows(row.map()));
+        !matches!(self.actors.root(self.name), Ok(None))
+            || self.has_escrow_in_use()
+            || self.actors.places(self.name).any(is_apps)
+    }
+
+    /// Whether it has amounts, holds or branches. Damage is reported by whoever reads those.
+    pub fn has_escrow_in_use(self) -> bool {
+        matches!(self.status(), Ok(Some(it)) if it.holds() != 0 || it.branches() > 0)
+            || self.scan(ACCOUNTS, &[], 0).next().is_some()
+    }
+
     pub fn shares(self) -> Result<Option<&'a [u8]>, Fault> {
         self.actors.row(self.name, SHARES, ONLY_KEY)
     }

@@ -10,6 +10,7 @@ use crate::messages::message::{Message, Waiter};
 use crate::parts::claims::CrankClaims;
 use crate::tasks::conditions::CrankConditions;
 use crate::tasks::isolation::Access;
+use crate::tasks::lives::CrankLife;
 use crate::tasks::task::OpenCall;
 use crate::tasks::undo::CrankUndos;
 use crate::{EventLog, Fetch};
@@ -46,6 +47,7 @@ pub(crate) struct Effects {
     /// How many random numbers were drawn.
     pub draws: u64,
     pub access: Access,
+    pub life: CrankLife,
     /// Nothing unless it has looked at a condition.
     pub conditions: Option<Box<CrankConditions>>,
 }
@@ -76,6 +78,7 @@ impl Effects {
             self.fetches.clear();
         }
         self.access = Access::default();
+        self.life = CrankLife::default();
         self.conditions = None;
         self.offspring = Offspring::default();
         self.calls.clear();

@@ -9,7 +9,8 @@
 //! An overlapping method never asks to watch.
 //!
 //! A task could also act on what it has read by calling its own actor. So the task that answers such a call begins with
-//! its caller's watch, whatever its own mark, as it would if it were called as a plain function.
+//! its caller's watch, whatever its own mark, as it would if it were called as a plain function. A forward to its own actor
+//! carries the watch, and counts as a waiting task until it is delivered.
 
 use crank_abi::Address;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ pub(crate) enum Isolation {
     Watching { writes: u64 },
     /// Another delivery has written the actor since the task first read it.
     Overtaken,
+    /// The task may overlap, but its actor [has been destroyed](crate::tasks::lives).
+    Outlived,
 }
 
 /// What the crank under way has done with its actor's state, as far as this rule needs to know.
@@ -64,6 +67,14 @@ impl Isolation {
         self == Self::Overtaken
     }
 
+    /// Notes that another delivery has destroyed the actor.
+    pub fn outlive(&mut self) {
+        *self = match self {
+            Self::Unwatched | Self::Outlived => Self::Outlived,
+            Self::Watching { .. } | Self::Overtaken => Self::Overtaken,
+        };
+    }
+
     /// What has become of a watch, now that its actor's counter stands here.
     fn at(self, writes: u64) -> Self {
         if self == (Self::Watching { writes }) { self } else { Self::Overtaken }
@@ -73,6 +84,10 @@ impl Isolation {
 impl Access {
     pub fn begin_watch(&mut self) {
         self.begins_watch = true;
+    }
+
+    pub fn begins_watch(&self) -> bool {
+        self.begins_watch
     }
 
     pub fn overtake(&mut self) {
@@ -95,6 +110,11 @@ impl WriteCounters {
         let Counter { writes, watchers } = self.0.get(actor).copied().unwrap_or_default();
         self.0.insert(actor.clone(), Counter { writes, watchers: watchers + 1 });
         Isolation::Watching { writes }
+    }
+
+    /// Says what has become of a watch that goes on.
+    pub fn check(&self, actor: &ActorName, watch: Isolation) -> Isolation {
+        self.0.get(actor).map_or(Isolation::Overtaken, |it| watch.at(it.writes))
     }
 
     /// Says how that task stands as its wait ends.
@@ -141,8 +161,10 @@ pub(crate) fn inherit(tasks: &Tasks, task: &Task, actor: Address<'_>) -> Result<
     };
     Ok(match &caller.phase {
         Phase::Waiting { actor: name, .. } if name.address() == Some(actor) => {
-            let counter = tasks.write_counters().0.get(name);
-            counter.map_or(Isolation::Overtaken, |it| caller.isolation.at(it.writes))
+            match caller.isolation {
+                Isolation::Outlived => Isolation::Outlived,
+                watch => tasks.write_counters().check(name, watch),
+            }
         }
         // Writes are not counted for a task that has failed, so its call must assume one.
         Phase::Draining(_) if open_start(&caller.start)?.envelope.to == actor => {

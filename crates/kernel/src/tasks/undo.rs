@@ -11,25 +11,29 @@
 //! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
 //! the actor were whole.
 
+use std::ops::Range;
+
 use crank_abi::{CallId, Envelope};
 use serde::{Deserialize, Serialize};
 
+use crate::actors::{Actors, Written};
 use crate::api::fault::decode_own;
 use crate::api::id::ModuleTag;
 use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::append;
+use crate::collections::encoding::{append, take};
 use crate::collections::prefetch::prefetch;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{Handover, Verdict};
+use crate::messages::message::{Handover, Premise, Verdict};
 use crate::parts::{ESCROW, wire};
+use crate::tasks::step::StepWrites;
 use crate::tasks::task::{OpenCall, Purpose};
 use crate::{Fault, VALUE_BYTES_MAX, escrow};
 
 /// A call that an actor has written to itself, to take one of its changes back.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Undo {
-    /// The encoded [`Envelope`].
+    /// The encoded [`Envelope`], and after that its [`Premise`] if it has one.
     pub message: Stored,
     pub written_for: ModuleTag,
     /// It is fixed when the undo is registered, since the order of replies may differ after a restore.
@@ -55,7 +59,15 @@ pub(crate) enum Status {
 
 impl Undo {
     pub fn envelope(&self) -> Result<Envelope<'_>, Fault> {
-        decode_own(self.message.read()?)
+        Ok(self.open()?.0)
+    }
+
+    pub fn premise(&self) -> Result<Option<Premise>, Fault> {
+        Some(self.open()?.1).filter(|rest| !rest.is_empty()).map(decode_own).transpose()
+    }
+
+    fn open(&self) -> Result<(Envelope<'_>, &[u8]), Fault> {
+        take(self.message.read()?).ok_or_else(|| Fault::Damaged("an undo has no envelope".into()))
     }
 
     pub fn is_transfer(&self) -> Result<bool, Fault> {
@@ -86,7 +98,7 @@ pub(crate) struct CrankUndos {
     is_marked: bool,
     is_final: bool,
     is_undone_by_hand: bool,
-    step_has_writes: bool,
+    step_writes: StepWrites,
     step_has_undo: bool,
     is_bookkeeping: bool,
     /// How many waivers are open.
@@ -104,10 +116,22 @@ impl CrankUndos {
         self.list.push(undo);
     }
 
-    /// Notes a write to the actor's own fields or rows, which an undo of the same step covers.
-    pub fn note_write(&mut self) {
-        self.has_effects |= !self.is_bookkeeping;
-        self.step_has_writes |= !self.is_bookkeeping && self.waivers == 0;
+    /// Notes writes to the actor's own fields or rows, by their places in the journal. An undo of the same step covers them.
+    pub fn note_writes(&mut self, writes: Range<usize>) {
+        if !self.is_bookkeeping && !writes.is_empty() {
+            self.has_effects = true;
+            self.step_writes.add(writes, self.waivers);
+        }
+    }
+
+    /// What an undo that is registered now would be for.
+    pub fn step_changes<'a>(&self, actors: &'a Actors) -> impl Iterator<Item = Written<'a>> {
+        self.step_writes.net(actors, self.waivers)
+    }
+
+    /// Notes that the step's writes have come to nothing, and so need no undo.
+    pub fn excuse_step(&mut self) {
+        self.step_has_undo |= self.waivers == 0;
     }
 
     /// Notes an effect that no step's undo covers.
@@ -125,7 +149,8 @@ impl CrankUndos {
 
     pub fn end_step(&mut self) {
         self.is_marked = self.is_marked();
-        (self.step_has_writes, self.step_has_undo) = (false, false);
+        self.step_writes.clear();
+        self.step_has_undo = false;
     }
 
     /// Notes a change to the escrow. It is covered if it has an undo of its own, or needs none. If the home has made it
@@ -175,8 +200,12 @@ impl CrankUndos {
         self.is_final
     }
 
-    fn is_marked(&self) -> bool {
-        self.is_marked || self.step_has_writes && !self.step_has_undo
+    pub fn is_undone_by_hand(&self) -> bool {
+        self.is_undone_by_hand
+    }
+
+    pub fn is_marked(&self) -> bool {
+        self.is_marked || self.step_writes.has_unwaived() && !self.step_has_undo
     }
 }
 
@@ -399,6 +428,28 @@ impl Undos {
             }
         }
         Handover { has_changed_escrow, ..Handover::MARKED }
+    }
+
+    /// Passes the point of no return, for a task that has answered with success.
+    pub fn make_final(&mut self) {
+        self.is_final = true;
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.is_final
+    }
+
+    /// Drops the undos that a task past its point of no return has kept, but must not send. A transfer stands whether or not
+    /// the handler has heard of it. After a success so does every change, and only holds are released.
+    pub fn drop_final(&mut self, has_succeeded: bool) -> Result<(), Fault> {
+        if self.is_final {
+            for undo in std::mem::take(&mut self.list) {
+                if undo.is_for_unheard_hold() || !(has_succeeded || undo.is_transfer()?) {
+                    self.list.push(undo);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Takes the handler's word that it has itself taken back all that it knows of.

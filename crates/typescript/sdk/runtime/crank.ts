@@ -1,6 +1,7 @@
 // One crank: from the host's entry to a handler, and from its result to the host.
 
 import { Call, Ending, Undone } from "../call.ts";
+import { arms } from "./arms.ts";
 import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readStored, readValue, writeValue } from "./codec.ts";
@@ -138,6 +139,7 @@ function finish(): Status {
   if (unhandled.size > 0) failWith(unhandled.values().next().value);
   // Whatever the handler began runs to its end, as it would anywhere else, and only then is the caller answered.
   const waits = !hasEnded || hasWorkLeft();
+  arms?.endCrank();
   if (method.use !== "reads") state.save(waits);
   if (waits) {
     if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");

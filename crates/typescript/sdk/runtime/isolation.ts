@@ -3,6 +3,7 @@
 // The kernel finds conflicts, but there are two things that it cannot see. Every crank is given the fields, so it does
 // not know whether the handler has read them. And a write that leaves them as they were is never sent to it.
 
+import { arms, isolateArms } from "./arms.ts";
 import { Ask, begin, tell, view } from "./wire.ts";
 
 const enum Stage {
@@ -24,6 +25,17 @@ export function hearIfOvertaken(end: number): void {
 /** Isolates the rest of the task. */
 export function isolate(): void {
   if (stage === Stage.Overlapping) stage = Stage.Unread;
+}
+
+/** The same for a method that says so, and does not merely lack a mark. */
+export function isolateAsMarked(): void {
+  isolateArms();
+  isolate();
+}
+
+/** Has the kernel watch the actor for the method of its own that the handler forwards to. */
+export function watchForForward(): void {
+  if (arms !== undefined) tell(begin(Ask.Watch));
 }
 
 /** The handler is about to read its actor. */

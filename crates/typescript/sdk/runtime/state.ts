@@ -5,6 +5,7 @@
 // then throws, where it would otherwise be lost.
 
 import { Failure } from "../failure.ts";
+import { arms } from "./arms.ts";
 import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
 import { hasChanged, same } from "./engine.ts";
@@ -12,7 +13,7 @@ import { checkPlain, freeze } from "./freeze.ts";
 import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
-import { Ask, at, begin, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
+import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
 
 const enum Standing {
   /** Its fields are written back. */
@@ -150,9 +151,37 @@ function destroyBare(): void {
   destroy();
 }
 
-/** Whatever has changed in the fields since they were last noted has no undo. */
-export function noteBare(): void {
-  if (standing === Standing.Live && takeChange()) hasBareChange = true;
+/** The fields as they would be stored now. Nothing if there are none, or if they do not fit their types just now. */
+export function snapshot(): ArrayBuffer | undefined {
+  const start = begin();
+  return tryWrite() ? cut(start) : undefined;
+}
+
+/** Whether they would still be stored so. */
+export function isAsIn(before: ArrayBuffer | undefined): boolean {
+  const start = begin();
+  if (before === undefined || !tryWrite()) return false;
+  const end = at;
+  const isSame = end - start === before.byteLength && (paste(before), same(start, end, end - start));
+  seek(start);
+  return isSame;
+}
+
+function tryWrite(): boolean {
+  if (standing !== Standing.Live || isOvertaken) return false;
+  const start = begin();
+  try {
+    writeValue(scene.type.state, fields, "state");
+    return true;
+  } catch {
+    seek(start);
+    return false;
+  }
+}
+
+/** Whatever has changed in the fields since they were last noted has no undo. Nor has an earlier change, if its undo `isLost`. */
+export function noteBare(isLost = false): void {
+  if ((standing === Standing.Live && takeChange()) || isLost) hasBareChange = true;
 }
 
 /**
@@ -177,7 +206,8 @@ export function noteCovered(made?: unknown, register?: (isChanged: boolean) => v
 
 /** Whether the fields have changed since this last looked. The stored bytes cannot tell, since other code may have written them. */
 function takeChange(): boolean {
-  const isChanged = (isShared && hasChanged(fields)) || isSet;
+  // A handler that is overtaken has changed nothing, or it would have met a conflict.
+  const isChanged = !isOvertaken && ((isShared && hasChanged(fields)) || isSet);
   isSet = false;
   return isChanged;
 }
@@ -216,6 +246,7 @@ const WATCH: ProxyHandler<any> = {
   set(target, name: string, value, receiver) {
     if (!use(name)) return Reflect.set(target, name, value, receiver);
     checkAlive();
+    arms?.write(name);
     share(value);
     isAssigned = true;
     if (!isShared && !Object.is(target[name], value)) isSet = true;
@@ -245,6 +276,7 @@ function use(name: string): boolean {
   if (isField === undefined) return false;
   noteRead();
   if (standing === Standing.Absent) beginIfAbsent();
+  if (isField) arms?.readField(fields, name);
   if (isField && !isShared && typeof fields[name] === "object") share(fields[name]);
   return isField;
 }

@@ -4,6 +4,7 @@
 // engine's heap and every suspended function in it, and puts it back before the next reply is delivered.
 
 import { Failure, FAILURE_KINDS } from "../failure.ts";
+import { arms } from "./arms.ts";
 import { Misfit } from "./cbor.ts";
 import { type Codec, readValue } from "./codec.ts";
 import { ask, readByte, readString, readVarint, seek } from "./wire.ts";
@@ -30,6 +31,7 @@ export function awaitReply(start: number, result: Codec): Promise<any> {
 
 /** Awaits a call that the kernel has opened, and whose result is the kernel's own. */
 export function awaitCall(call: number): Promise<void> {
+  arms?.beginWait(call);
   return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: true }));
 }
 
@@ -65,6 +67,7 @@ function put(start: number): number {
   ask(start);
   const call = readVarint();
   seek(start);
+  arms?.beginWait(call);
   return call;
 }
 
@@ -100,6 +103,7 @@ export function deliver(): void {
   const call = readVarint();
   const { resolve, reject, result } = waiters.get(call)!;
   waiters.delete(call);
+  arms?.endWait(call);
   if (readByte() === 1) {
     const kind = FAILURE_KINDS[readVarint()] ?? "error";
     return reject(Object.assign(new Failure(readString(), kind), { leftNoEffect: kind !== "timeout" && kind !== "stalled" }));

@@ -42,6 +42,7 @@ export const enum Ask {
   BeginCondition,
   EndCondition,
   UndoByHand,
+  UndoIfChanged,
 }
 
 /** The glue sets this byte when the engine reads the time. */

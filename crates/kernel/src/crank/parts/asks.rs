@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::api::rules::ROW_KEY_BYTES_MAX;
 use crate::collections::encoding::{append, text};
+use crate::crank::conflicts::outlived;
 use crate::crank::parts::store::PartStore;
 use crate::crank::writer::Writer;
 use crate::escrow::{
@@ -25,6 +26,7 @@ use crate::messages::message::Stamp;
 use crate::parts::claims::{Claim, Claims, Stage};
 use crate::parts::rows::{Rows, key_of};
 use crate::parts::{ESCROW, wire};
+use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{Purpose, Wait};
 use crate::tasks::undo::Status;
 use crate::{Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
@@ -249,7 +251,11 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
             return Ok(());
         };
         let list = changes.read()?;
+        let Writer { task, actor, .. } = *self.store.writer();
         let progress = match &stage {
+            Stage::Waiting { .. } if task.isolation == Isolation::Outlived => {
+                return Err(outlived(actor));
+            }
             Stage::Waiting { kind, since, .. } => self.change(*kind, list, Some(since.0))?,
             Stage::Merging { generation, .. } => self.await_merge(*generation)?,
             Stage::Asked { kind, recovery, ruling: Some(ruling), .. } => match &**ruling {

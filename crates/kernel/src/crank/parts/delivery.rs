@@ -8,6 +8,7 @@ use crate::apps::unknown_type;
 use crate::collections::encoding::encode;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
+use crate::crank::conflicts::outlived;
 use crate::crank::parts::asks::Part;
 use crate::crank::writer::Writer;
 use crate::escrow::{
@@ -171,7 +172,7 @@ impl Part<'_, '_, '_> {
         Ok(ruling)
     }
 
-    /// Takes back changes that were made under this recovery. Nothing is left of them if that actor was destroyed.
+    /// Takes back changes that were made under this recovery. That fails if their actor was destroyed.
     fn revert(
         &mut self,
         request: Request<'_, '_>,
@@ -179,7 +180,9 @@ impl Part<'_, '_, '_> {
         this: Try<'_>,
     ) -> Result<Option<Ruling>, Halt> {
         if is_predecessors(recovery, self.store().status().unwrap_or_default().ended()) {
-            return Ok(Some(Ruling::Done));
+            let Writer { crank, actor, .. } = self.store().writer();
+            let fails = crank.state.head.rules()?.tells_successors_apart;
+            return if fails { Err(outlived(*actor)) } else { Ok(Some(Ruling::Done)) };
         }
         match self.decide(request, this)? {
             Some(Ruling::Refused(refusal)) => return Err(error(refusal.to_string())),

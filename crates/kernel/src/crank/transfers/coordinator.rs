@@ -187,8 +187,8 @@ impl Crank<'_> {
         let Some(Handle { vat, waiter: Waiter::Task(task, _) }) = caller else { return true };
         match self.state.tasks.get(&InVat(task, vat)) {
             _ if aim == Aim::Undo => true,
-            Some(task) => matches!(task.phase, Phase::Waiting { .. }),
-            None => aim != Aim::Hold,
+            Some(task) if !self.has_succeeded(task) => matches!(task.phase, Phase::Waiting { .. }),
+            _ => aim != Aim::Hold,
         }
     }
 

@@ -25,7 +25,10 @@ impl Crank<'_> {
 
     /// A caller tells its coordinators, and a side leaves its lines.
     fn withdraw_from_transfers(&mut self, task: &mut Task) -> Result<(), Fault> {
-        for (_, _, birth) in task.claims.transfers().filter(|it| task.find_call(it.0).is_some()) {
+        let has_succeeded = self.has_succeeded(task);
+        let unwanted =
+            task.claims.transfers().filter(|it| !has_succeeded || it.1 == ChangeKind::Hold);
+        for (_, _, birth) in unwanted.filter(|it| task.find_call(it.0).is_some()) {
             self.tell(task, open_start(&task.start)?.envelope.to, &Message::Withdraw { birth })?;
         }
         if matches!(task.phase, Phase::Deciding { .. }) { self.leave_lines(task) } else { Ok(()) }

@@ -102,12 +102,14 @@ impl Part<'_, '_, '_> {
         self.vote(proposal, vote, this)
     }
 
-    /// Whether the actor that was meant does not exist. One that changes its own escrow may be under construction.
+    /// Whether the actor that was meant does not exist.
     fn is_gone(&mut self, proposal: &Proposal, this: Try<'_>) -> Result<bool, Halt> {
         let ended = self.store().status().unwrap_or_default().ended();
+        let rules = self.store().writer().crank.state.head.rules()?;
+        let must_exist = rules.tells_successors_apart || this.start.is_for_another_actor();
         Ok(this.first.is_some_and(|(_, then)| then != ended)
             || proposal.known_by.is_some_and(|number| is_predecessors(number, ended))
-            || this.start.is_for_another_actor() && !self.exists()?)
+            || must_exist && !self.exists()?)
     }
 
     fn refuse_side(

@@ -74,6 +74,8 @@ pub enum Op {
     Until(i64, u64),
     /// Emit an event that may stay after a failure.
     Note,
+    /// Destroy the ledger.
+    Destroy,
     /// Return an error.
     Refuse,
     /// Panic, which also ends the other parts of a join.
@@ -187,6 +189,7 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
         Op::Forward(by, amount, to, ops) => {
             ctx.actor::<Ledger>(&by.id).relay((amount, to, ops)).await?;
         }
+        Op::Destroy => ctx.destroy(),
         Op::Send(to, ops) => to.call(ctx, ops).send(),
         Op::Later(delay_ms, ops) => _ = ctx.after(ms(delay_ms), |me| me.run(ops)),
         Op::Join(parts) => {

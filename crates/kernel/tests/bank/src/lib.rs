@@ -3,11 +3,13 @@
 mod gate;
 mod ledger;
 mod shop;
+mod vault;
 mod wallet;
 
 use gate::Gate;
 pub use ledger::{End, Ledger, Op, Target};
 use shop::Shop;
+use vault::Vault;
 use wallet::Wallet;
 
-crankworks::app!("bank": Ledger, Shop, Wallet, Gate);
+crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault);

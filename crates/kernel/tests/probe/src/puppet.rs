@@ -119,6 +119,14 @@ pub enum Step {
     Circle(usize),
     /// Set a timer for a method that only gossips may call.
     Remind,
+    /// In one step whose undo adds 100: write or remove these rows, and note the attempt in row 99 if so asked.
+    Edit(Vec<(u64, Option<String>)>, bool),
+    /// Remove the actor, with an undo that brings its count back.
+    Retire,
+    /// Follow these scripts side by side.
+    Arms(Vec<Script>),
+    /// Read the count, sleep for so many milliseconds, and store that count plus 100.
+    AddSlowly(u64),
     /// Do nothing. Its members are not in the order that a door gives them.
     Remark {
         /// Anything.
@@ -171,6 +179,15 @@ impl Puppet {
                     _ = join(ctx.fetch("POST", &url), async { panic!("it was aborted") }).await;
                 }
                 Step::Sleep(ms) => ctx.sleep(Duration::from_millis(ms)).await,
+                Step::Arms(scripts) => {
+                    let arms = scripts.into_iter().map(|it| Box::pin(Self::perform(ctx, it)));
+                    join_all(arms).await.into_iter().try_for_each(|end| end.map(drop))?;
+                }
+                Step::AddSlowly(ms) => {
+                    let count = ctx.read(|me| me.count)?;
+                    ctx.sleep(Duration::from_millis(ms)).await;
+                    ctx.with(|me| me.count = count + 100)?;
+                }
                 Step::Hoard(bytes) => hoard.push(black_box(vec![1_u8; bytes])),
                 step => told.extend(Self::take(ctx, step)?),
             }
@@ -240,10 +257,24 @@ impl Puppet {
             Step::Undoable(amount, undo) => ctx.with(|me| {
                 me.count += amount;
                 if amount == 0 {
-                    // A step keeps its undo only if it writes. No script has this row.
-                    me.rows.remove(&(u64::MAX - 7));
+                    // A step keeps its undo only if it changes something. No script has this row.
+                    if me.rows.take(&(u64::MAX - 7)).is_none() {
+                        me.rows.insert(&(u64::MAX - 7), &String::new());
+                    }
                 }
                 ctx.undo_by(ctx.me().perform(undo));
+            })?,
+            Step::Edit(rows, notes) => ctx.with(|me| {
+                ctx.undo_by(ctx.me().perform(vec![Step::Add(100)]));
+                if notes {
+                    ctx.keep_on_failure(|| me.rows.insert(&99, &"tried".into()));
+                }
+                for (key, value) in rows {
+                    match value {
+                        Some(value) => me.rows.insert(&key, &value),
+                        None => me.rows.remove(&key),
+                    }
+                }
             })?,
             Step::LargeUndos(count, bytes) => {
                 let undo = || Step::Undoable(0, vec![Step::Put(0, "x".repeat(bytes))]);
@@ -258,6 +289,10 @@ impl Puppet {
                 ctx.with(|me| (from..until).for_each(|key| me.rows.insert(&key, &value)))?;
             }
             Step::Remove(key) => ctx.with(|me| me.rows.remove(&key))?,
+            Step::Retire => ctx.with(|me| {
+                ctx.undo_by(ctx.me().perform(vec![Step::Add(me.count)]));
+                ctx.destroy();
+            })?,
             Step::Destroy => ctx.destroy(),
             Step::NoReturn => ctx.point_of_no_return(),
             Step::After(ms, script) => {

@@ -1,6 +1,6 @@
 // Handlers that change their actor with and without an undo, and then fail.
 
-import { actor, ctx, Failure, internal, isolated, method, Table, view } from "crankworks";
+import { actor, ctx, Failure, type Forward, internal, isolated, method, overlapping, Table, view } from "crankworks";
 
 function swallow(work: () => void): void {
   try {
@@ -66,5 +66,63 @@ export class Tin {
 
   @internal close(): void {
     ctx.destroy();
+  }
+}
+
+/** Takes steps that change nothing, and makes updates that could be lost. */
+@actor
+export class Pot {
+  coins = 0;
+  tries = 0;
+  lid = { coins: 0 };
+  label?: string;
+  rows = new Table<string, number>();
+
+  @method fill(): void {
+    this.tries++;
+    this.rows.set("row", 0);
+  }
+
+  @method @overlapping static async regret(how: string): Promise<void> {
+    await ctx.me(Pot).idle(how);
+    throw new Failure("no, after all");
+  }
+
+  @internal @isolated async idle(how: string): Promise<void> {
+    await ctx.sleep(5000 + this.coins);
+    const none = this.lid.coins;
+    ctx.undoBy(ctx.me(Pot).addLater(), () => {
+      if (how === "absent") this.rows.delete("absent");
+      if (how === "same") this.rows.set("row", none);
+      if (how === "unset") this.label = undefined;
+      if (how === "back") this.rows.set("row", this.rows.take("row")!);
+      if (how === "keptRow") ctx.keepOnFailure(() => this.rows.set("note", none));
+      if (how === "keptField") ctx.keepOnFailure(() => this.tries++);
+    });
+  }
+
+  @method @isolated async addOnce(): Promise<Forward<void>> {
+    if (this.coins > 0) throw new Failure("it has its coins");
+    return ctx.me(Pot).addLater().forward();
+  }
+
+  @internal @overlapping async addLater(): Promise<void> {
+    await ctx.sleep(100);
+    this.coins += 100;
+  }
+
+  @method @isolated async addToEach(places: string[]): Promise<void> {
+    const add = async (place: string) => {
+      const coins = 100 + (place === "field" ? this.coins : place === "lid" ? this.lid.coins : (this.rows.get(place) ?? 0));
+      await ctx.sleep(0);
+      if (place === "field") this.coins = coins;
+      else if (place === "lid") this.lid.coins = coins;
+      else this.rows.set(place, coins);
+    };
+    await Promise.all(places.map(add));
+  }
+
+  @view total(): number {
+    return this.rows.values().reduce((sum, coins) => sum + coins, this.coins + this.lid.coins);
   }
 }

@@ -1,0 +1,103 @@
+//! Gives messages their [premises](Premise), and checks those on delivery.
+
+use crank_abi::{Address, Failure, FailureKind, home_id};
+
+use crate::Fault;
+use crate::actors::ActorName;
+use crate::crank::Crank;
+use crate::crank::writer::Writer;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Premise, Start};
+use crate::parts::rows::Rows;
+use crate::tasks::isolation::{self, Isolation};
+use crate::tasks::task::Task;
+use crate::tasks::undo::Status;
+
+impl Crank<'_> {
+    /// How a new task stands before its first crank.
+    #[inline]
+    pub fn standing(
+        &self,
+        task: &Task,
+        start: &Start<'_>,
+        name: &ActorName,
+    ) -> Result<Isolation, Fault> {
+        let tasks = &self.state.tasks;
+        let holds = match start.premise {
+            None => return isolation::inherit(tasks, task, start.envelope.to),
+            Some(Premise::IsUnwritten(watch)) => {
+                return Ok(tasks.write_counters().check(name, watch));
+            }
+            Some(Premise::Lives(life)) => tasks.lives().of(name) == Some(life),
+            Some(Premise::IsVacant(_)) => !Rows::new(&self.state.actors, name).is_in_use(),
+        };
+        Ok(if holds { Isolation::Unwatched } else { Isolation::Outlived })
+    }
+
+    /// The premise of a forward. One from a task that watches its actor, to that actor, takes the watch with it.
+    pub fn forward_watch(
+        &mut self,
+        task: &Task,
+        from: Address<'_>,
+        to: Address<'_>,
+    ) -> Result<Option<Premise>, Fault> {
+        let goes_on = task.isolation.is_watching()
+            && from == to
+            && self.state.head.rules()?.isolates_forwards;
+        let (counters, vat) = (self.state.tasks.write_counters_mut(), self.vat);
+        Ok(goes_on.then(|| Premise::IsUnwritten(counters.begin_wait(&ActorName::new(vat, to)))))
+    }
+
+    /// Ends that watch, as its message leaves the queue for good.
+    #[inline]
+    pub fn end_forwarded_watch(&mut self, start: &Start<'_>) {
+        if let Some(Premise::IsUnwritten(watch)) = start.premise {
+            let name = ActorName::new(self.vat, start.envelope.to);
+            self.state.tasks.write_counters_mut().end_wait(&name, watch);
+        }
+    }
+}
+
+impl Writer<'_, '_> {
+    /// Ends the running actor's life, once this crank is committed.
+    pub fn end_life(&mut self) -> Result<(), Fault> {
+        if self.crank.state.head.rules()?.tells_successors_apart {
+            self.crank.work.effects.life.end(self.crank.state.tasks.lives().of(self.name));
+        }
+        Ok(())
+    }
+
+    /// The premise of an undo that the guest registers now.
+    pub fn premise_of_undo(
+        &mut self,
+        undo: Lineage,
+        status: Status,
+    ) -> Result<Option<Premise>, Fault> {
+        let (state, life) = (&*self.crank.state, &mut self.crank.work.effects.life);
+        if !state.head.rules()?.tells_successors_apart || matches!(status, Status::Old(_)) {
+            return Ok(None);
+        }
+        let is_gone = life.has_destroyed() && state.actors.root(self.name)?.is_none();
+        Ok(Some(if is_gone && status == Status::Due {
+            life.premise_of_destroy()
+        } else if is_gone || self.task.isolation == Isolation::Outlived {
+            Premise::IsVacant(None)
+        } else {
+            life.premise_of_change(state.tasks.lives().of(self.name), undo)
+        }))
+    }
+
+    /// Refuses a run that leaves amounts, holds or branches at an actor whose constructor has not run.
+    #[inline]
+    pub fn objection_to_escrow(&self) -> Result<Option<Failure>, Fault> {
+        let (state, Address { actor_type, id }) = (&*self.crank.state, self.actor);
+        let objects = self.crank.work.effects.undos.has_effects()
+            && self.program.splitting(actor_type).is_some_and(|it| it.has_constructor)
+            && home_id(id) == id
+            && state.actors.root(self.name)?.is_none()
+            && state.head.rules()?.tells_successors_apart
+            && Rows::new(&state.actors, self.name).has_escrow_in_use();
+        Ok(objects
+            .then(|| Failure::new(FailureKind::Error, format!("{actor_type}/{id} does not exist"))))
+    }
+}

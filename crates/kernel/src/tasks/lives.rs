@@ -1,0 +1,109 @@
+//! The rule for `destroy`: an actor that is made anew under the same name is another actor.
+//!
+//! Work that began with one actor may [outlive](crate::tasks::isolation::Isolation::Outlived) it. It then finds no state, and
+//! fails if it goes to change any. There are two kinds of such work:
+//!
+//! - A task that waits is marked as its actor is destroyed.
+//! - An undo may be on any kernel by then. So it names the *life* of its actor, which is compared when it is delivered.
+//!
+//! An actor gets a life when it first gives an undo, and loses it when it is destroyed, so nothing stays behind. The undo of a
+//! `destroy` gives it back. The escrow's own undos go by [the numbers of its splits](crate::escrow), which branches know too.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+use crate::actors::ActorName;
+use crate::checkpoint::table::Table;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::messages::lineage::Lineage;
+use crate::messages::message::Premise;
+
+/// Tells an actor from all others that have had its name. It is the lineage of its first undo, which a restore does not change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Life(Lineage);
+
+pub(crate) struct Lives {
+    of_actors: Table<ActorName, Life>,
+    /// By incident, the premise of each undo that has failed, under that call's [name](crate::Incident::name_of).
+    of_failed_undos: Table<u64, Vec<(u64, Premise)>>,
+}
+
+/// What the crank under way has done to its actor's life.
+#[derive(Default)]
+pub(crate) struct CrankLife {
+    has_destroyed: bool,
+    ended: Option<Life>,
+    begun: Option<Life>,
+}
+
+impl CrankLife {
+    pub fn has_destroyed(&self) -> bool {
+        self.has_destroyed
+    }
+
+    /// Ends the life of an actor that had this one before the crank.
+    pub fn end(&mut self, before: Option<Life>) {
+        *self = Self { has_destroyed: true, ended: self.now(before).or(self.ended), begun: None };
+    }
+
+    pub fn give_back(&mut self, life: Life) {
+        self.begun = Some(life);
+    }
+
+    /// The premise of an undo with this lineage, for a change to an actor that goes on.
+    pub fn premise_of_change(&mut self, before: Option<Life>, undo: Lineage) -> Premise {
+        Premise::Lives(self.now(before).unwrap_or_else(|| *self.begun.insert(Life(undo))))
+    }
+
+    /// The premise of an undo for this crank's `destroy`.
+    pub fn premise_of_destroy(&self) -> Premise {
+        Premise::IsVacant(self.ended)
+    }
+
+    fn now(&self, before: Option<Life>) -> Option<Life> {
+        self.begun.or(before.filter(|_| !self.has_destroyed))
+    }
+}
+
+impl Lives {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        Ok(Self {
+            of_actors: Table::restore(Section::Lives, saved)?,
+            of_failed_undos: Table::restore(Section::FailedUndoPremises, saved)?,
+        })
+    }
+
+    pub fn of(&self, actor: &ActorName) -> Option<Life> {
+        self.of_actors.get(actor).copied()
+    }
+
+    /// Takes over from a crank that is being committed.
+    #[inline]
+    pub fn commit(&mut self, actor: &ActorName, crank: &CrankLife) {
+        if crank.has_destroyed || crank.begun.is_some() {
+            self.of_actors.set(actor, crank.begun);
+        }
+    }
+
+    /// Keeps what an operator's retry of an incident's undos will need. An empty list forgets the incident.
+    pub fn set_failed_undos(&mut self, incident: u64, premises: Vec<(u64, Premise)>) {
+        self.of_failed_undos.set(&incident, Some(premises).filter(|it| !it.is_empty()));
+    }
+
+    pub fn of_failed_undo(&self, incident: u64, name: u64) -> Option<Premise> {
+        self.of_failed_undos.get(&incident)?.iter().find(|it| it.0 == name).map(|it| it.1)
+    }
+}
+
+impl Part for Lives {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.of_actors.checkpoint(delta);
+        self.of_failed_undos.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self { of_actors, of_failed_undos } = self;
+        of_actors.list(listing);
+        of_failed_undos.list(listing);
+    }
+}

@@ -1,0 +1,53 @@
+//! Whether a step has changed anything, and so needs its undo.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use crate::actors::{Actors, Place, Written};
+use crate::parts::rows::is_escrows;
+
+/// The writes of the step under way: their places in the crank's journal, each with the number of waivers around it.
+#[derive(Default)]
+pub(crate) struct StepWrites(SmallVec<[(Range<usize>, u32); 2]>);
+
+impl StepWrites {
+    #[inline]
+    pub fn add(&mut self, writes: Range<usize>, waivers: u32) {
+        match self.0.last_mut() {
+            Some((last, around)) if last.end == writes.start && *around == waivers => {
+                last.end = writes.end
+            }
+            _ => self.0.push((writes, waivers)),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Whether any of them needs an undo.
+    pub fn has_unwaived(&self) -> bool {
+        self.0.iter().any(|(_, waivers)| *waivers == 0)
+    }
+
+    /// One write for each of the app's values that they leave with other bytes. Those inside more waivers than these are kept
+    /// on failure, and do not count.
+    pub fn net<'a>(
+        &self,
+        actors: &'a Actors,
+        waivers: u32,
+    ) -> impl Iterator<Item = Written<'a>> + use<'a> {
+        let mut net = BTreeMap::<Place, Written<'a>>::new();
+        for nth in self.0.iter().filter(|it| it.1 <= waivers).flat_map(|it| it.0.clone()) {
+            let write = actors.nth_write(nth);
+            if !matches!(&write.place, Place::Row(row) if is_escrows(row.map())) {
+                net.entry(write.place.clone())
+                    .and_modify(|it| it.after = write.after)
+                    .or_insert(write);
+            }
+        }
+        net.into_values().filter(|it| it.before != it.after)
+    }
+}

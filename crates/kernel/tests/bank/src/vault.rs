@@ -1,0 +1,34 @@
+//! An escrow that must be opened.
+
+use crankworks::{Context, Result};
+
+/// It has nothing but its escrow.
+#[crankworks::state]
+pub struct Vault {}
+
+#[crankworks::actor(split)]
+impl Vault {
+    #[public]
+    fn open() -> Self {
+        Self {}
+    }
+
+    /// Takes 100 in one of four ways, none of which looks at the state.
+    #[public]
+    #[overlapping]
+    async fn receive(ctx: Context<Self>, how: String) -> Result<()> {
+        let (escrow, changes) = (ctx.escrow(), [("cash", 100)]);
+        match &*how {
+            "apply" => escrow.apply(changes).await?,
+            "hold" => escrow.hold(changes).await?.commit().await,
+            "until" => escrow.until(ctx.now_ms() + 100).apply(changes).await?,
+            _ => escrow.deposit([("cash", 100)])?,
+        }
+        Ok(())
+    }
+
+    #[view]
+    fn cash(&self, ctx: Context<Self>) -> u64 {
+        ctx.escrow().totals().of("cash")
+    }
+}

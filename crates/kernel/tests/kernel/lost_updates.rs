@@ -1,0 +1,51 @@
+//! An isolated method loses no update by way of a forward or a join.
+
+use crank_abi::FailureKind;
+use probe_actors::Step::*;
+
+use crate::cluster::Cluster;
+use crate::network::Weather::Calm;
+use crate::puppets::stage;
+use crate::typescript::build_project;
+
+#[test]
+fn a_forward_to_its_own_actor_stays_isolated_in_the_queue_and_after_it() {
+    for rest in [vec![Add(-100)], vec![Sleep(100), Add(-100)]] {
+        let (mut cluster, [a, ..]) = stage(Calm, 0);
+        let script = [Count, Sleep(50), Forward(a.clone(), rest)];
+        let [first, second] =
+            [(); 2].map(|()| cluster.start(&format!("puppet/{a}"), "solo", &script));
+        cluster.wait(first).bytes();
+        assert_eq!(cluster.wait(second).failure().kind, FailureKind::Conflict);
+        assert_eq!(cluster.count(&a), -100);
+    }
+}
+
+#[test]
+fn two_arms_that_each_read_wait_and_write_conflict_and_others_do_not() {
+    let (mut cluster, _) = stage(Calm, 0);
+    let both = Arms(vec![vec![AddSlowly(10)], vec![AddSlowly(20)]]);
+    assert_eq!(cluster.call("puppet/a", "solo", &[both]).stall().kind, FailureKind::Conflict);
+
+    let blind = |ms| vec![Sleep(ms), Add(100)];
+    let script =
+        [AddSlowly(10), AddSlowly(10), Count, Arms(vec![blind(20), blind(10), blind(30)]), Add(1)];
+    cluster.call("puppet/b", "solo", &script).bytes();
+    assert_eq!(cluster.count("b"), 501);
+}
+
+#[test]
+fn both_hold_in_typescript() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let [first, second] = [(); 2].map(|()| cluster.start("pot/a", "addOnce", &()));
+    cluster.wait(first).bytes();
+    assert_eq!(cluster.wait(second).failure().kind, FailureKind::Conflict);
+
+    for place in ["field", "lid", "row"] {
+        let fate = cluster.call(&format!("pot/{place}"), "addToEach", &[place; 2]);
+        assert_eq!(fate.stall().kind, FailureKind::Conflict);
+    }
+    cluster.call("pot/b", "addToEach", &["field", "lid", "row", "another row"]).bytes();
+    assert_eq!(cluster.view::<f64>("pot/b", "total", &()), 400.0);
+}
