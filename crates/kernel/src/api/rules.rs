@@ -31,9 +31,6 @@ pub(crate) struct Rules {
     /// Isolation holds across a forward to the same actor.
     pub isolates_forwards: bool,
 
-    /// Rows are written only to the maps that an actor's type declares.
-    pub checks_map_names: bool,
-
     /// What lost batches may have done is done again only with an operator's consent.
     pub repeats_need_consent: bool,
     /// The kernel adds up the changes to its escrows, so that a close can tell whether the books balance.
@@ -56,8 +53,6 @@ impl Rules {
             tells_successors_apart: version >= 3,
             undoes_exactly: version >= 3,
             isolates_forwards: version >= 3,
-
-            checks_map_names: version >= 3,
 
             repeats_need_consent: version >= 3,
             counts_imbalance: version >= 3,
