@@ -176,7 +176,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
                         beside: #beside,
                         escrow: #escrow,
                         moved_by: ::std::vec![#(<#movers as ::crankworks::Actor>::NAME.into()),*],
-                        state_schema: __sdk::schema::<Self>(),
+                        state_schema: __sdk::state_schema::<Self>(),
                         methods: ::std::vec![#(#descriptions),*],
                         maps: <Self as __sdk::State>::maps(),
                         migrations: ::std::vec![#(__sdk::describe_migration::<#migrations>()),*],

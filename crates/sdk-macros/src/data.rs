@@ -43,7 +43,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         use __sdk::NotPlain as _;
     };
     let (mut names, mut maps) = (TokenStream::new(), Vec::new());
-    let (mut marks, mut checks) = (TokenStream::new(), TokenStream::new());
+    let (mut binds, mut checks) = (TokenStream::new(), TokenStream::new());
     for field in &mut item.fields {
         let (Some(ident), Type::Path(path)) = (&field.ident, &mut field.ty) else { continue };
         let Some(last) = path.path.segments.last_mut() else { continue };
@@ -58,7 +58,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         generics.args.push(parse_quote!(#marker));
         maps.push(field.ty.clone());
         let conditions = Vec::from_iter(field.attrs.iter().filter(|it| it.path().is_ident("cfg")));
-        marks.extend(quote!(#(#conditions)* self.#ident.mark();));
+        binds.extend(quote!(#(#conditions)* self.#ident.bind(_first_rows);));
         checks.extend(quote!(#(#conditions)* self.#ident.check();));
         field.attrs.push(parse_quote!(#[serde(skip)]));
         names.extend(quote! {
@@ -78,8 +78,10 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
     }
     let (derives, ident) = (derives(), &item.ident);
     let codec = codec(ident);
+    let note = (!maps.is_empty())
+        .then(|| quote!(#[schemars(transform = ::crankworks::__private::note_maps::<Self>)]));
     quote! {
-        #derives #item #names
+        #derives #note #item #names
 
         impl ::crankworks::__private::State for #ident {
             const CODEC: ::crankworks::__private::Codec<Self> = { #imports #codec };
@@ -88,7 +90,8 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
                 ::std::vec![#(<#maps>::describe()),*]
             }
 
-            fn mark_maps(&mut self) { #marks }
+            #[inline(always)]
+            fn bind_maps(&mut self, _first_rows: ::crankworks::__private::FirstRows) { #binds }
 
             fn check_maps(&self) { #checks }
         }

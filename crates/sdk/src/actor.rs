@@ -5,6 +5,7 @@ use serde::Serialize;
 
 use crate::call::Call;
 use crate::codec::Codec;
+use crate::draft::FirstRows;
 use crate::encoding::{Data, check_parts, check_sendable};
 use crate::migration::Step;
 use crate::question::{Question, Tag};
@@ -55,8 +56,8 @@ pub trait State: Sized {
     /// Its maps' part of the manifest.
     fn maps() -> Vec<crank_abi::Map>;
 
-    /// Marks its maps, before it is lent for writing.
-    fn mark_maps(&mut self);
+    /// Binds its maps to the actor's rows.
+    fn bind_maps(&mut self, first_rows: FirstRows);
 
     /// Panics unless it still has those maps.
     fn check_maps(&self);

@@ -7,6 +7,7 @@ use std::ops::{Bound, RangeBounds};
 use schemars::JsonSchema;
 
 use crate::codec::Codec;
+use crate::draft::{Draft, FirstRows};
 use crate::question::{Question, Tag};
 use crate::schema::{plain_schema, schema};
 use crate::{Data, Key, Scan, WriteKey, key, root};
@@ -17,9 +18,12 @@ use crate::{Data, Key, Scan, WriteKey, key, root};
 /// million costs a crank no more than an empty one. `N` is the field's name, which `state` fills in.
 ///
 /// To replace or take the field would clear no rows, so that panics. Remove the rows instead.
+///
+/// A map that you make keeps its rows in memory. They are stored if its struct becomes the actor's state, as the result of
+/// a constructor or the first `Default`. Only an actor's own struct can have maps, and not one that is nested in it.
 pub struct Map<K, V, N> {
-    /// Whether it came with the state that is lent to a handler, and was not made by that handler.
-    is_loaded: bool,
+    /// Its rows, unless the runtime has bound it to the actor's.
+    draft: Option<Draft>,
     types: PhantomData<(K, V, N)>,
 }
 
@@ -38,7 +42,7 @@ pub trait MapName {
 impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     /// The map, for a constructor to put in its field. A new actor's maps are empty.
     pub fn new() -> Self {
-        Self { is_loaded: false, types: PhantomData }
+        Self { draft: Some(Draft::default()), types: PhantomData }
     }
 
     /// A copy of the value under a key.
@@ -46,6 +50,9 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
+        if let Some(draft) = &self.draft {
+            return draft.get(key).map(Self::decode);
+        }
         Question::of_row(Tag::Get, N::NAME, key).ask(|answer| answer.optional().map(Self::decode))
     }
 
@@ -54,8 +61,11 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
+        if let Some(draft) = &mut self.draft {
+            return draft.insert(key, |bytes| N::codec().store_onto(bytes, value, "row"));
+        }
         assert!(
-            !root::is_void(),
+            root::is_lent_and_alive(),
             "this actor was destroyed: to begin it anew, use `ctx.with` after `ctx.destroy`"
         );
         let mut question = Question::of_row(Tag::Put, N::NAME, key);
@@ -70,6 +80,13 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
+        if let Some(draft) = &mut self.draft {
+            return draft.remove(key);
+        }
+        // The rows of a destroyed actor are gone, and those of the next with its name are not this map's.
+        if !root::is_lent_and_alive() {
+            return;
+        }
         let mut question = Question::of_row(Tag::Put, N::NAME, key);
         question.flag(false);
         crate::undo::note_write();
@@ -101,7 +118,11 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
             Bound::Excluded(beyond) => Some(key::encode(beyond)),
             Bound::Unbounded => None,
         };
-        Scan::new(N::NAME, from, until, Self::decode)
+        self.scan(from, until)
+    }
+
+    fn scan(&self, from: Option<Vec<u8>>, until: Option<Vec<u8>>) -> Scan<'_, K, V> {
+        Scan::new(N::NAME, self.draft.as_ref(), from, until, Self::decode)
     }
 
     #[inline]
@@ -126,7 +147,7 @@ impl<A: Key, B: Key, V: Data, N: MapName> Map<(A, B), V, N> {
         A: Borrow<Q>,
     {
         let prefix = key::encode(first);
-        Scan::new(N::NAME, Some(prefix.clone()), key::after(prefix), Self::decode)
+        self.scan(Some(prefix.clone()), key::after(prefix))
     }
 }
 
@@ -137,17 +158,18 @@ impl<K: Key, V: Data, N: MapName> Default for Map<K, V, N> {
 }
 
 impl<K, V, N: MapName> Map<K, V, N> {
-    /// Marks it as the one that came with the state.
+    /// Makes it the actor's own.
     #[doc(hidden)]
-    pub fn mark(&mut self) {
-        self.is_loaded = true;
+    #[inline(always)]
+    pub fn bind(&mut self, first_rows: FirstRows) {
+        self.draft = self.draft.take().and_then(|draft| draft.settle(N::NAME, first_rows));
     }
 
-    /// Panics if a handler has put it in that one's place.
+    /// Panics if a handler has put it in the place of the actor's own.
     #[doc(hidden)]
     pub fn check(&self) {
         assert!(
-            self.is_loaded,
+            self.draft.is_none(),
             "a `Map` cannot be replaced or taken: to empty `{}`, remove its rows",
             N::NAME
         );

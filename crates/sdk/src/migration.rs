@@ -3,7 +3,7 @@
 use crank_abi::{Ask, Direction, FailureKind};
 
 use crate::encoding::{Encoded, decode_stored};
-use crate::schema::schema;
+use crate::schema::{schema, state_schema};
 use crate::{Data, Result, host};
 
 /// One change to the shape of an actor's root value, or of the values of one of its maps.
@@ -71,14 +71,16 @@ impl Step {
 
 /// A migration's part of the manifest.
 pub fn describe_migration<M: Migration>() -> crank_abi::Migration {
+    let is_of_root = M::MAP.is_none();
     crank_abi::Migration {
         map: M::MAP.map(Into::into),
-        before_schema: schema::<M::Before>(),
-        after_schema: schema::<M::After>(),
+        before_schema: if is_of_root { state_schema::<M::Before>() } else { schema::<M::Before>() },
+        after_schema: if is_of_root { state_schema::<M::After>() } else { schema::<M::After>() },
     }
 }
 
 fn convert<M: OldWrites>(value: &[u8], direction: Direction<'_>) {
+    crate::draft::begin_migration();
     let what = M::MAP.unwrap_or("state");
     let converted = match direction {
         Direction::Up => M::up(decode_stored(value, what)).map(|after| storable(&after, what)),

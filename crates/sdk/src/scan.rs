@@ -1,10 +1,10 @@
 //! Reading a range of a map, a page at a time.
 
 use std::collections::VecDeque;
-use std::marker::PhantomData;
 
 use crank_abi::{Ask, Rows};
 
+use crate::draft::Draft;
 use crate::{Data, Key, host, key};
 
 /// Pages start small, for those who want one row, and double, for those who want them all.
@@ -23,7 +23,8 @@ pub struct Scan<'a, K, V> {
     /// Rows fetched from each end. In both, the row nearest to that end comes first.
     front: VecDeque<(K, V)>,
     back: VecDeque<(K, V)>,
-    borrow: PhantomData<&'a ()>,
+    /// The map's rows, unless the host has them.
+    draft: Option<&'a Draft>,
 }
 
 struct Unread {
@@ -32,10 +33,11 @@ struct Unread {
     page_rows: u32,
 }
 
-impl<K: Key, V: Data> Scan<'_, K, V> {
+impl<'a, K: Key, V: Data> Scan<'a, K, V> {
     /// With no `from`, the range starts beyond every key; with no `until`, it ends there.
     pub(crate) fn new(
         map: &'static str,
+        draft: Option<&'a Draft>,
         from: Option<Vec<u8>>,
         until: Option<Vec<u8>>,
         decode: fn(&[u8]) -> V,
@@ -43,23 +45,16 @@ impl<K: Key, V: Data> Scan<'_, K, V> {
         let unread = from
             .filter(|from| until.as_ref().is_none_or(|until| from < until))
             .map(|from| Unread { from, until, page_rows: FIRST_PAGE_ROWS });
-        Self {
-            map,
-            decode,
-            unread,
-            front: VecDeque::new(),
-            back: VecDeque::new(),
-            borrow: PhantomData,
-        }
+        Self { map, decode, unread, front: VecDeque::new(), back: VecDeque::new(), draft }
     }
 
     fn step(&mut self, reverse: bool) -> Option<(K, V)> {
-        let Self { map, decode, unread, front, back, .. } = self;
+        let Self { map, decode, unread, front, back, draft } = self;
         let (near, far) = if reverse { (back, front) } else { (front, back) };
         if near.is_empty()
             && let Some(range) = unread.take()
         {
-            *unread = range.fetch(map, reverse, &mut |key, value| {
+            *unread = range.fetch(map, *draft, reverse, &mut |key, value| {
                 let key = key::decode(key).expect("a stored key fits its map's key type");
                 near.push_back((key, decode(value)));
             });
@@ -70,11 +65,22 @@ impl<K: Key, V: Data> Scan<'_, K, V> {
 
 impl Unread {
     /// Reads one page from one end, and returns what is left.
-    fn fetch(self, map: &str, reverse: bool, row: &mut dyn FnMut(&[u8], &[u8])) -> Option<Self> {
+    fn fetch(
+        self,
+        map: &str,
+        draft: Option<&Draft>,
+        reverse: bool,
+        row: &mut dyn FnMut(&[u8], &[u8]),
+    ) -> Option<Self> {
         let Self { mut from, mut until, page_rows: limit } = self;
-        let ask = Ask::Range { map, from: &from, until: until.as_deref(), reverse, limit };
-        let answer = host::ask(&ask);
-        let page: Rows<'_> = host::parse(&answer);
+        let answer;
+        let page: Rows<'_> = if let Some(draft) = draft {
+            draft.page(&from, until.as_deref(), reverse, limit)
+        } else {
+            let ask = Ask::Range { map, from: &from, until: until.as_deref(), reverse, limit };
+            answer = host::ask(&ask);
+            host::parse(&answer)
+        };
         page.rows.iter().for_each(|(key, value)| row(key, value));
 
         if !page.more {

@@ -13,6 +13,7 @@ mod examples;
 mod expected;
 mod flattened;
 mod forms;
+mod nested_maps;
 mod overlap;
 #[cfg(test)]
 mod refusals;
@@ -32,6 +33,7 @@ pub use self::examples::{ADVICE, find_example, overhear_objection};
 use self::expected::Place;
 pub use self::flattened::Flattened;
 pub use self::forms::Form;
+pub use self::nested_maps::note_maps;
 pub use self::overlap::mark_variants;
 use self::rivals::Rivals;
 use crate::encoding::{Data, decode, encode};
@@ -75,6 +77,15 @@ pub fn overhear_complaint(complaint: &str) {
 
 /// A type's JSON Schema, as text. Panics if the type is refused.
 pub fn schema<T: Data>() -> String {
+    nested_maps::refuse(None, refined::<T>)
+}
+
+/// The same for an actor's state, which alone may have maps.
+pub fn state_schema<T: Data>() -> String {
+    nested_maps::refuse(Some(std::any::type_name::<T>()), refined::<T>)
+}
+
+fn refined<T: Data>() -> String {
     let complain = |bytes: &[u8]| decode::<T>(bytes).err().map(|error| error.to_string());
     refine(checked(schemars::schema_for!(T)), complain)
 }

@@ -378,4 +378,6 @@ impl Wallet {
     }
 }
 
-crankworks::app!("quirks": Account, Store, Wallet);
+mod shop;
+
+crankworks::app!("quirks": shop::Shop, Account, Store, Wallet);

@@ -148,3 +148,23 @@ fn json_does_not_change_a_float() {
         assert!(cluster.call("wallet/w/write_json", 0).unwrap_err().detail.contains("NaN"));
     });
 }
+
+#[test]
+fn a_second_value_of_an_actors_type_has_rows_of_its_own() {
+    Simulation::new().seeds(2).run(|cluster| {
+        cluster.call("shop/s/set", (1, 500)).unwrap();
+        cluster.call("shop/s/reset_discount", ()).unwrap();
+        assert_eq!(cluster.call("shop/s/rehearse", ()).unwrap().to_string(), "[10,[[3,0],[2,0]]]");
+        assert_eq!(cluster.read::<Vec<(u64, u64)>>("shop/s/all", ()), [(1, 500)]);
+    });
+}
+
+#[test]
+fn first_rows_are_seen_by_a_view_and_are_no_effect_of_the_first_call() {
+    Simulation::new().seeds(2).run(|cluster| {
+        assert_eq!(cluster.read::<Vec<(u64, u64)>>("shop/s/all", ()), [(1, 10)]);
+        assert_eq!(cluster.call("shop/s/look_and_fail", ()).unwrap_err().outcome, Outcome::Failed);
+        cluster.call("shop/s/set", (2, 7)).unwrap();
+        assert_eq!(cluster.read::<Vec<(u64, u64)>>("shop/s/all", ()), [(1, 10), (2, 7)]);
+    });
+}
