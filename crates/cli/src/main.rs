@@ -164,7 +164,7 @@ fn main() -> ExitCode {
     };
     let crank = Crank::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit());
     let report = Report { json: crank.json };
-    let ended = crank.command.run(report);
+    let ended = crank.command.run(report).and_then(|()| report.check_output());
     let status = ended.map_or_else(|error| report.failure(&error), |()| ExitCode::SUCCESS);
     crank_server::Stderr::drain();
     status

@@ -1,12 +1,16 @@
 //! How a command ends: what it prints, for people or for programs, and its exit status.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use crank_server::Stderr;
 use serde::Serialize;
 use serde_json::json;
+
+/// Why a result could not be printed, unless its reader had gone.
+static LOSS: OnceLock<String> = OnceLock::new();
 
 /// Prints results.
 #[derive(Clone, Copy)]
@@ -27,7 +31,7 @@ pub struct CheckFailed(pub String);
 impl Report {
     /// Prints one of the two forms of a result.
     pub fn result(self, json: &impl Serialize, words: impl Display) {
-        // A reader that has gone, as `head` does, is no reason to panic.
+        // The command may have work left to do, so it fails only at its end.
         let _ = self.try_result(json, words);
     }
 
@@ -37,7 +41,19 @@ impl Report {
             true => serde_json::to_string(json).expect("reports are plain data"),
             false => harmless(&words.to_string()),
         };
-        writeln!(std::io::stdout(), "{}", text.trim_end())
+        writeln!(std::io::stdout(), "{}", text.trim_end()).inspect_err(|error| {
+            if error.kind() != ErrorKind::BrokenPipe {
+                LOSS.get_or_init(|| error.to_string());
+            }
+        })
+    }
+
+    /// Fails if any result could not be printed. A reader that has gone, as `head` does, is no failure.
+    pub fn check_output(self) -> anyhow::Result<()> {
+        match LOSS.get() {
+            Some(why) => anyhow::bail!("the command has run, but its output is lost: {why}"),
+            None => Ok(()),
+        }
     }
 
     /// Says why a command failed.

@@ -54,3 +54,17 @@ fn a_parameter_that_a_route_does_not_have_is_refused() {
         assert_eq!(cluster.get(1, path).unwrap().status, 200);
     }
 }
+
+#[test]
+fn a_command_fails_if_its_output_is_lost_but_not_if_its_reader_has_gone() {
+    let run = |out: std::process::Stdio| {
+        let mut crank = std::process::Command::new(env!("CARGO_BIN_EXE_crank"));
+        crank.args(["completions", "bash"]).stdout(out).output().unwrap()
+    };
+    let lost = run(fs::File::options().write(true).open("/dev/full").unwrap().into());
+    assert_eq!(lost.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&lost.stderr).contains("output is lost"), "{lost:?}");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    assert!(run(writer.into()).status.success());
+}
