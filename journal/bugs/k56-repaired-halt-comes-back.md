@@ -1,12 +1,23 @@
 # A replica halts for a divergence that was repaired long before
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/core/k56-repaired-halt-comes-back.py) is expected to fail.
+**Fixed.** Found by an independent check of the core.
 
-K56 on real processes: a replica halts for a divergence that was repaired long before.
+## How it showed
 
-The recorded cause is wrong. The repair does delete the file `halt`, and a damaged checkpoint alone does no harm. It takes a log that has lost its end, back to between
-the halt and the repair, together with a damaged manifest. A second `crank repair` does end it.
+A replica halted for a divergence that was repaired long before. It took a log that had lost its end, back to between the halt and the repair, and a damaged manifest.
 
-Promise: D75, D79. Takes: a repaired divergence, and later two damaged files on that one disk.
-Cause: the shortened log's label has the halt again. `recall_halt` in crates/node/src/replica/upkeep.rs asks only the replica's own manifest whether it still stands,
-though its history goes far beyond, and then writes `halt` anew.
+## Cause
+
+The shortened log had the halt again, and only the manifest was asked whether a repair had followed.
+
+## Fix
+
+The history is asked too. A halted replica writes no segment, so one from beyond the log shows a repair.
+
+## Test
+
+`the_history_shows_a_repair_when_the_manifest_is_damaged`.
+
+## Cost
+
+If the disk has no checkpoint or segment from after the repair, it looks like one that was never repaired. The replica then halts, which is the safe side.

@@ -37,7 +37,7 @@ pub enum Order {
     },
     /// A majority computed the same root and history for this sealed checkpoint. Earlier ones may go.
     Keep(BatchIndex),
-    /// Say if the checkpoint that is kept on this disk is later than the given batch, unless a halt stands here.
+    /// Say if this disk has kept a checkpoint later than the given batch, unless a halt stands here.
     LookBeyond(BatchIndex),
     /// Begin this search of the history or go on with it, given the batches since the kept checkpoint. It is repeated until it is answered.
     Search(Box<Search>, Vec<Recorded>),

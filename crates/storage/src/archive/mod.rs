@@ -261,8 +261,11 @@ impl Archive {
             Order::Seal { delta, batches } => self.seal(delta, batches),
             Order::Keep(batch) => self.keep(batch)?,
             Order::LookBeyond(batch) => {
-                if self.kept.checkpoint.batch > batch && self.standing_halt()?.is_none() {
-                    self.report(Report::Beyond(self.kept.checkpoint.batch));
+                // Each segment was written with a checkpoint, and shows that if the manifest is damaged.
+                let recorded = self.history.at_or_after(batch.next()).map(|span| span.last);
+                let kept = self.kept.checkpoint.batch.max(recorded.unwrap_or_default());
+                if kept > batch && self.standing_halt()?.is_none() {
+                    self.report(Report::Beyond(kept));
                 }
             }
             Order::Search(search, tail) => self.search(*search, &tail),

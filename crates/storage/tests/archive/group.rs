@@ -230,7 +230,8 @@ impl Group {
                     );
                 }
                 Report::Sealed(checkpoint) => member.sealed = Some(checkpoint),
-                Report::Beyond(_) | Report::Stored(_) | Report::Stranded | Report::Fetching => {}
+                Report::Beyond(_) => _ = member.remarks.insert("beyond"),
+                Report::Stored(_) | Report::Stranded | Report::Fetching => {}
                 Report::Searched(..) => {}
                 Report::Checking(through) => member.is_checking = through.is_some(),
                 Report::Preserved(batch) => member.preserved = Some(batch.0),

@@ -35,3 +35,15 @@ fn a_halt_outlasts_a_full_disk_and_damage_but_not_a_repair_or_an_erasure() {
         assert!(loads_after_a_restart(&mut group));
     }
 }
+
+#[test]
+fn the_history_shows_a_repair_when_the_manifest_is_damaged() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 16);
+    group.members[0].disk.flip(crank_storage::checkpoint::MANIFEST);
+    group.boot(0);
+    group.order(0, Order::LookBeyond(crank_kernel::BatchIndex(16)));
+    assert!(!group.remarked(0, "beyond"));
+    group.order(0, Order::LookBeyond(crank_kernel::BatchIndex(9)));
+    assert!(group.remarked(0, "beyond"));
+}
