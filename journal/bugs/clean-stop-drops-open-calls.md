@@ -1,12 +1,23 @@
 # A node that gets SIGTERM hangs up, with no answer, on every call that needs more than about a second longer
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/core/clean-stop-drops-open-calls.py) is expected to fail.
+**Fixed.** Found by an independent check of the core.
 
-A node that gets SIGTERM hangs up, with no answer, on every call that needs more than about a second longer.
+## How it showed
 
-The calls are saved, and the node knows it: had their time limit come, it would have answered 202 with their ids. Instead the client sees a broken connection, which
-means `unknown`. A caller without a key (plain curl) can neither poll nor repeat, and behind a proxy each is a 502. Every rolling restart does this to calls that wait.
+A node that got SIGTERM hung up on ten saved calls of ten, and all took effect.
 
-Promise: N148, "On SIGTERM a node hands over its leaderships, answers open requests and takes a checkpoint" (docs/operations/running.md).
-Takes: one SIGTERM, and a call that runs for a few seconds.
-Cause: `live` in crates/server/src/server.rs waits FAREWELL_LIMIT (1 s) for clients and then goes on. Nothing tells the door to end what is open, as `Door::make_room` and a deadline do.
+## Cause
+
+The server waited a second for its clients. Nothing told the door to end what was still open.
+
+## Fix
+
+After a second and a half, the door ends every operation as at its deadline: with 202 if it is known to be saved, and otherwise as `unknown` or `refused`.
+
+## Test
+
+`a_call_that_outlasts_a_clean_stop_is_answered_as_saved`.
+
+## Cost
+
+A stop waits up to three seconds for a client that takes no answer.

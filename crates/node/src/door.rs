@@ -137,6 +137,20 @@ impl Door {
         false
     }
 
+    /// Ends every client's operation with what is known of it.
+    pub fn dismiss_clients(&mut self, cx: &mut Context) {
+        for (&kernel, queue) in &mut self.pending {
+            for (_, mut pending) in queue.extract_if(|_, it| matches!(it.waiter, Waiter::Client(_)))
+            {
+                pending.abandon_try();
+                let code = if pending.maybe_saved { Code::Timeout } else { Code::Unavailable };
+                let detail = "this node is stopping; retry at another with the same key";
+                pending.give_up(cx, kernel, Problem::new(code, detail));
+                self.count -= 1;
+            }
+        }
+    }
+
     /// Takes a try from some door if it is for a combined read, and otherwise gives it back.
     pub fn combine(
         &mut self,

@@ -68,6 +68,8 @@ pub enum Event {
     Place(KernelId, Wanted),
     /// The node is about to stop: hand over every leadership, and take none.
     Drain,
+    /// The node is about to stop: answer every client now, as at the end of its patience.
+    Farewell,
     /// The node has drained, and takes the next step. [`Node::has_done`](crate::Node::has_done) says when to go on.
     Stop(Stop),
 }

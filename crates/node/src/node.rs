@@ -136,6 +136,7 @@ impl Node {
                 self.cx.draining = true;
                 self.with_each(|_, _| {});
             }
+            Event::Farewell => self.door.dismiss_clients(&mut self.cx),
             Event::Stop(step) => self.with_each(|replica, _| replica.prepare_to_stop(step)),
         }
     }

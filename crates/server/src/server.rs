@@ -168,7 +168,10 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         _ = api.control.incarnations.successor() => {}
     }
     api.phase.send_replace(Phase::Closing);
-    let _ = timeout(FAREWELL_LIMIT, clients).await;
+    tokio::select! {
+        _ = timeout(2 * FAREWELL_LIMIT, clients) => {}
+        never = dismiss_clients(&api) => never,
+    }
     // A node that was removed or replaced has no peers to agree on a checkpoint with.
     if ended.is_ok() && timeout(CHECKPOINT_LIMIT, api.inbox.stop(Stop::Checkpoint)).await.is_err() {
         tracing::warn!("stopping before every kernel has kept a last checkpoint");
@@ -355,6 +358,15 @@ async fn hand_over(api: &ApiState) {
         is_lone || replica.leader.is_some_and(|id| id != me)
     };
     while !api.inbox.status().await.iter().all(is_done) {
+        sleep(HANDOVER_POLL).await;
+    }
+}
+
+/// Gives open requests time to end, and then cuts them short. It keeps doing so, since some take several operations.
+async fn dismiss_clients(api: &ApiState) -> ! {
+    sleep(FAREWELL_LIMIT).await;
+    loop {
+        api.inbox.announce(|| Event::Farewell);
         sleep(HANDOVER_POLL).await;
     }
 }

@@ -536,8 +536,9 @@ pub mod server {
     pub const HANDOVER_POLL: Duration = Duration::from_millis(10);
     /// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.
     pub const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
-    /// For the requests in progress to get their answers.
-    pub const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
+    /// For the requests in progress to end, and as long again for the answers to those that have not. A leader says
+    /// after a second that a call is saved.
+    pub const FAREWELL_LIMIT: Duration = Duration::from_millis(1500);
     /// A checkpoint that takes longer is finished after the next start.
     pub const CHECKPOINT_LIMIT: Duration = Duration::from_secs(5);
     /// A disk that hangs must not keep the process from ending. The log recovers at the next start.

@@ -12,6 +12,7 @@ mod bad_disks;
 mod bad_input;
 mod builds;
 mod chaos;
+mod clean_stops;
 mod client_cases;
 mod clients;
 mod clocks;
