@@ -245,6 +245,19 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="CrankCallsSlow"}'}
 
+  - name: a request stalls while no client waits for it
+    interval: 1m
+    input_series:
+      - {series: 'crank_replica_stalled_tasks{job="crank", instance="a", kernel="0"}', values: 1x5 0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankRequestStalled"}'}
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+
   - name: requests are refused, and one stalls
     interval: 1m
     input_series:

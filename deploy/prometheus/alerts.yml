@@ -196,7 +196,9 @@ groups:
           action: "crank_answers_total says with which status, and `crank top` whether a vat is to blame."
 
       - alert: CrankRequestStalled
-        expr: sum by (job) (increase(crank_requests_total{outcome="stalled"}[15m])) > 0
+        expr: |
+          max by (job) (crank_replica_stalled_tasks) > 0
+          or sum by (job) (increase(crank_requests_total{outcome="stalled"}[15m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "A request has failed midway, and waits for an operator"

@@ -46,6 +46,9 @@ pub struct ReplicaStatus {
     pub stored: BatchIndex,
     /// Messages that its kernel has sent to others, and has had no ack for.
     pub unacknowledged: u64,
+    /// Its kernel's stalled tasks. Other nodes are not told.
+    #[serde(skip)]
+    pub stalled_tasks: u64,
     /// If it leads: the streams on which nothing has been acknowledged for long.
     pub stuck_streams: Vec<StuckStream>,
     /// If it leads, and has refused requests for load in the last second: how many and why, in words.

@@ -35,6 +35,12 @@ fn dead_letters_and_stalled_tasks_are_listed() {
     assert_eq!((&task["code"], &task["invocation"]["id"]), (&json!("actor_error"), &json!("a")));
     assert_eq!(task["delivery"]["batch"], body(&answer, 500)["batch"]);
 
+    let is_counted = |cluster: &Cluster| {
+        let page = String::from_utf8(cluster.get(2, "/metrics").ok()?.body.into()).ok()?;
+        page.contains("crank_replica_stalled_tasks{kernel=\"0\"} 1\n").then_some(())
+    };
+    cluster.wait_for("a node that no client has asked to count the stall", is_counted).unwrap();
+
     assert_eq!(listed(&cluster, 2, "parked")["parked"], json!([]));
     problem(&cluster.get(1, "/v1/kernels/1/stalled").unwrap(), 404, Refused);
 }

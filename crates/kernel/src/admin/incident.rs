@@ -317,6 +317,10 @@ impl Incidents {
         self.stalled.range(..).map(|(_, incident)| &**incident)
     }
 
+    pub fn stalled_count(&self) -> u64 {
+        self.stalled.len() as u64
+    }
+
     pub fn stalled(&self, after: u64) -> Vec<Incident> {
         page(self.stalled.range(after.saturating_add(1)..).map(|(_, task)| &**task))
     }

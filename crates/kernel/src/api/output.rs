@@ -63,6 +63,8 @@ pub struct Pressure {
     pub queued_requests: u64,
     /// Messages sent to other kernels and not yet acknowledged.
     pub unacknowledged: u64,
+    /// Stalled tasks that wait for an operator.
+    pub stalled_tasks: u64,
     /// The kernel's era.
     pub era: Era,
     /// The version of the rules in force.

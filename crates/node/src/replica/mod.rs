@@ -432,6 +432,7 @@ impl Replica {
             history: self.keeper.checked_history(),
             stored: self.keeper.stored,
             unacknowledged: self.executor.pressure().unacknowledged,
+            stalled_tasks: self.executor.pressure().stalled_tasks,
             stuck_streams: self
                 .role
                 .lead()

@@ -197,6 +197,10 @@ impl Scrape<'_> {
         gauge("unacknowledged_messages", "Sent to other kernels, with no ack yet.", &|it| {
             it.unacknowledged
         });
+        // A replica that is behind or halted may count some that were closed long ago.
+        gauge("stalled_tasks", "Its kernel's tasks that wait for an operator.", &|it| {
+            if it.answers { it.stalled_tasks } else { 0 }
+        });
         gauge("stuck_streams", "Kernels that have sent it no ack for seconds.", &|it| {
             it.stuck_streams.len() as u64
         });
