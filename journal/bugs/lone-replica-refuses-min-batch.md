@@ -1,13 +1,23 @@
 # When a kernel loses its majority, the replica that is left refuses `?min_batch=N` with 503, although it has long released batch N
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/core/lone-replica-refuses-min-batch.py) is expected to fail.
+**Fixed.** Found by an independent check of the core.
 
-When a kernel loses its majority, the replica that is left refuses `?min_batch=N` with 503, although it has long released batch N.
+## How it showed
 
-Only a follower of a kernel that was idle answers, which is the one case that the test has. The former leader never does, and nor does a follower of a kernel that was busy.
-So in a real outage, or on the small side of a partition, nothing can be read. It lasts until the majority is back.
+With two of three nodes dead, the third refused `?min_batch=10` at batch 171, unless it had been an idle follower.
 
-Promise: D36, "`?min_batch=N` lets any replica that has reached batch N answer" (docs/guide/http.md), and "a lone replica can answer it".
-Takes: two of three nodes killed.
-Cause: `Replica::can_read` in crates/node/src/replica/serve.rs. It needs `is_serving`, which is false for a leader that has stepped down (`leader_released` is None), and
-`released >= committed`. Besides, a view runs on the last batch that was run, so `Gate::hold_answer` keeps it behind batches that can no longer be released.
+## Cause
+
+A former leader did not count as serving. A busy replica had run batches that could no longer be released, and a view runs on the last batch.
+
+## Fix
+
+A replica that has long had no leader answers as of its last released batch. If it has run further, it loads its kernel again and stops there, until there is a leader.
+
+## Test
+
+`a_replica_that_is_left_alone_answers_as_of_its_last_released_batch`.
+
+## Cost
+
+The first such read waits for a reload, and the next election may too. A replica that has restarted still answers nothing until it has heard its peers, since its disk may be old.

@@ -414,6 +414,8 @@ impl Pending {
                 }
                 true
             }
+            // This node's own replica has it, and needs no leader.
+            None if self.sent.as_ref().is_some_and(|sent| sent.term.is_none()) => true,
             None if cx.routes.is_hopeless(kernel, now) && !self.may_take_effect() => {
                 let detail = format!(
                     "kernel {kernel} has no leader; retry when its nodes are up, or {REMEDY}"

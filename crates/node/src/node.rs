@@ -78,7 +78,7 @@ impl Node {
                     // An event can tell of a change, so it must heed the leader's fences.
                     (Operation::Read(Query::Events(_), _), _) => false,
                     (Operation::Read(_, Freshness::AtLeast(batch)), Some(replica)) => {
-                        replica.can_read(*batch)
+                        replica.can_read(&self.cx, *batch)
                     }
                     _ => false,
                 };

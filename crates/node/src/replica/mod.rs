@@ -8,7 +8,7 @@
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `quorum`,
 //! `fences`, `streams`, `carriers`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `transfer`, `upkeep`
-//! (towards its archive), `damage`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
+//! (towards its archive), `damage`, `lone_reads`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
@@ -26,6 +26,7 @@ mod label;
 mod latecomers;
 mod leader;
 mod listeners;
+mod lone_reads;
 mod membership;
 mod outbound;
 mod progress;
@@ -123,6 +124,8 @@ pub struct Replica {
     erasing: bool,
     /// The last entry that the kernel was given. It may not be committed yet.
     started: Position,
+    /// The released batch beyond which it runs nothing, for the sake of [lone reads](lone_reads).
+    pinned: Option<(BatchIndex, Hash)>,
     gate: Gate,
     votes: Votes,
     /// What its last report said of its vote.
@@ -196,6 +199,7 @@ impl Replica {
             is_stranded: false,
             erasing: false,
             started: Position::default(),
+            pinned: None,
             gate: Gate::new(batch, hash),
             votes,
             told_vote: Vote::default(),
@@ -501,6 +505,7 @@ impl Replica {
         let last = self.consensus.last();
         let promising = last.term == self.consensus.term() && self.consensus.leader().is_some();
         let through = if promising { last.index } else { self.consensus.committed() };
+        let through = self.pinned.map_or(through, |(batch, _)| batch);
         let entries = self.consensus.entries(self.gate.ran(), through).take(most);
         let batches =
             entries.inspect(|entry| self.started = entry.position).map(|entry| entry.batch.clone());

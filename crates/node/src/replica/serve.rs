@@ -45,7 +45,10 @@ impl Register {
 
 impl Replica {
     /// Whether this replica can answer a read of that freshness without anyone's help.
-    pub fn can_read(&self, at_least: BatchIndex) -> bool {
+    pub fn can_read(&self, cx: &Context, at_least: BatchIndex) -> bool {
+        if self.can_read_alone(cx, at_least) {
+            return true;
+        }
         let notices_come = self.consensus.leader().is_some();
         self.is_serving()
             && self.gate.released() >= at_least
@@ -81,8 +84,11 @@ impl Replica {
         let operation = Arc::unwrap_or_clone(forward.operation);
         let response = match (forward.term, operation) {
             (None, Operation::Read(query, Freshness::AtLeast(batch)))
-                if !is_ignorant && self.can_read(batch) && !self.has_too_many_reads(cx, &query) =>
+                if !is_ignorant
+                    && self.can_read(cx, batch)
+                    && !self.has_too_many_reads(cx, &query) =>
             {
+                let batch = if self.can_read_alone(cx, batch) { self.pin(cx) } else { batch };
                 return self.executor.ask(batch, query, Asker::Client(origin));
             }
             (Some(term), _) if term == self.register.term && !self.register.is_new(origin) => {

@@ -229,3 +229,33 @@ fn a_reader_does_not_wait_for_a_burst_of_lists_of_tasks() {
     let ahead = group.replies.iter().take_while(is_list).count();
     assert!(ahead < usize::from(BURST) / 2, "{ahead} went first");
 }
+
+#[test]
+fn a_replica_that_is_left_alone_answers_as_of_its_last_released_batch() {
+    for (left, is_busy) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut group, left) = (with_puppets(Limits::default()), NODES[left]);
+        group.pass(Duration::from_secs(1));
+        let released = group.status(left).batch;
+        let other = if left == NODES[0] { NODES[1] } else { NODES[0] };
+        group.kill(NODES[2]);
+        if is_busy {
+            // The batch is committed, and runs on this node alone.
+            group.frozen = Some(other);
+            group.ask(NODES[0], call(|_| {}));
+            group.wait_until("it is committed", |group| group.status(left).committed > released);
+        }
+        group.kill(other);
+        group.pass(Duration::from_secs(6));
+        for _ in 0..2 {
+            let reply = group.perform(left, peek("", NOTHING, Freshness::AtLeast(released)));
+            let is_right = matches!(reply, Reply::Read(Answer::View(Ok(_)), at) if at == released);
+            assert!(is_right, "node {left}, busy: {is_busy}: {reply:?}");
+        }
+        let beyond = group.perform(left, peek("", NOTHING, Freshness::AtLeast(released.next())));
+        assert!(matches!(beyond, Reply::Refused(_)), "{beyond:?}");
+
+        group.frozen = None;
+        [other, NODES[2]].into_iter().for_each(|node| group.boot(node));
+        group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+    }
+}
