@@ -72,7 +72,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The certificate of {{ $labels.instance }} is past half its life"
-          action: "Start a seed, with `authority.key` beside its join secret."
+          action: "Start a seed, with `authority.key` beside its join secret. If `ca.pem` itself expires, make a new authority."
 
   - name: crank-kernels
     rules:

@@ -1,11 +1,19 @@
 # An intermediate authority expires with no warning
 
-**Open.** An independent check of the manual found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/user/authority-expires-unannounced.py) is expected to fail.
+**Fixed.** Found by an independent check of what users do.
 
-A cluster uses the operator's own intermediate authority, as the manual allows. When that runs out, the Python client and curl fail on
-every node at once. Until then and afterwards, the metric says that 30 days are left, `crank status` is green, and no node logs a word.
-`crank` itself goes on trusting the expired authority, so the operator sees a healthy cluster.
+## How it showed
 
-Promise: N205, N210, N151 (`CrankCertificateNotRenewed`). Takes: `crank authority new --cert --key`, and the passing of time.
-Cause: `Identity::validity` in crates/trust/src/identity.rs reads only `chain[0]`, and `Authority::sign` in authority.rs issues
-certificates that outlast their issuer. `from_blocks` does not look at the issuer's dates, so it also adopts one that has expired.
+An operator's own authority ran out, and shut out every client. The metric had said that 30 days were left.
+
+## Cause
+
+Only the node's own certificate was looked at.
+
+## Fix
+
+The metric, its alert and `crank status` go by the first certificate of the chain to expire. A node warns at each renewal that outlasts the authority, and one that has expired is not adopted. Nodes and `crank` go on trusting it, so that the operator can still see and stop the cluster.
+
+## Test
+
+`an_adopted_authority_ends_what_it_signs_and_is_refused_once_it_has_expired`.

@@ -167,7 +167,7 @@ fn state(node: &Node) -> &'static str {
 fn unrenewed(node: &Node) -> Option<String> {
     let left = humantime::format_duration(Duration::from_secs(node.certificate_left_s?));
     Some(format!(
-        "the certificate of node {} expires in {left}, and no seed with the authority's key has renewed it",
+        "the certificate of node {} expires in {left}, and no seed with the authority's key has renewed it, or else the authority itself expires then",
         node.id
     ))
 }

@@ -16,7 +16,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use time::OffsetDateTime;
 
 use crate::files::{Blocks, PRIVATE_KEY};
-use crate::identity::{ANY_NODE, DOMAIN, parse};
+use crate::identity::{ANY_NODE, DOMAIN, first_expiry_s, parse};
 use crate::{
     Application, Grant, Holder, Identity, JoinSecret, NewKey, Terms, TokenChecker, TrustError,
     now_ms,
@@ -59,6 +59,9 @@ impl Authority {
     /// Makes the three files from an existing certificate authority's certificate and PKCS #8 key.
     pub fn adopt(folder: &Path, certificate: &Path, key: &Path) -> Result<Self, TrustError> {
         let chain = Blocks::read(certificate, |blocks| blocks.certificates())?;
+        if first_expiry_s(&chain) <= now_ms() / 1000 {
+            return Err(TrustError::in_file(certificate, "a certificate in it has expired"));
+        }
         let key = Blocks::read(key, |blocks| match blocks.first(PRIVATE_KEY) {
             Ok(key) => Ok(key.to_vec()),
             Err(_) => Err(TrustError::unfit("not a plain PKCS #8 key; `openssl pkey` makes one")),

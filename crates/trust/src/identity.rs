@@ -140,6 +140,11 @@ impl Identity {
         self.validity().1
     }
 
+    /// From when clients refuse it, since it or any certificate that vouches for it has expired.
+    pub fn chain_expires_s(&self) -> u64 {
+        first_expiry_s(&self.chain)
+    }
+
     /// Whether it is accepted at this time, in seconds since 1970.
     pub fn is_valid_at(&self, now_s: u64) -> bool {
         let (from_s, until_s) = self.validity();
@@ -178,6 +183,11 @@ impl Identity {
     pub(crate) fn to_blocks(&self) -> Blocks {
         Blocks::default().with(PRIVATE_KEY, &self.key).with_certificates(&self.chain)
     }
+}
+
+pub(crate) fn first_expiry_s(chain: &[CertificateDer<'_>]) -> u64 {
+    let ends = chain.iter().filter_map(|it| Some(parse(it).ok()?.validity().not_after.timestamp()));
+    ends.min().unwrap_or(0).max(0) as u64
 }
 
 pub(crate) fn parse<'a>(der: &'a CertificateDer<'_>) -> Result<X509Certificate<'a>, TrustError> {

@@ -148,3 +148,21 @@ fn terms_that_would_mislead_are_refused() {
         assert!(authority.grant(terms.clone()).is_err(), "{terms:?}");
     }
 }
+
+#[test]
+fn an_adopted_authority_ends_what_it_signs_and_is_refused_once_it_has_expired() {
+    let adopt = |until_s: u64| {
+        let (folder, key) = (TempDir::new().unwrap(), rcgen::KeyPair::generate().unwrap());
+        let mut own = rcgen::CertificateParams::default();
+        own.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        own.not_after = time::OffsetDateTime::UNIX_EPOCH + Duration::from_secs(until_s);
+        let (file, chain) = (folder.path().join("own"), [own.self_signed(&key).unwrap().into()]);
+        let blocks = files::Blocks::default().with(files::PRIVATE_KEY, &key.serialize_der());
+        blocks.with_certificates(&chain).write(&file, 0o600).unwrap();
+        Authority::adopt(folder.path(), &file, &file)
+    };
+    let now_s = now_ms() / 1000;
+    let identity = adopt(now_s + 3600).unwrap().own_identity(Some(1), &[], DAY).unwrap();
+    assert_eq!(identity.chain_expires_s(), now_s + 3600);
+    assert!(adopt(now_s - 1).is_err());
+}

@@ -112,7 +112,7 @@ impl Trust {
         self.authority.is_some()
     }
 
-    /// When the certificate that it shows expires, in seconds since 1970.
+    /// When the certificate that it shows expires, or its authority's, in seconds since 1970.
     pub fn expires_s(&self) -> u64 {
         self.expires_s.load(Relaxed)
     }
@@ -167,8 +167,14 @@ impl Trust {
 
     fn show(&self, identity: &Identity) {
         self.tls.show(identity);
-        self.expires_s.store(identity.expires_s(), Relaxed);
+        self.expires_s.store(identity.chain_expires_s(), Relaxed);
         self.lifetime_s.store(identity.lifetime_s(), Relaxed);
+        if identity.chain_expires_s() < identity.expires_s() {
+            let hours = self.expires_s().saturating_sub(now_ms() / 1000) / 3600;
+            tracing::warn!(
+                "the authority's own certificate has {hours} hours left; make a new one"
+            );
+        }
     }
 
     /// Takes a call on the peer port. Nothing if it was for the issuer, and has been dealt with.
