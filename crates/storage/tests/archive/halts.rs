@@ -43,7 +43,7 @@ fn the_history_shows_a_repair_when_the_manifest_is_damaged() {
     group.members[0].disk.flip(crank_storage::checkpoint::MANIFEST);
     group.boot(0);
     group.order(0, Order::LookBeyond(crank_kernel::BatchIndex(16)));
-    assert!(!group.remarked(0, "beyond"));
+    assert!(!group.members[0].remarks.contains("beyond"));
     group.order(0, Order::LookBeyond(crank_kernel::BatchIndex(9)));
-    assert!(group.remarked(0, "beyond"));
+    assert!(group.members[0].remarks.contains("beyond"));
 }
