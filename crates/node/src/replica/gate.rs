@@ -23,6 +23,7 @@ const OLD_OUTPUTS_KEPT: usize = 128;
 const OLD_EXCERPT_BYTES_KEPT: usize = INDEX_RUN_BYTES * 3 / 2;
 
 /// Something that waits at the gate.
+#[allow(clippy::large_enum_variant, reason = "a box would cost every batch an allocation")]
 pub enum Held {
     Outputs(Outputs),
     Answer(Asker, Answer),

@@ -242,6 +242,7 @@ impl Replica {
         self.heed_damage(cx);
         // First what is furthest along, for that is what clients wait for, and it makes room.
         self.count_votes(cx);
+        self.heed_pin();
         self.pass_gate(cx);
         if self.executor.has_kernel() && self.rejoin.is_caught_up() {
             self.votes.review(&self.gate, &self.consensus);

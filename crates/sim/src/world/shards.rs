@@ -59,6 +59,7 @@ impl Sharded {
             }
             Event::Usage(usage) => return to_all(&|| Event::Usage(*usage)),
             Event::Drain => return to_all(&|| Event::Drain),
+            Event::Farewell => return to_all(&|| Event::Farewell),
             Event::Stop(step) => return to_all(&|| Event::Stop(*step)),
             Event::Written(synced) => {
                 let done =
