@@ -1,6 +1,6 @@
 # `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/destroyed-actor-stays-listed.py) is expected to fail.
+**Fixed.** An independent check of feeds and closes found it.
 
 `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good.
 
@@ -9,3 +9,7 @@ Takes: no fault. The account has made one transfer before it is destroyed. The o
 Cause: the kernel keeps its own row `escrow_status` (`outlives_its_actor` in crates/kernel/src/parts/rows.rs). `list_actors` in
 inspect/actor_list.rs and `actor_ids` in inspect.rs list every name that has any row.
 Control: an account that is emptied with `apply` and destroyed is not listed.
+
+**Fix.** Both lists ask `Rows::is_in_use`, which leaves out the rows that the kernel keeps of a destroyed actor. No result of a kernel changes.
+
+**Test.** `a_request_stalls_if_the_escrow_that_it_changed_was_destroyed_which_is_then_not_listed`.

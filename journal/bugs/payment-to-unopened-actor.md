@@ -1,6 +1,6 @@
 # A payment to a firm that was never opened, or was closed, gets 200
 
-**Open.** An independent check of the rules for money found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/money/payment-to-unopened-actor.py) is expected to fail.
+**Fixed.** An independent check of the rules for money found it.
 
 A payment to a firm that was never opened, or was closed, gets 200. The payer is debited, the payee "does not exist", and whoever opens that name later has the money.
 
@@ -11,3 +11,7 @@ Takes: plain use. A method with no `self` that uses only the escrow, as every me
 Some examples have `ensure!(ctx.exists())`, but the guides do not say that it is needed.
 Cause: crates/sdk/src/root.rs. Only `load` looks whether the actor exists, so a method that never borrows the state runs on no actor.
 `Part::change` in crates/kernel/src/crank/parts/asks.rs does not call `Part::exists`, as a transfer's side does.
+
+**Fix.** Under rules 3 the kernel fails any run that leaves amounts, holds or branches at an actor whose constructor has not run. A change with a deadline is refused there too. This holds for modules that are already deployed.
+
+**Test.** `an_actor_whose_constructor_has_not_run_takes_no_amounts`.

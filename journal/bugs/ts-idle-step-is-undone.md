@@ -1,6 +1,6 @@
 # A TypeScript step that changes nothing still registers its undo
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/ts-idle-step-is-undone.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
 A TypeScript step that changes nothing still registers its undo. So a `failed` request erases another request's confirmed write, or makes something.
 
@@ -17,3 +17,9 @@ Takes: nothing but plain use.
 Cause: crates/typescript/sdk/runtime/state.ts, `takeChange`, asks `$js_has_changed` in crates/typescript/src/glue.wat, which compares the bytes
 of `JS_WriteObject`. (1) Once a handler is overtaken, `guardIfOvertaken` has put proxies in its fields. The engine cannot write those, and its failure
 counts as a change. `Ask::Undo` is no conflict, so the crank commits. (2) Those bytes differ for a member that is absent and one that is `undefined`.
+
+**Fix.** `ctx.undoBy` compares the fields before and after its callback as they would be stored, and leaves the rows to [the kernel](k19-absent-row-keeps-undo.md). An overtaken handler counts as having changed nothing, since a write would have failed it.
+
+**Test.** `nor_has_a_typescript_step_that_changes_nothing`.
+
+**Cost.** Each `undoBy` encodes the fields up to twice more.

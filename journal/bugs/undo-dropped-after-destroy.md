@@ -1,6 +1,6 @@
 # A request ends as `failed`, with no incident, and has made or lost money: 100 became 200 in one case, and 0 in the other
 
-**Open.** An independent check of the rules for money found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/money/undo-dropped-after-destroy.py) is expected to fail.
+**Fixed.** An independent check of the rules for money found it.
 
 A request ends as `failed`, with no incident, and has made or lost money: 100 became 200 in one case, and 0 in the other.
 
@@ -13,3 +13,7 @@ Promise: B3, D3, D4, D125, and N39 (docs/guide/splitting.md: "If the actor can n
 Takes: plain use, and no fault. The guide asks only that an actor is merged and has no hold when it is destroyed.
 Cause: crates/kernel/src/crank/parts/delivery.rs, `Part::revert`. It answers `Ruling::Done` if the actor was destroyed, so the
 undo counts as made. `answer_for_transfer` gives an error in the same case.
+
+**Fix.** Under rules 3 that undo fails, as a transfer's does. The request stalls, and its incident lists what is owed.
+
+**Test.** `a_request_stalls_if_the_escrow_that_it_changed_was_destroyed_which_is_then_not_listed`.

@@ -1,6 +1,6 @@
 # `crank what-if --check` passes a candidate that would have given other answers and other balances
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/what-if-misses-isolation.py) is expected to fail.
+**Fixed.** An independent check of the operator's tools found it.
 
 `crank what-if --check` passes a candidate that would have given other answers and other balances.
 
@@ -11,3 +11,7 @@ Real clusters show first that the two modules answer differently. The control is
 Promise: D97. Takes: plain use.
 Cause: crates/kernel/src/crank/rehearsal.rs. `rehearse` runs the candidate with the recorded task's watch, and drops the one that the candidate asks for. `Conduct` does not compare it either.
 Nor does it compare the undo mark, so a candidate that drops a `keepOnFailure` passes too.
+
+**Fix.** `Conduct` also has whether a run becomes isolated, leaves a change with no undo, or promises to undo by hand, wherever that could matter later. `what-if` reports a candidate that differs in any of these.
+
+**Test.** `a_candidate_differs_if_it_leaves_isolation_or_a_waiver_out`.

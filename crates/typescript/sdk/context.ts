@@ -119,7 +119,7 @@ export const ctx = {
    * Changes this actor's fields and rows in a callback, and names its method that takes them back:
    * `ctx.undoBy(ctx.me(Wallet).refund(amount), () => (this.cash -= amount))`. That method is called if this handler
    * fails in a later crank, or one of its callers does. The callback runs at once, and its result is returned.
-   * If it changes no field and writes no row, the undo is dropped.
+   * If it leaves the fields and rows as they were, the undo is dropped.
    */
   undoBy,
 

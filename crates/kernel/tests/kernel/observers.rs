@@ -6,6 +6,7 @@ use probe_actors::Step::{self, *};
 use crate::cluster::{Cluster, SANDBOX};
 use crate::network::Weather;
 use crate::puppets::stage;
+use crate::typescript::build_project;
 
 /// Every kind of effect, and every way to end.
 fn eventful() -> Cluster {
@@ -61,5 +62,25 @@ fn a_transcript_can_be_read_back_crank_by_crank() {
                 assert_eq!(wrote.cloned().collect::<Vec<_>>(), writes.collect::<Vec<_>>());
             }
         }
+    }
+}
+
+#[test]
+fn a_candidate_differs_if_it_leaves_isolation_or_a_waiver_out() {
+    let [old, new] = ["trials/old", "trials/new"].map(build_project);
+    for method in ["pay", "note"] {
+        let mut cluster = Cluster::new(1, &[], Weather::Calm, 0);
+        cluster.deploy(&old).unwrap();
+        cluster.call("till/t", method, &()).bytes();
+        let differs = |module: &[u8]| {
+            let mut kernel = Kernel::new(KernelId(0), Settings::new(1), SANDBOX.clone());
+            kernel.try_out(Candidate::load(&SANDBOX, module).unwrap());
+            let mut trials = Vec::new();
+            for (batch, _) in &cluster.members[0].log {
+                kernel.run_observed(batch, &mut |it: Delivery| trials.extend(it.trial)).unwrap();
+            }
+            trials.iter().any(|it| !matches!(it, Trial::Same))
+        };
+        assert_eq!((differs(&old), differs(&new)), (false, true), "{method}");
     }
 }

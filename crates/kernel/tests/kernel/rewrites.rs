@@ -1,4 +1,4 @@
-//! To write a row back in the way of another version is a write like any other. The kernel compares no rows.
+//! To write a row back in the way of another version is a write like any other.
 
 use std::sync::LazyLock;
 
