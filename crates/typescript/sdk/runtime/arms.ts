@@ -41,13 +41,24 @@ class Arms {
     this.lent.set(name, () => spell(fields[name]) !== before);
   }
 
-  write(place: string): void {
+  /** A place that the running arm had read before its wait, and that another arm has written since. */
+  stalePlace(): string | undefined {
     for (const [seen, read] of this.running) {
       const last = this.written.get(seen);
-      if (last !== undefined && last.at > read && last.by !== read) {
-        fail("conflict", `conflict: two arms of this isolated method each read \`${seen}\`, waited and wrote; await them in turn`);
-      }
+      if (last !== undefined && last.at > read && last.by !== read) return seen;
     }
+    return undefined;
+  }
+
+  /** Ends the crank if the running arm may not write. */
+  checkWrite(): void {
+    const stale = this.stalePlace();
+    if (stale === undefined) return;
+    fail("conflict", `conflict: two arms of this isolated method each read \`${stale}\`, waited and wrote; await them in turn`);
+  }
+
+  write(place: string): void {
+    this.checkWrite();
     this.read(place);
     const by = this.running.get(place);
     if (by !== undefined && this.waiting.size > 0) this.written.set(place, { at: this.now, by });

@@ -240,7 +240,7 @@ export function checkAlive(): void {
 
 /** Stands between a handler and its fields. */
 const WATCH: ProxyHandler<any> = {
-  get: (target, name: string, receiver) => (use(name) ? target[name] : Reflect.get(target, name, receiver)),
+  get: (target, name: string, receiver) => (use(name) ? lend(target[name]) : Reflect.get(target, name, receiver)),
   has: (target, name: string) => (use(name), name in target),
   getOwnPropertyDescriptor: (target, name: string) => (use(name), Reflect.getOwnPropertyDescriptor(target, name)),
   set(target, name: string, value, receiver) {
@@ -255,6 +255,11 @@ const WATCH: ProxyHandler<any> = {
   defineProperty: (target, name: string, property) => (use(name) && assumeWrite(), Reflect.defineProperty(target, name, property)),
   deleteProperty: (target, name: string) => (use(name) && assumeWrite(), Reflect.deleteProperty(target, name)),
 };
+
+/** An arm that another has overtaken loses an update even by writing the value that is there, which no comparison would show. */
+function lend(value: unknown): unknown {
+  return arms?.stalePlace() === undefined ? value : guarded(value);
+}
 
 function assumeWrite(): void {
   checkConflict();
