@@ -1,17 +1,23 @@
-# A method that an app has retired, or has rolled back, still runs for every new call from another app
+# A retired method still ran for new calls from another app
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/retired-method-open-to-other-apps.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
-A method that an app has retired, or has rolled back, still runs for every new call from another app.
+## How it showed
 
-`ledger` grants `take` to `shop`, and then deploys a version that retires it. Clients get 404 at once. But a new request to `shop`, made after that
-deploy's 200 and after a restart of every node, calls `take`, gets 200, and moves money with the old code. No active version has that method or any grant.
-The same holds after `crank rollback` of the version that added the method. So neither step takes a faulty method out of service.
+`ledger` retired a method that it had granted to `shop`, or rolled back the version that added it. Clients got 404, but every new call from `shop` moved money on the old code.
 
-The control keeps the method and drops only its grant, and the call is refused.
+## Cause
 
-Promises: N83 (only queued messages and timers still run a retired method), D58 (no call without a grant), N91, and rule 2 of docs/guide/upgrades.md
-("Every other delivery runs on the active version").
-Takes: two apps, and a deploy or a rollback. No fault.
-Cause: crates/kernel/src/apps/resolve.rs, `resolve_anew`, falls back to every kept release for any caller that is no client, even when the message was
-written for the active module (`addressee` in apps/route.rs), which lacks the method. The old module is kept for ever, as a converter.
+A method that the active module lacked was sought in every kept release, whichever module the message was written for.
+
+## Fix
+
+Replaced code runs a message only if the module that it was written for has the method (`apps/replaced.rs`). Another app's message is written for the module that is active when it is sent. The same closes a type that was rolled back.
+
+## Test
+
+`replaced_code::another_app_reaches_a_retired_method_only_with_calls_that_were_under_way`, which also requires the old behaviour under rules 2.
+
+## Cost
+
+It needs rules 3.

@@ -1,16 +1,24 @@
-# A deploy gets 200, but a timer that sets itself again runs the old code for ever, though the new version has its method and can take it unchanged
+# A timer that set itself again ran the old code for ever
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/timer-stays-on-old-code.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
-A deploy gets 200, but a timer that sets itself again runs the old code for ever, though the new version has its method and can take it unchanged.
+## How it showed
 
-Version 1 charges 100 at each tick. Version 2 charges 1, and also narrows `@internal tick` to `@internal("meter") tick`. Every meter that was running
-goes on charging 100, through any number of ticks and a restart, while new ones charge 1. `crank apps` shows version 1 with no tasks, and there is no incident.
-The same befalls a rollback of a version that had added a `@grant` to the method: the faulty code goes on.
+Version 1 charged 100 at each tick. Version 2 charged 1, and narrowed who may call `tick`. Every running meter went on charging 100. So did a faulty version that had added a grant and was rolled back.
 
-The control deploys the new fee with the mark unchanged, and the next tick charges 1.
+## Cause
 
-Promises: N82 and rule 2 of docs/guide/upgrades.md (a delivery runs on the active version unless that cannot take the message unchanged), D52, N91.
-Takes: a repeating timer, and a deploy that changes who may call its method. No fault.
-Cause: crates/kernel/src/apps/fit.rs, `stands_in`, demands every caller of the old method, and not this message's. A timer's caller is not even checked.
-Old code then writes its next timer for itself (`addressee` in apps/route.rs), so the detour never ends.
+Routes were worked out for each method, so the new one had to admit every caller of the old one, take every argument and give no other result. Old code then wrote its next timer for itself.
+
+## Fix
+
+A message whose route leads to replaced code is judged by itself (`apps/replaced.rs`): by its own caller, by its result only if somebody waits for it, and by its actual argument if the schemas differ.
+A timer stays on old code only while no later version has its method and reads its whole argument, as the manual promises.
+
+## Test
+
+`replaced_code::a_timer_runs_on_the_active_version_if_that_can_take_this_timer`, which also requires the old behaviour under rules 2.
+
+## Cost
+
+It needs rules 3. A message that stays on old code pays 128 fuel for each byte of the schemas that differ.

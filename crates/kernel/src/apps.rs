@@ -19,6 +19,7 @@ pub mod old_manifest;
 mod pending;
 mod program;
 mod recent;
+mod replaced;
 mod resolve;
 mod route;
 mod schema;

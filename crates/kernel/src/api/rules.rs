@@ -31,6 +31,9 @@ pub(crate) struct Rules {
     /// Isolation holds across a forward to the same actor.
     pub isolates_forwards: bool,
 
+    /// Replaced code runs only a message that was written for it, and that no later release can take.
+    pub routes_each_message: bool,
+
     /// What lost batches may have done is done again only with an operator's consent.
     pub repeats_need_consent: bool,
     /// The kernel adds up the changes to its escrows, so that a close can tell whether the books balance.
@@ -53,6 +56,8 @@ impl Rules {
             tells_successors_apart: version >= 3,
             undoes_exactly: version >= 3,
             isolates_forwards: version >= 3,
+
+            routes_each_message: version >= 3,
 
             repeats_need_consent: version >= 3,
             counts_imbalance: version >= 3,

@@ -207,10 +207,7 @@ impl Apps {
                     vats: entry.vats,
                 })
             })
-            .ok_or_else(|| {
-                let message = format!("`{type_name}` has no method or view `{name}`");
-                Failure::new(FailureKind::UnknownMethod, message)
-            })?;
+            .ok_or_else(|| unknown_method(type_name, name))?;
         // Another app's task may have found the branch before a rollback, and an operator may name it in a repair.
         if parse_branch_id(id).is_some() && resolved.actor_type.escrow.is_none() {
             let message = format!(
@@ -266,4 +263,9 @@ impl Apps {
 
 pub(crate) fn unknown_type(name: &str) -> Failure {
     Failure::new(FailureKind::UnknownType, format!("no deployed app has the actor type `{name}`"))
+}
+
+pub(super) fn unknown_method(actor_type: &str, name: &str) -> Failure {
+    let message = format!("`{actor_type}` has no method or view `{name}`");
+    Failure::new(FailureKind::UnknownMethod, message)
 }

@@ -11,10 +11,12 @@ use std::ptr;
 use serde_json::Value;
 
 use self::case::{Case, SHOWN_MAX, describe, kind_of, weight, whole_weight};
+pub(super) use self::literal::takes_value;
 pub(crate) use self::outline::Outline;
 use self::spread::spread;
 
 mod case;
+mod literal;
 mod outline;
 mod spread;
 

@@ -10,8 +10,9 @@
 //! two commits. So the delivery is *held back*: it stays at the head of its lane, and its vat is paused until
 //! the next release, which may mend the migration or roll it back. A client's request is simply refused.
 
-use crank_abi::{Address, Caller, Failure, FailureKind};
+use crank_abi::{Address, Caller, Envelope, Failure, FailureKind};
 
+use crate::apps::Target;
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::message::{Message, Sender, Start};
@@ -52,6 +53,19 @@ impl State {
         for release in self.apps.ready_releases() {
             self.follow(release).expect("its module is here, and the kernel has reconciled");
         }
+    }
+
+    /// The code that a message from an actor or a timer runs.
+    #[inline(always)]
+    pub fn route(&self, start: &Start<'_>, fuel: &mut u64) -> Result<Target<'_>, Failure> {
+        let (Envelope { to, method, .. }, caller) = (start.envelope, self.caller_to_check(start));
+        let routed = self.apps.resolve_for(start.written_for, caller, to, method)?;
+        if self.apps.is_active(routed.program)
+            || !self.head.rules().is_ok_and(|it| it.routes_each_message)
+        {
+            return Ok(routed);
+        }
+        self.apps.reroute(routed, (start, caller), fuel)
     }
 
     /// Why a message cannot be delivered yet, if it may come from code that this kernel lacks.

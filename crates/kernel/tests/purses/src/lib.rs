@@ -9,6 +9,7 @@ mod fees;
 mod first;
 mod hidden;
 mod limits;
+mod meters;
 mod others;
 mod pages;
 mod savings;
@@ -67,6 +68,11 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'P' => ("limited", version_of::<limits::new::Purse>()),
         b'S' => ("whole", version_of::<escrowed::whole::Purse>()),
         b'T' => ("splitting", version_of::<escrowed::splitting::Purse>()),
+        b'U' => ("plain_meter", version_of::<meters::plain::Purse>()),
+        b'V' => ("guarded_meter", version_of::<meters::guarded::Purse>()),
+        b'W' => ("wider_meter", version_of::<meters::wider::Purse>()),
+        b'X' => ("terse_meter", version_of::<meters::terse::Purse>()),
+        b'Y' => ("granting_meter", version_of::<meters::granting::Purse>()),
         b'a' => ("plain", version_of::<fees::plain::Purse>()),
         b'b' => ("with_fee", version_of::<fees::with_fee::Purse>()),
         b'c' => ("polite", version_of::<fees::polite::Purse>()),
