@@ -1,9 +1,21 @@
 # In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/k25-ts-call-is-overtaken.py) is expected to fail.
+**Fixed in part.** An independent check of apps found it.
 
 K25: in TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own.
 And code that only asks whether a call has a `then` sends it.
 
 Promises: B7, N74, N22. Takes: nothing but plain use. The control writes the same list inside `Promise.all`.
 Cause: crates/typescript/compiler/lists.mjs orders only the lists that it can see, and the getter of `then` in crates/typescript/sdk/call.ts sends.
+
+## Fix
+
+The build refuses a helper that is begun after a call among a function's arguments, in a list or object there, in a list that is declared with a type, and in one that is pushed to. `typeof value.then` is compiled so that it sends nothing, in packages too.
+
+## Test
+
+`mistakes/lists.ts`, and the way `looked` in `no_message_overtakes_one_that_was_sent_or_awaited_before_it`.
+
+## Cost
+
+Any other read of `then`, as in `if (value.then)`, cannot be told from an `await`, and still sends. A call whose own type has been cast away is sent when it is awaited.

@@ -1,6 +1,6 @@
 # In Rust, a second value of an actor's own type has the actor's real rows
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/scratch-state-writes-real-rows.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
 In Rust, a second value of an actor's own type has the actor's real rows. So making one, or trying something on one, overwrites confirmed rows.
 
@@ -14,3 +14,15 @@ Rust panics if such a map is assigned to the field. The control resets the field
 Promises: D121, B2, and `Map::new` ("A new actor's maps are empty").
 Takes: nothing but plain use.
 Cause: crates/sdk/src/map.rs. `Map::insert` and `remove` never look at `is_loaded`, so a map that a handler has made while the state is lent writes the actor's rows.
+
+## Fix
+
+In both SDKs a new map keeps its rows in memory (`draft.rs`, `draft.ts`). Only the runtime binds it to the actor's rows, as it loads or constructs the actor, and it then stores what the map was given. To refuse every unbound map would have broken constructors and first rows.
+
+## Test
+
+`a_second_value_of_an_actors_type_has_rows_of_its_own` in `crates/sdk/tests/quirks`, and `a_second_object_of_an_actors_class_has_rows_of_its_own` in `crates/typescript/tests/typescript/stores.rs`.
+
+## Cost
+
+A constructor's rows are copied once more. A clone of a TypeScript actor that no constructor made has no tables, and throws if it uses one.

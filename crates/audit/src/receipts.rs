@@ -189,7 +189,13 @@ impl Receipt {
     fn has_result(&self, json: &RawValue, cbor: &[u8]) -> bool {
         match &self.result_cbor {
             Some(hex) => *hex == cbor.iter().map(|byte| format!("{byte:02x}")).collect::<String>(),
-            None => is_same_json(json.get(), Json::of(cbor).text()),
+            None => {
+                // Earlier nodes answered with null for a float that is not finite, and their receipts are true.
+                let mut text = Vec::new();
+                let lossy = crank_json::write_lossy_json(&mut text, cbor).ok();
+                let lossy = lossy.and_then(|()| str::from_utf8(&text).ok());
+                is_same_json(json.get(), lossy.unwrap_or(Json::of(cbor).text()))
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! From CBOR to JSON.
 //!
-//! What JSON lacks is written as `serde_json` would write it: bytes as an array of numbers, a key
-//! that is a number or a boolean as a string, and a float that is not finite as null. Tags are dropped,
+//! What JSON lacks is written as `serde_json` would write it: bytes as an array of numbers, and a key
+//! that is a number or a boolean as a string. A float that is not finite has no spelling. Tags are dropped,
 //! except that big integers of up to 128 bits stay numbers.
 
 use minicbor::Decoder;
@@ -15,16 +15,29 @@ const TAG_BIG_NEGATIVE: u64 = 3;
 
 /// Appends one CBOR value as JSON, or nothing if that is not what `cbor` holds.
 pub fn write_json(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
+    whole::<true>(out, cbor)
+}
+
+/// The same, but with null for a float that is not finite. Kernels' results depend on what this writes.
+pub fn write_lossy_json(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
+    whole::<false>(out, cbor)
+}
+
+fn whole<const IS_EXACT: bool>(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
     let start = out.len();
     let mut decoder = Decoder::new(cbor);
-    let mut written = value(out, &mut decoder, 0);
+    let mut written = value::<IS_EXACT>(out, &mut decoder, 0);
     if written.is_ok() && decoder.position() < cbor.len() {
         written = Err(Error::message("bytes follow the value"));
     }
     written.inspect_err(|_| out.truncate(start))
 }
 
-fn value(out: &mut Vec<u8>, cbor: &mut Decoder<'_>, depth: usize) -> Result<(), Error> {
+fn value<const IS_EXACT: bool>(
+    out: &mut Vec<u8>,
+    cbor: &mut Decoder<'_>,
+    depth: usize,
+) -> Result<(), Error> {
     if depth > DEPTH_MAX {
         return Err(Error::message("nested too deeply"));
     }
@@ -38,7 +51,12 @@ fn value(out: &mut Vec<u8>, cbor: &mut Decoder<'_>, depth: usize) -> Result<(), 
         Type::I8 | Type::I16 | Type::I32 | Type::I64 | Type::Int => {
             write_integer(out, i128::from(cbor.int()?));
         }
-        Type::F16 | Type::F32 | Type::F64 => write_serialized(out, cbor.f64()?),
+        Type::F16 | Type::F32 | Type::F64 => match cbor.f64()? {
+            float if IS_EXACT && !float.is_finite() => {
+                return Err(Error::message("a float is not finite"));
+            }
+            float => write_serialized(out, float),
+        },
         Type::String => write_string(out, cbor.str()?),
         Type::StringIndef => write_string(out, &cbor.str_iter()?.collect::<Result<String, _>>()?),
         Type::Bytes | Type::BytesIndef => {
@@ -46,14 +64,14 @@ fn value(out: &mut Vec<u8>, cbor: &mut Decoder<'_>, depth: usize) -> Result<(), 
         }
         Type::Array | Type::ArrayIndef => {
             let length = cbor.array()?;
-            items(out, cbor, length, *b"[]", |out, cbor| value(out, cbor, depth + 1))?;
+            items(out, cbor, length, *b"[]", |out, cbor| value::<IS_EXACT>(out, cbor, depth + 1))?;
         }
         Type::Map | Type::MapIndef => {
             let length = cbor.map()?;
             items(out, cbor, length, *b"{}", |out, cbor| {
-                key(out, cbor, depth + 1)?;
+                key::<IS_EXACT>(out, cbor, depth + 1)?;
                 out.push(b':');
-                value(out, cbor, depth + 1)
+                value::<IS_EXACT>(out, cbor, depth + 1)
             })?;
         }
         Type::Tag => match cbor.tag()?.as_u64() {
@@ -61,7 +79,7 @@ fn value(out: &mut Vec<u8>, cbor: &mut Decoder<'_>, depth: usize) -> Result<(), 
             TAG_BIG_NEGATIVE => {
                 write_integer(out, !i128::try_from(big_integer(cbor)?).map_err(Error::message)?);
             }
-            _ => value(out, cbor, depth + 1)?,
+            _ => value::<IS_EXACT>(out, cbor, depth + 1)?,
         },
         other => return Err(Error::type_mismatch(other)),
     }
@@ -91,9 +109,13 @@ fn items(
     Ok(())
 }
 
-fn key(out: &mut Vec<u8>, cbor: &mut Decoder<'_>, depth: usize) -> Result<(), Error> {
+fn key<const IS_EXACT: bool>(
+    out: &mut Vec<u8>,
+    cbor: &mut Decoder<'_>,
+    depth: usize,
+) -> Result<(), Error> {
     let start = out.len();
-    value(out, cbor, depth)?;
+    value::<IS_EXACT>(out, cbor, depth)?;
     match out[start] {
         b'"' => {}
         // Quoting these would double their escapes at every level of nesting.

@@ -5,9 +5,10 @@
 //! of keys. The CBOR that comes out was written by an actor, so nothing about it is taken on trust.
 
 mod from_cbor;
+mod long_integers;
 mod to_cbor;
 
-pub use from_cbor::write_json;
+pub use from_cbor::{write_json, write_lossy_json};
 pub use to_cbor::Argument;
 
 /// How deeply arrays and objects may nest. Both translations recurse, and so do most decoders in

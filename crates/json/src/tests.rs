@@ -48,6 +48,19 @@ fn equal_values_are_equal_bytes() {
 #[test]
 fn an_integer_that_is_too_large_does_not_pass_for_another() {
     assert!(cbor_of("18446744073709551616").starts_with("fb"));
+    for json in ["89014103211118510720", r#"["\\", -9223372036854775809]"#] {
+        assert!(Argument::parse(json.as_bytes()).is_err(), "{json}");
+        assert!(Argument::parse_lossy(json.as_bytes()).is_ok(), "{json}");
+    }
+    cbor_of(r#"[123456789012345670000, 0.89014103211118510720, -0, "\"89014103211118510720"]"#);
+}
+
+#[test]
+fn a_float_that_is_not_finite_does_not_pass_for_null() {
+    assert_eq!(["f97e00", "81f97c00", "f9fc00"].map(json_of), [None, None, None]);
+    let mut lossy = Vec::new();
+    write_lossy_json(&mut lossy, &[0xf9, 0x7e, 0]).unwrap();
+    assert_eq!(lossy, b"null");
 }
 
 #[test]
@@ -67,7 +80,6 @@ fn what_json_lacks_is_spelled_out() {
         ("7f61616162ff", r#""ab""#),
         ("420102", "[1,2]"),
         ("f93e00", "1.5"),
-        ("f97e00", "null"),
         ("c249010000000000000000", "18446744073709551616"),
         ("c349010000000000000000", "-18446744073709551617"),
         ("c101", "1"),

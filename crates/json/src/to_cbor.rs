@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
-use super::DEPTH_MAX;
+use super::{DEPTH_MAX, long_integers};
 
 const UNSIGNED: u8 = 0x00;
 const NEGATIVE: u8 = 0x20;
@@ -29,6 +29,18 @@ pub struct Argument(pub Bytes);
 impl Argument {
     /// Translates a JSON text. An empty one is null.
     pub fn parse(json: &[u8]) -> serde_json::Result<Self> {
+        let argument = Self::parse_lossy(json)?;
+        argument.check_exact(json)?;
+        Ok(argument)
+    }
+
+    /// Fails if an integer was rounded as this was deserialized from `json`, or from a part of it.
+    pub fn check_exact(&self, json: &[u8]) -> serde_json::Result<()> {
+        if self.0.contains(&FLOAT) { long_integers::check(json) } else { Ok(()) }
+    }
+
+    /// As [`parse`](Self::parse), but it rounds long integers. Kernels' results depend on what this gives.
+    pub fn parse_lossy(json: &[u8]) -> serde_json::Result<Self> {
         if json.trim_ascii().is_empty() {
             Ok(Self::default())
         } else {

@@ -58,6 +58,7 @@ impl Trial {
 
     /// The server's side.
     pub(crate) async fn judge(self, module: &[u8]) -> Result<(), Problem> {
+        refuse_faulty_engine(module)?;
         let untried = |why: &dyn std::fmt::Display| {
             Problem::new(
                 Code::Unavailable,
@@ -100,4 +101,28 @@ impl Trial {
 /// On Linux, this very program even if an upgrade has replaced its file.
 pub(crate) fn own_program() -> io::Result<PathBuf> {
     if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
+
+/// A TypeScript module holds its JavaScript engine, and with it that engine's messages and the number of its release.
+fn refuse_faulty_engine(module: &[u8]) -> Result<(), Problem> {
+    let has = |text: &str| memchr::memmem::find(module, text.as_bytes()).is_some();
+    if has("for await is only valid") && has("\x000.18.0\0") && !has("\x000.19.0\0") {
+        let detail = "this module's JavaScript engine computes wrong results; build the app again with this version of `crank`";
+        return Err(Problem::new(Code::BadModule, detail));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_module_with_the_faulty_javascript_engine_is_refused() {
+        let module = |releases| format!("for await is only valid\0{releases}\0").into_bytes();
+        let refusal = Trial::default().judge(&module("0.18.0")).await.unwrap_err();
+        assert!(refusal.detail.contains("build the app again"), "{refusal:?}");
+        assert!(refuse_faulty_engine(&module("0.19.0\x000.18.0")).is_ok());
+        assert!(refuse_faulty_engine(b"\x000.18.0\0").is_ok());
+    }
 }

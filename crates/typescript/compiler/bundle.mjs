@@ -4,9 +4,11 @@ import { SourceMap } from "node:module";
 import { join, relative } from "node:path";
 import * as esbuild from "esbuild";
 import { quit, SDK } from "./complaints.mjs";
+import { findSharedParameter } from "./parameters.mjs";
+import { askWithoutSending } from "./thenables.mjs";
 
 /** A function of what the glue hands over, which returns what the glue is to call. See `sdk/runtime/engine.ts`. */
-const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall; try {\n`;
+const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall, __unsent; try {\n`;
 const CLOSING = `} catch (thrown) { throw __explain(thrown); } return __hooks;\n`;
 
 /** `rewritten` has the text to use in place of some files, by their paths. */
@@ -46,8 +48,13 @@ export async function bundle(actors, rewritten) {
     })
     .catch(() => quit("the app cannot be bundled"));
   const [map, script] = [".map", ".js"].map((ending) => outputFiles.find((it) => it.path.endsWith(ending)).text);
-  const lines = `\n${sourceLines(script, new SourceMap(JSON.parse(map)))}`;
-  return `${OPENING}${script}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
+  const sources = new SourceMap(JSON.parse(map)), shared = findSharedParameter(script);
+  if (shared) {
+    const { originalSource, originalLine } = sources.findEntry(shared.line, shared.character);
+    quit(`${originalSource}:${originalLine + 1}:1: a function in a default value cannot share \`${shared.name}\`, which is assigned to: make that function in the body`);
+  }
+  const lines = `\n${sourceLines(script, sources)}`;
+  return `${OPENING}${askWithoutSending(script)}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
 }
 
 /** For each line of the script, the columns at which it passes to another line of the app's own source. */

@@ -2,7 +2,7 @@
 //
 // A call is sent when it is awaited, which is only once the whole list has been evaluated. A helper that stands later in
 // the list has sent its own messages by then. So each call in a list literal is compiled to be sent where it stands. A
-// list that was made elsewhere is refused if it mixes calls with promises.
+// list that was made elsewhere is refused if it mixes calls with promises, whether its type shows that or only its items do.
 
 import ts from "typescript";
 import { isOurs } from "./actors.mjs";
@@ -33,11 +33,50 @@ export function sendListsInOrder(checker, files, complaints) {
         insertions.push([node.getStart(), isList ? "Array.from(" : "__sendIfCall("], [node.end, isList ? ", __sendIfCall)" : ")"]);
       }
     }
+    refuseHiddenMixtures(checker, file, complaints);
     let { text } = file;
     for (const [place, added] of insertions.toSorted(([one], [other]) => other - one)) text = text.slice(0, place) + added + text.slice(place);
     if (insertions.length > 0) texts.set(file.fileName, text);
   }
   return texts;
+}
+
+/**
+ * Refuses a helper that is begun after a call, in what may go to any combinator: the arguments of a function, a list or object
+ * among them, and a list that is declared with a type or pushed to.
+ *
+ * @param {ts.TypeChecker} checker
+ * @param {ts.SourceFile} file
+ * @param {import("./complaints.mjs").Complaints} complaints
+ */
+function refuseHiddenMixtures(checker, file, complaints) {
+  const holdersOfCalls = new Set();
+  for (const node of within(file, (/** @type {ts.Node} */ it) => ts.isCallExpression(it) || ts.isVariableDeclaration(it), true)) {
+    if (isJoin(node)) continue;
+    const isDeclared = ts.isVariableDeclaration(node);
+    const list = isDeclared ? node.name : node.expression.name?.text === "push" && node.expression.expression;
+    const holder = (list && checker.getSymbolAtLocation(list)) || node;
+    for (const item of isDeclared ? (node.initializer ? itemsOf(node.initializer) : []) : node.arguments.flatMap(itemsOf)) {
+      const type = checker.getTypeAtLocation(item);
+      const types = checker.isArrayType(type) ? itemTypes(checker, type) : alternatives(type);
+      const isHelper = ts.isCallExpression(item) && !/^(ctx|Promise)\.\w+$/.test(item.expression.getText());
+      const overtakes = isHelper && holdersOfCalls.has(holder) && types.some((it) => it.symbol?.name === "Promise");
+      if (overtakes && (!isDeclared || node.type)) complaints.add(item, MIXED);
+      if (types.some((it) => isOurs(it.symbol, "Call"))) holdersOfCalls.add(holder);
+    }
+  }
+}
+
+/**
+ * What is written in a list or an object, at any depth. Anything else is its own item.
+ *
+ * @param {ts.Node} node
+ * @returns {ts.Node[]}
+ */
+function itemsOf(node) {
+  if (ts.isArrayLiteralExpression(node)) return node.elements.flatMap(itemsOf);
+  if (ts.isObjectLiteralExpression(node)) return node.properties.filter(ts.isPropertyAssignment).flatMap((it) => itemsOf(it.initializer));
+  return ts.isSpreadElement(node) || ts.isParenthesizedExpression(node) || ts.isAsExpression(node) ? itemsOf(node.expression) : [node];
 }
 
 /** @param {ts.Node} node */

@@ -2,9 +2,14 @@
 
 import { Call, milliseconds, registerUndo } from "./call.ts";
 import { Failure, type FailureKind } from "./failure.ts";
+import { hidesData } from "./runtime/checks.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
 import { awaitReply } from "./runtime/task.ts";
 import { Ask, begin } from "./runtime/wire.ts";
+
+/** No shorter integer is rounded. */
+const LONG_DIGITS = 16;
+const IN_LONG_RUN = /\d+(?!\d)(?<=\d{16})/y;
 
 /** All of a request but its URL. Like all that an actor does, it can be read from the history. */
 export interface FetchOptions {
@@ -41,14 +46,24 @@ export class FetchResponse {
 
   /** The body, read as JSON, which nothing checks against `T`. An integer that a `number` would round is a `bigint`. */
   json<T = unknown>(): T {
-    // Strings are matched too, so that digits inside one are left alone.
-    const marked = this.text.replace(
-      /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g,
-      (token) => (/^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `{"\\u0000":"${token}"}` : token),
-    );
-    if (marked === this.text) return JSON.parse(marked);
-    return JSON.parse(marked, (_, value) => (typeof value?.["\0"] === "string" ? BigInt(value["\0"]) : value));
+    return mayHaveLongInteger(this.text) ? JSON.parse(this.text, keepDigits) : JSON.parse(this.text);
   }
+}
+
+/** To search the whole text would take most of a crank's fuel, so this looks only at places of which a long run must cover one. */
+function mayHaveLongInteger(text: string): boolean {
+  for (let place = 0; place < text.length; place += LONG_DIGITS) {
+    if (text[place] > "9" || text[place] < "0") continue;
+    IN_LONG_RUN.lastIndex = place;
+    if (IN_LONG_RUN.test(text)) return true;
+  }
+  return false;
+}
+
+function keepDigits(_name: string, value: unknown, token?: { source: string }): unknown {
+  if (typeof value !== "number" || (value < 2 ** 53 && value > -(2 ** 53))) return value;
+  const { source } = token!;
+  return source.includes(".") || source.includes("e") || source.includes("E") ? value : BigInt(source);
 }
 
 export function fetch(url: string, options: FetchOptions): Promise<FetchResponse> {
@@ -88,7 +103,7 @@ function stringify(given: any): string {
   const isBuiltIn = Object.prototype.toString.call(value) !== "[object Object]";
   if (value instanceof Promise || value instanceof Call) throw new TypeError("JSON cannot hold a promise or a call: await it first");
   const isCollection = value instanceof Map || value instanceof Set;
-  if (isCollection || (members.length === 0 && (isBuiltIn || Symbol.iterator in value))) {
+  if (isCollection || (!isBuiltIn && hidesData(value)) || (members.length === 0 && (isBuiltIn || Symbol.iterator in value))) {
     throw new TypeError("JSON would lose what this object holds: give a plain object or an array, as `Object.fromEntries(map)` or `[...set]` is");
   }
   return `{${members.map(([name, member]) => `${JSON.stringify(name)}:${stringify(member)}`)}}`;

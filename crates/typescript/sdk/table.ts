@@ -1,9 +1,11 @@
 // Ordered maps that live on the host, so that a crank costs only the rows that it touches.
 
 import { arms, spell } from "./runtime/arms.ts";
-import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
+import type { Codec } from "./runtime/codec.ts";
+import type { Draft } from "./runtime/draft.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
 import { changes, checkAlive, noteChange } from "./runtime/state.ts";
+import { readStored, writeStored } from "./runtime/stored.ts";
 import * as wire from "./runtime/wire.ts";
 
 type KeyPart = string | number | bigint | boolean;
@@ -27,22 +29,26 @@ export interface Range<K> {
 const FIRST_PAGE_ROWS = 4;
 const LARGEST_PAGE_ROWS = 256;
 
+/** Where the latest ask has its key. */
+let keyAt = 0;
+
 /**
  * An ordered map, as a field of an actor: `items = new Table<string, u64>()`.
  *
  * The field holds nothing. Rows are read and written one at a time and by value, so a table of a million
- * costs a crank no more than an empty one.
+ * costs a crank no more than an empty one. Another object of the actor's class has rows of its own, in memory.
  */
 export class Table<K extends Key, V> {
   declare private readonly name: string;
   declare private readonly keyCodec: KeyCodec;
   declare private readonly valueCodec: Codec;
+  /** Its rows, unless they are the actor's. */
+  declare private readonly draft: Draft | undefined;
 
   /** A copy of the value under a key. To change the row, `set` it again. */
   get(key: K): V | undefined {
     const start = this.begin(wire.Ask.Get, key);
-    wire.ask(start);
-    const value = wire.readByte() === 1 ? readStored(this.valueCodec, this.name) : undefined;
+    const value = this.find(start) ? readStored(this.valueCodec, this.name) : undefined;
     wire.seek(start);
     return value;
   }
@@ -50,18 +56,18 @@ export class Table<K extends Key, V> {
   /** Whether there is a row with this key. */
   has(key: K): boolean {
     const start = this.begin(wire.Ask.Get, key);
-    wire.ask(start);
-    const isThere = wire.readByte() === 1;
+    const isThere = this.find(start);
     wire.seek(start);
     return isThere;
   }
 
   /** Writes a row, over any that has the same key. */
   set(key: K, value: V): void {
-    checkAlive();
-    const start = this.begin(wire.Ask.Put, key);
+    if (this.draft === undefined) checkAlive();
+    const start = this.begin(wire.Ask.Put, key), keyStart = keyAt, keyEnd = wire.at;
     wire.writeByte(1);
-    writeValue(this.valueCodec, value, "row");
+    writeStored(this.valueCodec, value, "row");
+    if (this.draft !== undefined) return this.draft.put(start, keyStart, keyEnd);
     wire.tell(start);
     noteChange();
   }
@@ -70,6 +76,7 @@ export class Table<K extends Key, V> {
   delete(key: K): void {
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(0);
+    if (this.draft !== undefined) return this.draft.put(start, keyAt, wire.at - 1);
     wire.tell(start);
     noteChange();
   }
@@ -109,13 +116,13 @@ export class Table<K extends Key, V> {
       const rows: [K, V][] = [];
       more = this.readPage(from, until, reverse, limit, rows);
       limit = Math.min(limit * 2, LARGEST_PAGE_ROWS);
-      const readAt = changes;
+      const readAt = changes, draftAt = this.draft?.changes;
       let last: number[] = [];
       for (const [key, value] of rows) {
         last = keyBytes(codec, key);
-        arms?.read(`${this.name}[${spell(key)}]`);
+        if (this.draft === undefined) arms?.read(`${this.name}[${spell(key)}]`);
         yield [key, value];
-        if (changes !== readAt) {
+        if (changes !== readAt || this.draft?.changes !== draftAt) {
           [more, limit] = [true, 1];
           break;
         }
@@ -127,6 +134,14 @@ export class Table<K extends Key, V> {
 
   /** Says whether the range holds further rows. */
   private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V][]) {
+    if (this.draft !== undefined) {
+      return this.draft.page(from, until, reverse, limit, () => {
+        wire.readVarint();
+        const key = this.keyCodec.read();
+        wire.readByte();
+        rows.push([key, readStored(this.valueCodec, this.name)]);
+      });
+    }
     const start = wire.begin(wire.Ask.Range);
     wire.writeString(this.name);
     wire.writeBytes(from);
@@ -144,11 +159,19 @@ export class Table<K extends Key, V> {
     return more;
   }
 
+  /** Says whether the `Get` that began there finds a row. If so, the cursor is left on its value. */
+  private find(start: number): boolean {
+    if (this.draft !== undefined) return this.draft.find(keyAt);
+    wire.ask(start);
+    return wire.readByte() === 1;
+  }
+
   private begin(ask: wire.Ask, key: K): number {
     if (this.name === undefined) throw new TypeError("a table works only as a field of an actor's class");
-    arms?.[ask === wire.Ask.Get ? "read" : "write"](`${this.name}[${spell(key)}]`);
+    if (this.draft === undefined) arms?.[ask === wire.Ask.Get ? "read" : "write"](`${this.name}[${spell(key)}]`);
     const start = wire.begin(ask);
     wire.writeString(this.name);
+    keyAt = wire.at;
     writeKey(this.keyCodec, key);
     return start;
   }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_abi::{Failure, FailureKind, VatId};
-use crank_json::{Argument, write_json};
+use crank_json::{Argument, write_lossy_json};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -147,8 +147,8 @@ impl Incident {
     pub(crate) fn listed<'a>(&'a self, call: &'a Invocation) -> &'a Invocation {
         let as_copied = |it: &Invocation| {
             let mut text = Vec::new();
-            write_json(&mut text, &it.argument).ok()?;
-            Some(Argument::parse(&text).ok()?.0)
+            write_lossy_json(&mut text, &it.argument).ok()?;
+            Some(Argument::parse_lossy(&text).ok()?.0)
         };
         let mut own = self.failed_undos.iter().chain(&self.invocation).chain(&self.undos);
         let is_it = |it: &&Invocation| {

@@ -24,7 +24,7 @@ use super::directives::{Answered, InKernel, as_json, at_batch, describe_outcome,
 use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object, text};
 use super::{ApiState, Author, Shared};
-use crank_json::{Argument, write_json};
+use crank_json::{Argument, write_lossy_json};
 
 /// How many standing messages a refused repair names, and how much of each one's argument.
 const STANDING_SHOWN_MAX: usize = 10;
@@ -285,7 +285,8 @@ fn describe_incident(incident: &Incident) -> Members {
 /// It has no `args` if JSON cannot hold them, or if they were not kept.
 fn describe_call(Invocation { actor, method, argument }: &Invocation) -> Members {
     let mut text = Vec::new();
-    let args = write_json(&mut text, argument).ok().and_then(|()| String::from_utf8(text).ok());
+    let args =
+        write_lossy_json(&mut text, argument).ok().and_then(|()| String::from_utf8(text).ok());
     let args = args.and_then(|args| RawValue::from_string(args).ok()).map(|args| ("args", args));
     let names = [("type", &actor.actor_type), ("id", &actor.id), ("method", method)];
     names.into_iter().map(|(member, name)| (member, raw(name))).chain(args).collect()

@@ -397,11 +397,12 @@ impl Stream {
 
 /// A line's request, and its `wait_ms`.
 fn parse(line: Result<&[u8], TooLong>) -> Result<(ActorRequest, u64), ApiError> {
-    let line = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
-    let line: Line<'_> = serde_json::from_slice(line).map_err(|error| match line.contains(&0) {
+    let text = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
+    let line: Line<'_> = serde_json::from_slice(text).map_err(|error| match text.contains(&0) {
         true => ApiError::bad_json(error).advising("bad_json", "a batch must be UTF-8, not UTF-16"),
         false => ApiError::bad_json(error),
     })?;
+    line.args.check_exact(text).map_err(ApiError::bad_json)?;
     let action = match (line.method, line.view) {
         (Some(method), None) => {
             let key = key_of(line.key.as_ref().map(|Text(key)| &**key))?;

@@ -6,29 +6,12 @@
 
 import * as cbor from "./cbor.ts";
 import { Major, Marker, Misfit } from "./cbor.ts";
+import { deeper, hidesData, keyCheck, rangeOf, TOO_DEEP, unfit, within } from "./checks.ts";
 import { bytes, readPlain, writePlain } from "./engine.ts";
-import { layoutOf } from "./layout.ts";
+import { layoutOf, tagOf } from "./layout.ts";
 import { scene } from "./scene.ts";
+import type { Schema } from "./schema.ts";
 import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MAX, writeByte } from "./wire.ts";
-
-/** As much of JSON Schema as `compiler/schema.mjs` writes. */
-export type Schema = true | {
-  $defs?: Record<string, Schema>;
-  $ref?: string;
-  $comment?: string;
-  anyOf?: Schema[];
-  enum?: unknown[];
-  type?: "null" | "boolean" | "string" | "number" | "integer" | "array" | "object";
-  title?: string;
-  format?: string;
-  items?: Schema;
-  prefixItems?: Schema[];
-  properties?: Record<string, Schema>;
-  required?: string[];
-  additionalProperties?: Schema | false;
-  patternProperties?: Record<string, Schema>;
-  "x-keys"?: { format: string };
-};
 
 /** Reads and writes values of one type at the cursor, or throws a {@link Misfit}. */
 export interface Codec {
@@ -39,12 +22,21 @@ export interface Codec {
   absent?: null;
   /** Where the engine has the type's layout, if it is plain. */
   layout?: number;
+  /** The cost up to which a stored value is known to be readable. */
+  affordable?: number;
 }
 
 const UNUSUAL = Symbol();
 
-/** It binds the writer too, or an actor could store a state that it can never read. */
-const DEPTH_MAX = 64;
+/** How many items and members a reader visits, in every alternative that it tries. The engine's own work is not counted. */
+let cost = 0;
+
+/** The cost of reading what has been read or written since this was last called. */
+export function takeCost(): number {
+  const taken = cost;
+  cost = 0;
+  return taken;
+}
 
 /** Reads a value that has its length before it. */
 export function readValue(codec: Codec, into?: object): any {
@@ -54,15 +46,6 @@ export function readValue(codec: Codec, into?: object): any {
   value = codec.read(0, into);
   if (at !== end) throw new Misfit("the encoding is malformed");
   return value;
-}
-
-/** Reads what this actor stored, which only a change to its types can make fail. */
-export function readStored(codec: Codec, what: string, into?: object): any {
-  try {
-    return readValue(codec, into);
-  } catch (error) {
-    throw error instanceof Misfit ? new TypeError(`the stored ${what} does not fit its type: ${error}`) : error;
-  }
 }
 
 /** Writes a value with its length before it. */
@@ -84,11 +67,16 @@ export function compile(root: Schema): Codec {
   const definitions = Object.entries(root === true ? {} : root.$defs ?? {});
   // They refer to each other, so each is there before any is filled in.
   const named = new Map(definitions.map(([name]) => [`#/$defs/${name}`, {} as Codec]));
+  const resolve = (schema: any) => (schema.$ref ? definitions.find(([name]) => schema.$ref === `#/$defs/${name}`)![1] : schema);
   const build = (schema: Schema): Codec => {
     if (schema === true) return UNKNOWN;
     if (schema.$ref) return named.get(schema.$ref)!;
     if (schema.enum) return oneOf(schema.enum);
-    if (schema.anyOf) return schema.$comment ? marking(union(schema.anyOf.map(build))) : union(schema.anyOf.map(build));
+    if (schema.anyOf) {
+      const members = schema.anyOf.map(resolve).filter((it) => it.type !== "null"), tag = tagOf(members, resolve);
+      const isLedByTag = tag !== undefined && members.every((it) => Object.keys(it.properties)[0] === tag);
+      return union(schema.anyOf.map(build), { marks: !!schema.$comment, isTagged: tag !== undefined, isLedByTag });
+    }
     if (schema.prefixItems) return tuple(schema.prefixItems.map(build));
     if (schema.items) return array(build(schema.items));
     if (schema.additionalProperties) return record(build(schema.additionalProperties));
@@ -108,31 +96,29 @@ export function compile(root: Schema): Codec {
   return { ...build(root), layout: layoutOf(root) };
 }
 
-function unfit(value: unknown, expected: string): Misfit {
-  const kind = value === null ? "null" : Array.isArray(value) ? "an array" : `\`${typeof value}\``;
-  return new Misfit(`expected ${expected}, found ${kind}`);
-}
-
-function within(error: unknown, step: string | number): unknown {
-  if (error instanceof Misfit) error.path.push(step);
-  return error;
-}
-
-function deeper(depth: number): number {
-  if (depth >= DEPTH_MAX) throw new Misfit(`nested more than ${DEPTH_MAX} deep`);
-  return depth + 1;
-}
-
 const NULL: Codec = {
-  read: () => cbor.readNothing() ?? null,
+  read() {
+    if (cbor.readNothing() === undefined) altered++;
+    return null;
+  },
   write(value) {
     if (value != null) throw unfit(value, "nothing");
+    if (value === undefined) altered++;
     writeByte(Marker.Null);
   },
   absent: null,
 };
 
-const UNDEFINED: Codec = { read: () => void NULL.read(0), write: NULL.write };
+const UNDEFINED: Codec = {
+  read() {
+    if (cbor.readNothing() === null) altered++;
+  },
+  write(value) {
+    if (value != null) throw unfit(value, "nothing");
+    if (value === null) altered++;
+    writeByte(isUntagged ? Marker.Undefined : Marker.Null);
+  },
+};
 
 const NULL_OR_UNDEFINED: Codec = {
   read: cbor.readNothing,
@@ -205,26 +191,13 @@ const NUMBER: Codec = {
   },
 };
 
-/** An integer's width and sign, by its format. Those of 64 bits are `bigint`s. With no format, either sign will do. */
-export function rangeOf(format: string | undefined): { bits: number; least: bigint; check(value: any): void } {
-  const bits = Number(format?.replace(/\D/g, "") ?? 64);
-  const half = 1n << BigInt(bits - 1);
-  const [least, most] = [format?.startsWith("u") ? 0n : -half, format?.startsWith("i") ? half - 1n : 2n * half - 1n];
-  const [low, high, type] = bits === 64 ? [least, most, "bigint"] : [Number(least), Number(most), "number"];
-  const check = (value: any) => {
-    if (typeof value !== type) throw unfit(value, `a \`${type}\``);
-    if (value >= low && value <= high && (bits === 64 || value % 1 === 0)) return;
-    throw new Misfit(`${value} is not an integer from ${low} to ${high}`);
-  };
-  return { bits, least, check };
-}
-
 function integer(format: string | undefined): Codec {
   const { bits, check } = rangeOf(format);
   const [read, write]: [() => any, (value: any) => void] =
     bits === 64 ? [readBigInt, writeBigInt] : [readNumber, cbor.writeNumber];
   return {
     read() {
+      if (bytes[at] >= Marker.Float32) throw cbor.unexpected(bytes[at], "an integer");
       const value = read();
       check(value);
       return value;
@@ -251,31 +224,52 @@ let isExact = false;
 /** Counts the members of objects that were read or written, and not passed over. Only a union looks at it. */
 let kept = 0;
 
-/** Takes the first member that fits exactly, or else the one that keeps most. If none fits, it complains as the nearest did. */
-function union(all: Codec[]): Codec {
+/** Counts the places where `null` was taken for `undefined` or for an absent member, or the reverse. Likewise. */
+let altered = 0;
+
+/** Whether only the bytes of a value say which member of a union it is. They must then tell `undefined` from `null`. */
+let isUntagged = false;
+
+/**
+ * Takes the member that fits exactly, or else the one that keeps most, and of those the one that alters least. If none fits, it
+ * complains as the nearest did.
+ */
+function union(all: Codec[], { marks, isTagged, isLedByTag }: Record<"marks" | "isTagged" | "isLedByTag", boolean>): Codec {
   const nothing = all.find((member) => member === NULL || member === UNDEFINED || member === NULL_OR_UNDEFINED);
   const members = all.filter((member) => member !== nothing);
   const nearness = (misfit: Misfit) => (misfit.isWrongTag ? -1 : misfit.path.length);
-  const choose = (isRead: boolean, value: unknown, depth: number) => {
-    const start = at, wasExact = isExact, keptBefore = kept;
+  // It is one function, since the stack has room for only a few frames at each level of a value.
+  const chooser = (isRead: boolean) => (value: any, depth: number) => {
+    if (isRead) depth = value;
+    const isNothing = nothing !== undefined && (isRead ? cbor.isNothing(bytes[at]) : value == null);
+    const only = isNothing ? nothing : members.length === 1 ? members[0] : undefined;
+    if (only !== undefined) return isRead ? only.read(depth) : only.write(value, depth);
+    const start = at, wasExact = isExact, wasMarking = isMarking, wasUntagged = isUntagged, keptBefore = kept, alteredBefore = altered;
     let nearest: Misfit | undefined;
-    let best: { kept: number; result: unknown; end: number; written: Uint8Array | undefined } | undefined;
-    for (let round = 0; round < (wasExact ? 1 : 2); round++) {
+    let best: { kept: number; altered: number; result: unknown; end: number; written: Uint8Array | undefined } | undefined;
+    for (let round = 0; best === undefined && round < (wasExact ? 1 : 2); round++) {
       nearest = undefined;
       for (let index = 0; index < members.length; index++) {
         try {
           isExact = round === 0;
+          isMarking ||= marks;
+          isUntagged ||= !isTagged;
           kept = keptBefore;
-          const result = isRead ? members[index].read(depth) : members[index].write(value, depth);
-          if (round === 0) return result;
-          if (best === undefined || kept > best.kept) {
-            best = { kept, result, end: at, written: isRead ? undefined : bytes.slice(start, at) };
+          altered = alteredBefore;
+          const costBefore = ++cost, result = isRead ? members[index].read(depth) : members[index].write(value, depth);
+          // A reader may get to the end of each earlier member before it finds that one wrong.
+          if (!isRead && !isLedByTag) cost += index * (cost - costBefore);
+          if (round === 0 && (isTagged || altered === alteredBefore)) return result;
+          if (best === undefined || kept > best.kept || (kept === best.kept && altered < best.altered)) {
+            best = { kept, altered, result, end: at, written: isRead ? undefined : bytes.slice(start, at) };
           }
         } catch (error) {
-          if (!(error instanceof Misfit)) throw error;
+          if (!(error instanceof Misfit) || error.message === TOO_DEEP) throw error;
           if (nearest === undefined || nearness(error) > nearness(nearest)) nearest = error;
         } finally {
           isExact = wasExact;
+          isMarking = wasMarking;
+          isUntagged = wasUntagged;
         }
         seek(start);
       }
@@ -283,21 +277,10 @@ function union(all: Codec[]): Codec {
     if (best === undefined) throw nearest;
     if (best.written !== undefined) bytes.set(best.written, start);
     seek(best.end);
-    kept = best.kept;
+    ({ kept, altered } = best);
     return best.result;
   };
-  const only = members.length === 1 ? members[0] : undefined;
-  return {
-    read(depth) {
-      if (nothing !== undefined && cbor.isNothing(cbor.peek())) return nothing.read(depth);
-      return only ? only.read(depth) : choose(true, undefined, depth);
-    },
-    write(value, depth) {
-      if (nothing !== undefined && value == null) return nothing.write(value, depth);
-      return only ? only.write(value, depth) : choose(false, value, depth);
-    },
-    absent: nothing?.absent,
-  };
+  return { read: chooser(true), write: chooser(false), absent: nothing?.absent };
 }
 
 function list(itemAt: (index: number) => Codec, fixedLength?: number): Codec {
@@ -307,6 +290,7 @@ function list(itemAt: (index: number) => Codec, fixedLength?: number): Codec {
   return {
     read(depth) {
       const length = cbor.readLength(Major.Array, "an array"), inner = deeper(depth), items: unknown[] = [];
+      cost += length;
       checkLength(length);
       try {
         for (let index = 0; index < length; index++) items[index] = itemAt(index).read(inner);
@@ -320,6 +304,7 @@ function list(itemAt: (index: number) => Codec, fixedLength?: number): Codec {
       const length = items.length, inner = deeper(depth);
       checkLength(length);
       cbor.writeHead(Major.Array, length);
+      cost += length;
       if (scene.onMember) for (let index = 0; index < length; index++) scene.onMember(items, index);
       let index = 0;
       try {
@@ -339,14 +324,6 @@ function tuple(items: Codec[]): Codec {
   return list((index) => items[index], items.length);
 }
 
-function keyCheck(patterns: string[], format: string | undefined): (name: string) => void {
-  const pattern = new RegExp(patterns.join("|")), range = format === undefined ? undefined : rangeOf(format);
-  return (name) => {
-    if (!pattern.test(name)) throw new Misfit(`the key \`${name}\` does not match ${pattern.source}`);
-    range?.check(Number(name));
-  };
-}
-
 function record(member: Codec, checkName?: (name: string) => void): Codec {
   return {
     read(depth) {
@@ -359,6 +336,7 @@ function record(member: Codec, checkName?: (name: string) => void): Codec {
           // Not an assignment, which would let a member named `__proto__` be lost.
           Object.defineProperty(into, name, { value: member.read(inner), writable: true, enumerable: true, configurable: true });
           kept++;
+          cost++;
         } catch (error) {
           throw within(error, name);
         }
@@ -367,10 +345,12 @@ function record(member: Codec, checkName?: (name: string) => void): Codec {
     },
     write(value, depth) {
       if (Object.prototype.toString.call(value) !== "[object Object]") throw unfit(value, "plain data");
+      if (hidesData(value)) throw new Misfit("expected plain data, found an object with private fields, getters, `toJSON` or inherited members");
       if (scene.onMember) for (const name of Object.keys(value)) scene.onMember(value, name);
       const names = Object.keys(value).filter((name) => value[name] !== undefined), inner = deeper(depth);
       cbor.writeHead(Major.Map, names.length);
       kept += names.length;
+      cost += names.length;
       for (const name of names) {
         checkName?.(name);
         cbor.writeString(name);
@@ -391,6 +371,7 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
   return {
     read(depth, into = {}) {
       const inner = deeper(depth);
+      cost += count;
       for (let left = cbor.readLength(Major.Map, "an object"); left > 0; left--) {
         const name = cbor.readString(), codec = named.get(name);
         if (isExact && codec === undefined) throw new Misfit(`unknown field \`${name}\``);
@@ -406,7 +387,9 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
         const member = members[index];
         if (into[member.name] !== undefined) continue;
         if (member.isRequired) throw new Misfit(`missing field \`${member.name}\``);
-        if (member.codec.absent === null) into[member.name] = null;
+        if (member.codec.absent !== null) continue;
+        into[member.name] = null;
+        altered++;
       }
       return into;
     },
@@ -420,10 +403,14 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
       for (let each = 0; each < optional.length; each++) if (value[optional[each].name] === undefined) present--;
       cbor.writeHead(Major.Map, present);
       kept += present;
+      cost += count;
       try {
         for (; index < count; index++) {
           const member = members[index], item = value[member.name];
-          if (item === undefined && !member.isRequired) continue;
+          if (item === undefined && !member.isRequired) {
+            if (member.codec.absent === null) altered++;
+            continue;
+          }
           cbor.writeString(member.name);
           member.codec.write(item, inner);
         }

@@ -4,13 +4,14 @@ import { Call, Ending, Undone } from "../call.ts";
 import { arms } from "./arms.ts";
 import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
-import { readStored, readValue, writeValue } from "./codec.ts";
+import { readValue, writeValue } from "./codec.ts";
 import { drain } from "./engine.ts";
 import { hearIfOvertaken, isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
-import { deliver, hasWorkLeft, isWaiting } from "./task.ts";
+import { readStored, writeStored } from "./stored.ts";
+import { deliver, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
 import { Ask, begin, cut, ENTRY, paste, readByte, readString, readVarint, seek, tell, view, wipe, writeBytes } from "./wire.ts";
 
 const enum Entry {
@@ -80,7 +81,8 @@ export function onCrank(entryLength: number): Status {
       seek(end);
       state.reload();
     }
-    drain();
+    do drain();
+    while (lookAgain());
     return finish();
   } catch (thrown) {
     failWith(thrown);
@@ -177,7 +179,7 @@ function migrate(end: number): Status {
   const start = begin(Ask.Return);
   if (direction === Direction.Removal) writeBytes([result === true ? 1 : 0]);
   else if (direction === Direction.Merge && result === undefined) writeBytes([]);
-  else writeValue(isDown ? before : after, result, "migrated value");
+  else writeStored(isDown ? before : after, result, "migrated value");
   tell(start);
   return Status.Done;
 }

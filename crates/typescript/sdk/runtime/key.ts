@@ -1,8 +1,9 @@
 // A table's keys, as bytes that sort the way the keys do: the same bytes as `crates/sdk/src/key.rs` gives.
 
 import { Misfit } from "./cbor.ts";
-import { rangeOf, type Schema } from "./codec.ts";
+import { rangeOf } from "./checks.ts";
 import { bytes, readText, writeText } from "./engine.ts";
+import type { Schema } from "./schema.ts";
 import * as wire from "./wire.ts";
 
 export interface KeyCodec {

@@ -3,8 +3,8 @@
 // A layout is made once, when the app is built. A type that has none is left to `codec.ts`, as is any value at which
 // the engine gives up.
 
-import type { Schema } from "./codec.ts";
 import { layout } from "./engine.ts";
+import type { Schema } from "./schema.ts";
 
 /** Each with the words that follow it in a layout. */
 const enum Kind {
@@ -103,14 +103,14 @@ function object({ properties = {}, required = [] }: Described, inner: (part: Sch
 
 function union(all: Described[], inner: (part: Schema) => Words, resolve: (part: Schema) => Described): Words {
   const nothing = all.find((member) => member.type === "null"), members = all.filter((member) => member !== nothing);
-  if (members.length > 1 && !isTagged(members, resolve)) throw NOT_PLAIN;
+  if (members.length > 1 && tagOf(members, resolve) === undefined) throw NOT_PLAIN;
   const other = members.length === 1 ? inner(members[0]) : [Kind.Union, members.length, ...members.map(inner)];
   return nothing ? nullable(nothing, other) : other;
 }
 
-/** Whether they are objects that all require one member, and allow it no value in common. */
-function isTagged(members: Described[], resolve: (part: Schema) => Described): boolean {
-  return (members[0].required ?? []).some((tag) => {
+/** The member that these objects all require, and for which they allow no value in common. */
+export function tagOf(members: Described[], resolve: (part: Schema) => Described): string | undefined {
+  return (members[0]?.required ?? []).find((tag) => {
     const values = members.map((member) => (member.required?.includes(tag) ? resolve(member.properties![tag]).enum : undefined));
     return values.every((list) => list !== undefined) && new Set(values.flat()).size === values.flat().length;
   });

@@ -4,10 +4,13 @@ import { Call, type Class, type Target } from "../call.ts";
 import type { Escrow } from "../escrow.ts";
 import { declared, type Migration } from "../migration.ts";
 import { Table } from "../table.ts";
+import { proxies } from "./ambient.ts";
 import { refuseBranch } from "./branch.ts";
-import { type Codec, compile, type Schema } from "./codec.ts";
+import { type Codec, compile } from "./codec.ts";
+import { Draft } from "./draft.ts";
 import { compileKey } from "./key.ts";
-import { hasActor, isLoaded, type Watched, watched } from "./state.ts";
+import type { Schema } from "./schema.ts";
+import { isLoaded, type Watched, watched } from "./state.ts";
 
 /** What a method does with its actor's fields. */
 export type Use = "writes" | "reads" | "creates" | "none";
@@ -35,7 +38,8 @@ export interface ActorType {
   hasHeardOfDestroy?: () => boolean;
   readonly state: Codec;
   readonly fields: string[];
-  /** True for each of those, and false for each table. */
+  readonly tables: string[];
+  /** True for each field, and false for each table. */
   readonly isField: Record<string, boolean | undefined>;
   /** What a stored actor is read into. It is made when the app is built, so that it takes no room in a task. */
   readonly blank: Watched;
@@ -77,17 +81,22 @@ export function register(actorClass: Class, description: Description): void {
   if (description.isForeign) return;
 
   for (const { name, key, value } of tables) {
-    const table = Object.assign(new Table(), { name, keyCodec: compileKey(key), valueCodec: compile(value) });
+    const table = Object.assign(new Table(), { name, keyCodec: compileKey(key), valueCodec: compile(value), draft: undefined });
     function refuse(): never {
       throw new TypeError(`the table \`${name}\` cannot be replaced: to empty it, delete its rows, and assign the other fields one by one`);
     }
-    // A table holds nothing, so all actors share one. The setter drops the one that a new actor is given.
-    function set(this: object) {
-      if (isLoaded(this)) refuse();
-      // A second object's table would have the actor's rows, and `Object.assign` would pass over it.
-      if (hasActor()) Object.defineProperty(this, name, { get: refuse, enumerable: true });
+    // A table holds nothing, so all actors share one. Any other object is given its own as it is constructed.
+    function set(this: object, given: { name?: string } | undefined) {
+      if (isLoaded(this) || proxies.has(this) || given?.name !== undefined) refuse();
+      const own = Object.assign(new Table(), table, { draft: new Draft() });
+      // It is enumerable so that `Object.assign` does not pass over it.
+      Object.defineProperty(this, name, { get: () => own, set, enumerable: true, configurable: true });
     }
-    Object.defineProperty(prototype, name, { get: () => table, set });
+    function get(this: object) {
+      if (isLoaded(this) || proxies.has(this)) return table;
+      throw new TypeError(`this object is not the actor, and was given no \`new Table()\` for \`${name}\``);
+    }
+    Object.defineProperty(prototype, name, { get, set });
   }
   const fields = Object.keys(state.properties ?? {});
   types.set(name, {
@@ -97,6 +106,7 @@ export function register(actorClass: Class, description: Description): void {
     escrow: undefined,
     state: compile(state),
     fields,
+    tables: tables.map((it) => it.name),
     isField: Object.setPrototypeOf(Object.fromEntries([...fields.map((it) => [it, true]), ...tables.map((it) => [it.name, false])]), null),
     blank: watched(Object.create(prototype)),
     methods,

@@ -7,12 +7,14 @@
 import { Failure } from "../failure.ts";
 import { arms } from "./arms.ts";
 import { branchOf } from "./branch.ts";
-import { readStored, writeValue } from "./codec.ts";
+import { writeValue } from "./codec.ts";
+import type { Draft } from "./draft.ts";
 import { hasChanged, same } from "./engine.ts";
 import { checkPlain, freeze } from "./freeze.ts";
 import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
+import { readStored, writeStored } from "./stored.ts";
 import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
 
 const enum Standing {
@@ -29,7 +31,8 @@ let stored = 0;
 /** Where the wire has the fields as they were before this crank. */
 let beforeStart = 0;
 let beforeLength = -1;
-let isBeginning = false;
+/** Whether a constructor is running. */
+let isCreating = false;
 /** Whether the handler has given a field another value, since `takeChange` last looked. */
 let isSet = false;
 /** Whether it has assigned to a field in this crank, even the value that was there. */
@@ -70,12 +73,7 @@ export function isBranch(): boolean {
 
 /** Whether an object is the handler's `this`, and not one that is still being constructed. */
 export function isLoaded(actor: object): boolean {
-  return actor === self;
-}
-
-/** Whether a handler has its actor, so that an object which is being constructed is a second one. */
-export function hasActor(): boolean {
-  return self !== undefined && standing === Standing.Live;
+  return actor === self || actor === fields;
 }
 
 /** An actor's fields, and what its handlers are given in their place. */
@@ -91,7 +89,7 @@ export function watched(fields: object): Watched {
 /** The actor, for a handler that is starting. A view can neither wait nor write, so it is not watched. */
 export function load(method: Method): object {
   standing = stored === 0 && isBranch() ? Standing.Absent : Standing.Live;
-  const actor = stored === 0 && standing === Standing.Live ? watched(initial()) : scene.type.blank;
+  const actor = stored === 0 && standing === Standing.Live ? watched(initial(method.use === "reads")) : scene.type.blank;
   fields = actor.fields;
   if (stored !== 0) read();
   if (standing === Standing.Live) guardIfOvertaken();
@@ -114,7 +112,13 @@ export function reload(): void {
 export function create(construct: () => object): void {
   if (stored !== 0 || isBranch()) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
   checkConflict();
+  isCreating = true;
   self = construct();
+  isCreating = false;
+  if (fields !== undefined && self !== fields && scene.type.tables.length > 0) {
+    throw new TypeError("a constructor must return the actor that its `ctx.undoBy` or `ctx.keepOnFailure` has made");
+  }
+  adopt(self);
   noteRead();
   isSet = self !== fields;
   fields = self;
@@ -128,7 +132,7 @@ export function save(waits: boolean): void {
   const start = begin(Ask.SetRoot);
   // A getter could also hide a change that has no undo behind one that has.
   if (waits || hasCoveredChange) scene.onMember = checkPlain;
-  writeValue(scene.type.state, fields, "state");
+  writeStored(scene.type.state, fields, "state", isAsStored);
   scene.onMember = undefined;
   // The fields that a crank is given may be a migration's result, which is not what is stored.
   const mayBeUnstored = scene.type.migratesFields && (isAssigned || isShared);
@@ -167,6 +171,14 @@ export function isAsIn(before: ArrayBuffer | undefined): boolean {
   return isSame;
 }
 
+/** Whether the handler has the fields otherwise than the kernel does. */
+export function hasUnstoredChange(): boolean {
+  if (!isAssigned && !isShared) return false;
+  const start = begin(), isSame = tryWrite() && isAsStored(start + 3);
+  seek(start);
+  return !isSame;
+}
+
 function tryWrite(): boolean {
   if (standing !== Standing.Live || isOvertaken) return false;
   const start = begin();
@@ -189,8 +201,9 @@ export function noteBare(isLost = false): void {
  * that was just `made`.
  */
 export function noteCovered(made?: unknown, register?: (isChanged: boolean) => void): void {
-  const isMade = self === undefined && made instanceof scene.type.class;
+  const isMade = isCreating && made instanceof scene.type.class;
   if (isMade) {
+    if (scene.type.tables.length > 0) waive(() => adopt(made));
     hasChanged((fields = made));
     isShared = true;
   }
@@ -234,7 +247,7 @@ export function destroy(): void {
 /** Fails if what is about to be written would belong to no actor, or is a conflict. A table may have been kept across a wait. */
 export function checkAlive(): void {
   checkConflict();
-  if (self !== undefined && !isBeginning) beginIfAbsent();
+  if (self !== undefined) beginIfAbsent();
   if (standing === Standing.Destroyed) throw new TypeError("this actor was destroyed: write to it in a later message, or clear it without `destroy`");
 }
 
@@ -288,13 +301,7 @@ function use(name: string): boolean {
 
 function beginIfAbsent(): void {
   if (standing !== Standing.Absent) return;
-  // Its first values may come with rows.
-  isBeginning = true;
-  try {
-    Object.assign(fields, initial());
-  } finally {
-    isBeginning = false;
-  }
+  Object.assign(fields, initial());
   standing = Standing.Live;
   guardIfOvertaken();
 }
@@ -318,9 +325,28 @@ function isAsStored(value: number): boolean {
   return at - value === beforeLength && same(value, beforeStart, beforeLength);
 }
 
-function initial(): object {
+function initial(isViewed = false): object {
   const { type, id } = scene;
   if (isBranch()) throw new Failure(`${type.name}/${id} is a branch, so it has no state but its escrow`);
   if (type.isConstructed) throw new Failure(`${type.name}/${id} does not exist`);
-  return new (type.class as new () => object)();
+  const actor = new (type.class as new () => object)();
+  adopt(actor, isViewed ? "viewed" : "begun");
+  return actor;
+}
+
+/** Makes a new object's tables the actor's, with the rows that it was given. First rows are no effect of the handler's. */
+function adopt(actor: any, how?: "viewed" | "begun"): void {
+  for (const name of scene.type.tables) {
+    if (!Object.hasOwn(actor, name)) continue;
+    const table: { draft: Draft | undefined } = actor[name], { draft } = table;
+    if (draft?.isEmpty === false) {
+      draft.isViewed = how === "viewed";
+      if (draft.isViewed) continue;
+      if (how === "begun") setBookkeeping(true);
+      draft.store();
+      if (how === "begun") setBookkeeping(false);
+    }
+    table.draft = undefined;
+    Reflect.deleteProperty(actor, name);
+  }
 }

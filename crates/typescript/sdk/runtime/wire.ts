@@ -150,7 +150,7 @@ export function openLength(): number {
 }
 
 /** Bytes that found no room were dropped, so what was written since `start` must not be used. */
-function checkRoom(start: number): void {
+export function checkRoom(start: number): void {
   if (at <= WIRE_BYTES) return;
   seek(start);
   throw new RangeError("there is no room for this much beside the actor's fields and its message");

@@ -102,6 +102,12 @@ impl Host for Actor<'_> {
             }
             Ask::Call { .. } => self.wait(10, answer),
             Ask::Sleep { duration_ms } => self.wait(duration_ms, answer),
+            Ask::EndCondition { until_ms } => {
+                answer.push((until_ms > self.now_ms).into());
+                if until_ms > self.now_ms {
+                    self.wait(until_ms - self.now_ms, answer);
+                }
+            }
             Ask::SetTimer { .. } => {
                 self.timers.push(u64::MAX - 1 - self.timers.len() as u64);
                 answer.extend(postcard::to_allocvec(self.timers.last().unwrap()).unwrap());

@@ -9,4 +9,5 @@ mod frozen;
 mod messages;
 mod post;
 mod rig;
+mod stores;
 mod values;

@@ -32,6 +32,7 @@ fn no_message_overtakes_one_that_was_sent_or_awaited_before_it() {
         ("allThenSend", 3),
         ("mixedWithThen", 6),
         ("writtenEarly", 4),
+        ("looked", 2),
         ("undone", 5),
     ] {
         assert_eq!(sent(&module, way), Vec::from_iter(1..=count), "{way}");
@@ -61,7 +62,7 @@ fn a_list_of_calls_and_helpers_is_sent_in_the_order_written() {
 fn a_request_is_not_sent_with_less_than_its_body_holds() {
     let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
     let put = |body| Delivery::start("post.put", &Value::Null, &json!(body)).run(&module);
-    for body in ["map", "set", "iterator", "promise", "call", "buffer", "nan", "date"] {
+    for body in ["map", "set", "iterator", "promise", "call", "buffer", "private", "nan", "date"] {
         assert!(put(body).result().unwrap_err().message.contains("JSON"), "{body}");
     }
     for (body, json) in [

@@ -38,6 +38,12 @@ const LEAVES: &[(&str, &[&str])] = &[
     ("{ limit?: u64 | null }", &["{}", "{ limit: null }", "{ limit: 5n }"]),
     ("unknown", &["5", "5n", "null", "[undefined, { a: -1n, b: 2 ** 40 }]"]),
     ("[number, unknown] | [unknown, number]", &["[5, 5n]", "[5n, 5]"]),
+    (
+        "{ item: string } | { at: number | null; item: string }",
+        &["{ item: 'a' }", "{ item: 'a', at: null }"],
+    ),
+    ("{ a?: boolean } | { a: null }", &["{}", "{ a: null }"]),
+    ("(string | null)[] | (string | undefined)[]", &["[null]", "[undefined]"]),
     ("{}", &["{}", "{ ada: 5n }", "'text'", "[1]"]),
     ("Tree", &["{ size: 1n, parts: { 7: { size: 2, parts: {} } } as {} }"]),
 ];

@@ -34,6 +34,7 @@ const WAYS: Record<string, (post: Post) => unknown> = {
     const [fourth, third, second, first] = [4, 3, 2, 1].map(note);
     return [first.send(), second.send(), Promise.all([third, fourth])];
   },
+  looked: () => [note(9), note(9) as any].map((it, at) => typeof it.then === typeof it?.then && note(at + 1).send()),
   undone: (post) => Promise.all([guarded(post, 1), guarded(post, 3), note(5)]),
   overtaken: (post) => Promise.all([note(1), sends(2), guarded(post, 3)]),
 };
@@ -59,6 +60,7 @@ const BODIES: Record<string, () => unknown> = {
   promise: () => Promise.resolve(1),
   call: () => note(1),
   buffer: () => new ArrayBuffer(1),
+  private: () => new (class { #cents = 5; cents() { return this.#cents; } })(),
   nan: () => NaN,
   date: () => new Date(NaN),
 };

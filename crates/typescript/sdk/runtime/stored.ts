@@ -1,0 +1,38 @@
+// Fields and rows, which must be readable in every later crank.
+//
+// To read a value takes more fuel than to write it. So one that is costly is read back at once, and if that is more than the
+// crank can afford, the write fails with it.
+
+import { Misfit } from "./cbor.ts";
+import { type Codec, readValue, takeCost, writeValue } from "./codec.ts";
+import { at, seek } from "./wire.ts";
+
+/** Up to this many items and members, or bytes of a plain value, take only a part of a crank's fuel. */
+const CHEAP_COST = 1000;
+const CHEAP_BYTES = 8 << 10;
+/** A value that has been read and written in one crank can be read again if it has grown by this much. */
+const SAFE_GROWTH = 1.125;
+
+/** Reads what this actor stored, which only a change to its types can make fail. */
+export function readStored(codec: Codec, what: string, into?: object): any {
+  try {
+    takeCost();
+    const value = readValue(codec, into), cost = takeCost();
+    if (cost > CHEAP_COST) codec.affordable = cost * SAFE_GROWTH;
+    return value;
+  } catch (error) {
+    throw error instanceof Misfit ? new TypeError(`the stored ${what} does not fit its type: ${error}`) : error;
+  }
+}
+
+/** Writes a value that is to be stored. `wasRead` may say that the bytes from a place on are those that this crank has read. */
+export function writeStored(codec: Codec, value: unknown, what: string, wasRead?: (from: number) => boolean): void {
+  const start = at;
+  takeCost();
+  writeValue(codec, value, what);
+  const cost = takeCost();
+  if (cost === 0 ? at - start <= CHEAP_BYTES : cost <= (codec.affordable ?? CHEAP_COST)) return;
+  if (wasRead?.(start + 3)) return;
+  seek(start);
+  readStored(codec, what);
+}

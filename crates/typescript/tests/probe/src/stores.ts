@@ -1,0 +1,88 @@
+// Actors whose values are hard to store, or to keep apart from those that are not stored.
+
+import { actor, ctx, method, overlapping, Table, type u32, view } from "crankworks";
+
+@actor
+export class Stall {
+  discount = 5;
+  stock = new Table<u32, number>();
+
+  constructor() {
+    this.stock.set(1, 10);
+  }
+
+  @method set([item, count]: [u32, number]): void {
+    this.stock.set(item, count);
+  }
+
+  @method static rehearse(): unknown {
+    const scratch = new Stall();
+    for (let item = 9; item > 1; item--) scratch.set([item, 0]);
+    return [scratch.stock.take(1), scratch.stock.has(1), [...scratch.stock.keys({ until: 8, reverse: true })]];
+  }
+
+  @method rehearseOnClone(): void {
+    Object.assign(Object.create(Stall.prototype), this).set([1, 0]);
+  }
+
+  @view all(): [u32, number][] {
+    return [...this.stock];
+  }
+}
+
+type Terms = { kind: "signed"; cents: bigint } | { kind: "amended"; rate: number; previous: Terms };
+
+class Money {
+  #cents = 5;
+  currency = "usd";
+
+  cents(): number {
+    return this.#cents;
+  }
+}
+
+class Open {
+  cents = 5;
+
+  double(): number {
+    return 2 * this.cents;
+  }
+}
+
+@actor
+export class Archive {
+  terms: Terms = { kind: "signed", cents: 1n };
+  seats: { row: number; price: number; owner: string | null }[] = [];
+  detail: unknown;
+  isBusy = false;
+
+  @method amend(): void {
+    this.terms = { kind: "amended", rate: 1, previous: this.terms };
+  }
+
+  @method lay([count, price]: [u32, number]): void {
+    this.seats = Array(count).fill({ row: 1, price, owner: null });
+  }
+
+  @method note(which: u32): void {
+    this.detail = { paid: [new Open(), new Money(), Object.create({ cents: 5 })][which] };
+  }
+
+  @method @overlapping async takeTurns(): Promise<boolean> {
+    this.isBusy = true;
+    const turn = ctx.waitUntil(() => !this.isBusy, 1000);
+    this.isBusy = false;
+    return await turn;
+  }
+
+  @method @overlapping static async download(): Promise<unknown> {
+    const rows = (await ctx.fetch("http://example.com")).json<unknown[]>();
+    return [rows.length, rows.at(-1)];
+  }
+
+  @view noted(): unknown {
+    return this.detail;
+  }
+
+  @view read(): void {}
+}
