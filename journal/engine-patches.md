@@ -27,4 +27,20 @@ the places again with `wasm-objdump -d`. The file has no names, so go by constan
 | `push_scope`, `close_scopes` | They are short, and emit the opcodes `enter_scope` and `leave_scope` |
 | `js_parse_statement_or_decl` | It uses the address of the text "for await is only valid" |
 
-The engine has not been run against test262.
+## test262
+
+Its `test/language` at 3bdf15a6e2 was run once in the sandbox, each test as an indirect `eval` in a delivery. Tests of modules, tail calls,
+decorators and `$262` were left out. Of 22,102, 115 failed in strict mode, and 73 of those also without it, where a strict `eval` makes no globals.
+By their names and messages, which is as far as they were examined:
+
+| Failures | Why |
+|---|---|
+| 23 | They need more fuel or stack than a crank has |
+| 39 | They concern `eval`, `with` or global variables. An app's script is strict and makes no globals, and many fail only because the run used `eval` |
+| 6 | Five valid programs are refused, such as a loop with two labels, which would fail the build. One invalid program is taken |
+| 1 | It leaves a rejection unhandled, which fails a crank on purpose |
+| 3 | `for await` looks up a promise's `constructor` too often |
+| 1 | A computed key's `toString` runs after its value is evaluated, not before |
+
+The last four differ from the language in an app too, but only if such a look-up or `toString` has an effect. They are not mended.
+The suite did not show [the stale parameter](bugs/ts-default-closure-sees-old-parameter.md), so it does not replace the random programs.
