@@ -1,13 +1,23 @@
-# An earlier close cannot be restored without the lost cluster
+# Restoring an earlier close needed the lost cluster
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/earlier-close-needs-dead-cluster.py) is expected to fail.
+**Fixed.** Found by an independent check of feeds and closes.
 
-Each day is closed with `--history PLACE`. The cluster is lost, and the operator wants Monday's close back. The manual's one way,
-`crank history export DEST --snapshot ID`, asks the dead cluster, and `--from` is refused beside `--snapshot`. A cluster that is restored
-from PLACE has forgotten the list, so it says "there is no such snapshot". All of Monday's batches are in PLACE.
+## How it showed
 
-Promise: N179, and docs/operations/closing.md, "Using a snapshot".
-Takes: two closes with `--history`, and the loss of the cluster, which is when one restores.
-Cause: crates/cli/src/export.rs finds a snapshot only by `snapshot::find`, in the control plane's map, which no export holds.
-Nothing but `--check` reads the folder's `snapshot.json`.
-Control: the same command while the cluster lives.
+`crank history export --snapshot ID` asked the dead cluster, though all batches were in the place given to `--history`.
+
+## Cause
+
+Only the cluster map listed snapshots, and an export could not be the origin of another.
+
+## Fix
+
+`--history PLACE` also keeps `snapshots/ID.json`, and `--from PLACE --snapshot ID` reads it. For a close that an earlier build wrote, the error says to copy its `snapshot.json` there. Such an export has no signed end.
+
+## Test
+
+`the_history_of_all_days_is_private_and_gives_an_earlier_one_without_the_cluster` and `an_export_can_be_made_from_an_export`.
+
+## Cost
+
+None.

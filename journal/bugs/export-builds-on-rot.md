@@ -1,12 +1,23 @@
-# Exporting again to a place whose earlier export has a damaged file exits with 0, and the backup cannot be restored
+# A second export built on a damaged file of the first
 
-**Open.** An independent check of backups and upgrades found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/backups/export-builds-on-rot.py) is expected to fail.
+**Fixed.** Found by an independent check of backups and upgrades.
 
-Exporting again to a place whose earlier export has a damaged file exits with 0, and the backup cannot be restored.
+## How it showed
 
-A file of the first export is cut to 0 bytes. The cluster still has that history, and would write the file again if it were absent.
-Each later export there says `"ok": true`. Only a replay or the restore finds out.
+It exited with 0, and the backup could not be restored.
 
-Promises: N167 (an export that lacks something names it, and exits with 1), D91.
-Cause: `Part::reuse` in crates/audit/src/export.rs goes by the file's name alone, and checks neither its size nor its hash.
-Control: the same file is deleted instead. The second export puts it back, and the restore has every firm.
+## Cause
+
+A file was reused by its name alone.
+
+## Fix
+
+Every file of the earlier export is read and compared with its hash. A damaged one counts as absent.
+
+## Test
+
+`a_second_export_replaces_any_file_of_the_first_that_has_rotted`.
+
+## Cost
+
+Each export reads all that its destination holds.

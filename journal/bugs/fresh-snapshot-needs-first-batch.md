@@ -1,11 +1,23 @@
-# While the shared store is away, the close that was taken a second ago cannot be read, nor a call of a second ago traced: 503, "cannot read batch 1 of kernel 0 from the shared store"
+# A fresh snapshot could not be read while the store was away
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/fresh-snapshot-needs-first-batch.py) is expected to fail.
+**Fixed.** Found by an independent check of feeds and closes.
 
-While the shared store is away, the close that was taken a second ago cannot be read, nor a call of a second ago traced: 503, "cannot
-read batch 1 of kernel 0 from the shared store". The checkpoint and all batches that they need are on every node's disk.
+## How it showed
 
-Promises: N177, and docs/operations/backups.md: "Requests never wait for the store".
-Takes: `--archive`, some pruned history, and an outage of the store.
-Cause: crates/audit/src/live.rs, `survey`, lists every segment back to batch 1 before anything is replayed. The index's backfill does the same.
-Control: the store is there.
+A read at a close of a second ago got 503, since batch 1 could not be read.
+
+## Cause
+
+A live history listed every segment back to the first before it replayed anything.
+
+## Fix
+
+Batches that nobody lists count as one segment that cannot be read. Only what needs them fails, and no search takes them for absent.
+
+## Test
+
+`an_outage_of_the_store_fails_only_the_reads_of_what_was_pruned`.
+
+## Cost
+
+None.

@@ -1,8 +1,24 @@
-# After one gap in the history, no backup has anything later
+# One lost segment ended all backups (K10)
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/k10-one-gap-ends-all-backups.py) is expected to fail.
+**Fixed.** Found by an independent check of the operator's tools.
 
-K10. One early segment is lost from the shared store after the nodes have pruned it. The cluster serves on, and later history and checkpoints reach the store.
-But no backup has anything after the gap: a live export fails, and the export from the store restores only what came before. The control loses no file.
-Promise: D90 and D117. Takes: the loss of one pruned file, at any time in the cluster's life.
-Cause: crates/audit/src/export.rs and `end_before_gap` in crates/audit/src/source.rs: an export cannot begin at a checkpoint.
+## How it showed
+
+After the store lost one pruned segment, a live export failed, and one from the store restored only what came before the gap.
+
+## Cause
+
+An export had to hold every batch from the first.
+
+## Fix
+
+An export may have gaps before its last checkpoint, and its index says so. It exits with 1 and names them. A restore begins at that checkpoint, as it always did.
+For every reader a gap is a segment that cannot be read, so no replay, audit or search passes over it. A later export fills it if the segment turns up.
+
+## Test
+
+`all_that_follows_a_gap_is_exported_and_restored` and `a_gap_with_no_checkpoint_after_it_gives_no_export`.
+
+## Cost
+
+The index of such an export has `has_gaps`. Earlier builds refuse it as incomplete.

@@ -1,15 +1,24 @@
-# Moving the shared store as the manual says, while the cluster serves, leaves a gap that no node can fill
+# Moving the shared store lost history
 
-**Open.** An independent check of backups and upgrades found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/backups/moved-store-loses-history.py) is expected to fail.
+**Fixed.** Found by an independent check of backups and upgrades.
 
-Moving the shared store as the manual says, while the cluster serves, leaves a gap that no node can fill.
+## How it showed
 
-"To move a store, copy all its files." The copy is whole when it is made. Until their restart, nodes go on uploading to the old place,
-and pruning what they have read back there. Those batches are then in neither the new store nor any data folder, so they go with the
-old place. Every restart gets /readyz, and `crank status` shows nothing. The nodes do log a warning. No later export can be whole.
+The store was copied, and the nodes restarted one by one. What they had pruned in between was only at the old place.
 
-Promises: N166, D117.
-Takes: more batches between the copy and the restarts than `--local-batches`, which is lowered here to save time.
-Cause: a copy has the same `store-id`, so nothing tells the nodes to stop pruning (`compare_due` in crates/storage/src/uploader/mod.rs),
-and `skip_gap` then passes over the hole. The manual asks for neither a stop nor a second copy.
-Control: the same, with a second copy after the restarts.
+## Cause
+
+A copy has the same id, so nothing tells the nodes that it was made.
+
+## Fix
+
+A node notes the last four places of its store in its data folder. When the store lacks something that was pruned, the uploader copies it from one of those, if that has the same id.
+Refusing to be ready would have held up the replacement of a lost store. A place that only an earlier build used is not known, and the old place must outlive the restarts.
+
+## Test
+
+`a_store_that_was_moved_gets_what_was_pruned_after_the_copy` and `a_folder_remembers_where_the_shared_store_was`.
+
+## Cost
+
+Two small files in the data folder, `stores` and `stores.copy`, which earlier builds ignore.

@@ -1,11 +1,23 @@
-# `crank snapshot DEST --history FOLDER` writes a secure cluster's whole history where every user of the machine can read it
+# The folder of `crank snapshot --history` was open to all users
 
-**Open.** An independent check of backups and upgrades found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/backups/snapshot-history-open-to-all.py) is expected to fail.
+**Fixed.** Found by an independent check of backups and upgrades.
 
-`crank snapshot DEST --history FOLDER` writes a secure cluster's whole history where every user of the machine can read it.
+## How it showed
 
-DEST itself is made private, and so is the folder of `crank history export`, "since a history holds all that an auditor's token guards".
+A secure cluster's whole history could be read by every user of the machine.
 
-Promise: security.md names only buckets and Parquet tables as the operator's to guard. The same mistake as archive-open-to-all.
-Cause: `Options::write` in crates/cli/src/snapshot.rs calls `ObjectStore::create`, and not `create_privately`.
-Control: `crank history export` to a new folder, under the same umask.
+## Cause
+
+It was not made by `create_privately`, as the folders of other exports are.
+
+## Fix
+
+It is now. No other command makes a store directly.
+
+## Test
+
+`the_history_of_all_days_is_private_and_gives_an_earlier_one_without_the_cluster`.
+
+## Cost
+
+None.

@@ -1,13 +1,24 @@
-# An export from the shared store exits with 0 and `"short": []`, though one kernel's uploads stopped long ago
+# An export from the store passed as whole though a kernel had stopped uploading
 
-**Open.** An independent check of backups and upgrades found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/backups/stale-store-exports-as-whole.py) is expected to fail.
+**Fixed.** Found by an independent check of backups and upgrades.
 
-An export from the shared store exits with 0 and `"short": []`, though one kernel's uploads stopped long ago.
+## How it showed
 
-The bucket answers 503 SlowDown to writes under one kernel's prefix, while both kernels confirm calls for 35 s. The store then shows
-that the cluster lived on, but the export and its replay pass, and the restored cluster lacks all that this kernel confirmed meanwhile.
+The bucket refused one kernel's writes for 35 s. The export exited with 0, and the restored cluster lacked all that this kernel had confirmed meanwhile.
 
-Promises: D117 (an export from the store says so if it is short), N167.
-Cause: `shortfalls` in crates/audit/src/shortfall.rs measures only batches that the cut leaves out. Nothing in the store says
-how recently a kernel's tail was current, so a kernel that cannot upload looks like an idle one.
-Control: the same cluster beside it with no fault, whose restore has every firm.
+## Cause
+
+An idle kernel adds no batch, so the store could not tell it from one that cannot upload.
+
+## Fix
+
+A replica that has a leader, and has just seen that the store holds all its batches, renews `kernels/N/current`. An export is short if a kernel's mark and last batch are both 30 s older than another's.
+A store without any mark was written by an earlier build, and is judged as before. If all kernels stop at once, the store cannot tell that from the cluster's end.
+
+## Test
+
+`an_export_tells_a_kernel_that_could_not_upload_from_an_idle_one`.
+
+## Cost
+
+One small write for each kernel every 10 s. Clocks that differ by more than about 20 s make an export short that is not.

@@ -17,4 +17,4 @@ A missing bucket is an error, though S3 answers 404 for it. A checkpoint that re
 
 ## Test
 
-In `audit/tests/replay.rs`: `a_read_that_fails_is_reported_with_its_cause_and_not_as_an_absent_file` and the two after it. In `s3::tests`: throttling and the missing bucket.
+In `audit/tests/replay`: `a_read_that_fails_is_reported_with_its_cause_and_not_as_an_absent_file` and the two after it. In `s3::tests`: throttling and the missing bucket.

@@ -16,7 +16,7 @@ use crate::{End, Finding, IndexError};
 ///
 /// Methods that take a kernel panic if it is not one of [`kernels`](Self::kernels).
 pub struct Export {
-    store: Arc<dyn Store>,
+    pub(crate) store: Arc<dyn Store>,
     pub(crate) index: Index,
 }
 
@@ -58,9 +58,18 @@ impl Export {
         end.is_some_and(|end| self.listing(kernel).is_signed_by(&end.members))
     }
 
-    /// A kernel's segments: in order, and with no gap.
+    /// Whether it was made with every batch up to its end.
+    pub fn is_whole(&self) -> bool {
+        self.index.kernels.iter().all(|listing| !listing.has_gaps)
+    }
+
+    /// A kernel's segments: in order, and with no gap. Batches that are lost count as one that cannot be read.
     pub fn spans(&self, kernel: KernelId) -> Vec<Span> {
-        self.listing(kernel).spans().collect()
+        let listing = self.listing(kernel);
+        let mut spans = if listing.has_gaps { listing.gaps() } else { Vec::new() };
+        spans.extend(listing.spans());
+        spans.sort();
+        spans
     }
 
     /// The batches at which a replay of a kernel can begin, in order. Each ends a segment.
@@ -110,6 +119,9 @@ impl Export {
     /// A file, once it is found to be what the index says. A failure is laid at the given batch.
     fn read(&self, listing: &Listing, name: &str, batch: BatchIndex) -> Result<Bytes, Finding> {
         let finding = |error: &str| listing.finding(batch, name, error);
+        if listing.has_gaps && !listing.files.contains_key(name) {
+            return Err(finding("the export was made without these batches"));
+        }
         let file = self.store.get(&listing.path(name)).map_err(|it| finding(&it.to_string()))?;
         let file = file.ok_or_else(|| finding("the file is missing"))?;
         if listing.files.get(name).is_none_or(|hash| hash.0 != Hash::of(&file)) {

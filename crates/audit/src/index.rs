@@ -41,6 +41,9 @@ pub(crate) struct Listing {
     /// The last batch from before an upgrade, or 0.
     #[serde(default)]
     pub seam: BatchIndex,
+    /// Whether some batches are lost. A checkpoint then follows the last of those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_gaps: bool,
     /// Who has signed that the export ends there.
     pub endorsements: Vec<Endorsement>,
     /// The hash of each file, by its name in the kernel's folder.
@@ -109,8 +112,8 @@ impl Index {
 impl Listing {
     pub fn new(kernel: KernelId, end: &Summary) -> Self {
         let Summary { batch, digest, seam, .. } = *end;
-        let (hash, endorsements, files) = Default::default();
-        Self { kernel, batch, hash, digest: Text(digest), seam, endorsements, files }
+        let (hash, has_gaps, endorsements, files) = Default::default();
+        Self { kernel, batch, hash, digest: Text(digest), seam, has_gaps, endorsements, files }
     }
 
     pub fn end(&self) -> End {
@@ -138,6 +141,16 @@ impl Listing {
         self.files.keys().filter_map(|name| Span::parse(name))
     }
 
+    /// The batches before its last segment that it does not hold, in order.
+    pub fn gaps(&self) -> Vec<Span> {
+        let mut next = BatchIndex(1);
+        let gap_before = |span: Span| {
+            let first = std::mem::replace(&mut next, span.last.next());
+            (first < span.first).then(|| Span { first, last: BatchIndex(span.first.0 - 1) })
+        };
+        self.spans().filter_map(gap_before).collect()
+    }
+
     /// Its checkpoints, in order.
     pub fn checkpoints(&self) -> impl Iterator<Item = BatchIndex> {
         self.files.keys().filter_map(|name| landmark::parse(name))
@@ -150,13 +163,13 @@ impl Listing {
         }
     }
 
-    /// Its segments hold every batch once, and each of its checkpoints ends one.
+    /// Its segments hold every batch once, unless it admits to gaps, and each of its checkpoints ends one.
     fn check(&self, may_begin_late: bool) -> Result<(), Finding> {
         let first = self.spans().next().filter(|_| may_begin_late);
         let mut covered = BatchIndex(first.map_or(0, |span| span.first.0 - 1));
         let mut checkpoints = self.checkpoints().peekable();
         for span in self.spans() {
-            if span.first != covered.next() {
+            if span.first <= covered || (span.first > covered.next() && !self.has_gaps) {
                 return Err(self.finding(covered.next(), INDEX, "no segment begins at this batch"));
             }
             covered = span.last;

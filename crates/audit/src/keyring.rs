@@ -91,10 +91,11 @@ impl Succession {
         !signing.is_empty()
     }
 
-    /// Whether these nodes have the right to sign an export that is so late.
-    pub fn includes(&self, signers: &BTreeSet<NodeId>, as_of: Time) -> bool {
+    /// The version of the latest group for which these nodes may sign an export that is so late.
+    pub fn version_of(&self, signers: &BTreeSet<NodeId>, as_of: Time) -> Option<u64> {
         let in_time = |it: &&Holders| it.until_ms.is_none_or(|until_ms| as_of.0 < until_ms);
-        self.0.iter().filter(in_time).any(|it| it.have_majority_in(signers))
+        let signing = self.0.iter().filter(in_time).filter(|it| it.have_majority_in(signers));
+        signing.map(|it| it.version).max()
     }
 }
 

@@ -56,7 +56,9 @@ fn survey(origin: &dyn Origin, id: KernelId) -> Result<(Source<'_>, Outline), Fi
     let mut outline = Outline { seam: source.seam, ..Outline::default() };
     let mut last = source.end();
     while last > BatchIndex(0) {
-        let span = source.span_to(last).map_err(|it| Finding::in_file(id, last, "", it))?;
+        // Batches that nobody lists count as a segment that cannot be read, so only what needs them fails.
+        let unlisted = |_| Span { first: source.archived_before(last).next(), last };
+        let span = source.span_to(last).unwrap_or_else(unlisted);
         outline.spans.push(span);
         last = BatchIndex(span.first.0 - 1);
     }

@@ -61,19 +61,18 @@ impl Export {
         // This build cannot run what came before an upgrade, so there it converts again, as a replay does.
         let from = newest.max(self.seam(id));
         let (copied, run): (Vec<_>, Vec<_>) =
-            self.spans(id).into_iter().partition(|it| it.last <= from);
+            self.listing(id).spans().partition(|it| it.last <= from);
         let (mut summary, mut deposits) = (Summary::default(), Deposits::default());
         let read = |span, summary: &mut Summary| {
             let segment = self.segment(id, span)?;
             let false_one = |damage| Finding::in_file(id, span.last, &span.name(), damage);
             segment.follow(summary).map_err(false_one).map(|()| segment)
         };
-        // Only a conversion that has accepted a gap begins late.
-        if let Some(&first) = copied.first().filter(|span| span.first > BatchIndex(1)) {
-            summary = self.segment(id, first)?.before().clone();
-        }
         store.delete(MANIFEST)?;
         for span in copied {
+            if span.first > summary.batch.next() {
+                summary = self.segment(id, span)?.before().clone();
+            }
             let segment = read(span, &mut summary)?;
             if deposits.add(&archive, &segment) {
                 // An earlier try may have left it.

@@ -3,11 +3,13 @@
 //! The cut is consistent, so one kernel whose history ends early holds back all that have heard from it.
 //! Such an export is still the best that can be had, but nobody must take it for the whole.
 
-use crank_kernel::{Batch, BatchIndex, KernelId, Time};
-use crank_storage::Summary;
+use std::time::Instant;
 
-use crate::ExportError;
+use crank_kernel::{Batch, BatchIndex, KernelId, Time};
+use crank_storage::{MARK_EVERY_MS, Summary};
+
 use crate::source::Source;
+use crate::{ExportError, Origin};
 
 /// Says for each kernel why its history is short, if it is.
 pub(crate) fn shortfalls(
@@ -44,6 +46,36 @@ pub(crate) fn shortfalls(
         }
     }
     Ok(shortfalls)
+}
+
+/// Names the kernels of which a copy has had no news for longer than of the others.
+/// The marks were read first, as the survey began.
+pub(crate) fn stale_kernels(
+    origin: &dyn Origin,
+    sources: &[Source<'_>],
+    began: Instant,
+    marks: &[Option<Time>],
+) -> Result<Vec<String>, ExportError> {
+    // Without any mark, an idle kernel cannot be told from one that could not upload.
+    let Some(lag_max_ms) = origin.lag_max_ms().filter(|_| marks.iter().any(Option::is_some)) else {
+        return Ok(Vec::new());
+    };
+    let allowed_ms = lag_max_ms + MARK_EVERY_MS + began.elapsed().as_millis() as u64;
+    let latest = |(source, mark): (&Source<'_>, &Option<Time>)| {
+        let last = (source.end().0 > 0).then(|| time_near(source, source.end())).transpose()?;
+        Ok(last.max(*mark).unwrap_or_default().0)
+    };
+    let times = sources.iter().zip(marks).map(latest).collect::<Result<Vec<_>, ExportError>>()?;
+    let newest = times.iter().copied().max().unwrap_or_default();
+    let stale = sources.iter().zip(times).filter(|(_, time)| newest - time > allowed_ms);
+    let words = stale.map(|(source, _)| {
+        let (kernel, end) = (source.kernel, source.end());
+        format!(
+            "kernel {kernel} stopped writing to the store before others did, so there may be \
+             batches after {end}"
+        )
+    });
+    Ok(words.collect())
 }
 
 /// The time of a batch. One that only changes the group has none, and takes its neighbour's.

@@ -104,7 +104,12 @@ impl Export {
         });
         let (signers, times): (BTreeSet<_>, Vec<_>) =
             endorsed.map(|it| (it.signature.node, it.as_of)).unzip();
-        if !keyring.is_majority(&signers, &summary.members) {
+        let as_of = times.into_iter().min().unwrap_or_default();
+        let version = succession.version_of(&signers, as_of);
+        // A later group could sign any later end, and that would cover this one.
+        let are_successors =
+            version > Some(summary.members.epoch) && signers.len() > keyring.replicas / 2;
+        if !are_successors && !keyring.is_majority(&signers, &summary.members) {
             let known = listing.endorsements.iter().filter(|it| keyring.knows(&it.signature));
             let error = match known.count() > signers.len() {
                 true => {
@@ -119,8 +124,7 @@ impl Export {
             };
             return Err(listing.finding(vouched.next(), INDEX, error));
         }
-        let as_of = times.into_iter().min().unwrap_or_default();
-        if !succession.includes(&signers, as_of) {
+        if version.is_none() {
             let error = format!(
                 "its end is signed by nodes {}, who are not known to have held this kernel then; \
                  if it has moved, run `crank history keys` again",

@@ -13,58 +13,17 @@ use std::iter::once_with;
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Hash, KernelId, Settings};
+use crank_kernel::{BatchIndex, Hash, KernelId, Members, Settings};
 use crank_node::NodeId;
 use crank_storage::checkpoint::{Manifest, PieceId, landmark};
 use crank_storage::segment::{Segment, Span};
-use crank_storage::{Inventory, SharedStore, Statement, Summary};
+use crank_storage::{Inventory, Statement, Summary};
 use rayon::prelude::*;
 
 use crate::majority::without_outvoted;
+use crate::origin::STORE;
 use crate::sweep::side_by_side;
-use crate::{Endorsement, ExportError};
-
-/// A leader sends its tail every five rounds of a second or more, and it may take as long to replace a leader.
-const STORE_LAG_MAX_MS: u64 = 20_000;
-
-/// The shared store stands in for one replica, under a number that no node has.
-const STORE: NodeId = NodeId(0);
-
-/// A cluster to export from. Every call blocks.
-pub trait Origin: Sync {
-    /// How many kernels it has.
-    fn kernels(&self) -> u32;
-
-    /// The nodes that hold a kernel.
-    fn replicas(&self, kernel: KernelId) -> Vec<NodeId>;
-
-    /// What [`Reader::inventory`](crank_storage::Reader::inventory) gives on a node.
-    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes>;
-
-    /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is `NotFound`.
-    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
-
-    /// Another way to the same cluster, for a kernel to keep, if that can be had.
-    fn duplicate(&self) -> Option<Box<dyn Origin + Send>> {
-        None
-    }
-
-    /// How far one kernel's history here may be behind another's while all is well, if it is only a copy.
-    fn lag_max_ms(&self) -> Option<u64> {
-        None
-    }
-
-    /// A node's signature on [`Reader::cut_statement`](crank_storage::Reader::cut_statement), if it has a key.
-    fn endorse(
-        &self,
-        _: NodeId,
-        _: KernelId,
-        _: BatchIndex,
-        _cut: Hash,
-    ) -> io::Result<Endorsement> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-}
+use crate::{Endorsement, ExportError, Origin};
 
 /// What one kernel's replicas have between them.
 pub(crate) struct Source<'a> {
@@ -77,10 +36,12 @@ pub(crate) struct Source<'a> {
     tails: Vec<Segment>,
     /// Whether there was a tail that cannot be read.
     pub has_lost_tail: bool,
-    /// The first batch that the shared store lacks, if it has later ones. Those are left out.
+    /// The first batch that the shared store lacks, if it has later ones but no later checkpoint. Those are left out.
     pub gap: Option<BatchIndex>,
     /// The last batch from before an upgrade, or 0.
     pub seam: BatchIndex,
+    /// Who holds the kernel at the end.
+    pub members: Members,
     /// The history's digest at its end, and before each segment that has been seen to join it.
     digests: Mutex<BTreeMap<BatchIndex, Hash>>,
     end: BatchIndex,
@@ -93,7 +54,7 @@ impl<'a> Source<'a> {
         kernel: KernelId,
         known: BatchIndex,
     ) -> Result<Self, ExportError> {
-        let (inventories, segments, tails, has_lost_tail, gap, seam, digests, end) =
+        let (inventories, segments, tails, has_lost_tail, gap, seam, members, digests, end) =
             Default::default();
         let mut source = Self {
             origin,
@@ -104,6 +65,7 @@ impl<'a> Source<'a> {
             has_lost_tail,
             gap,
             seam,
+            members,
             digests,
             end,
         };
@@ -129,7 +91,7 @@ impl<'a> Source<'a> {
             return Err(ExportError::Unreachable(kernel, reason));
         }
         let end = source.latest()?;
-        (source.end, source.seam) = (end.batch, end.seam);
+        (source.end, source.seam, source.members) = (end.batch, end.seam, end.members.clone());
         source.note_digest(&end);
         let latest = source.tails.iter().filter(|tail| tail.digest() == end.digest);
         latest.for_each(|tail| source.note_digest(tail.before()));
@@ -276,7 +238,7 @@ impl<'a> Source<'a> {
     }
 
     /// Where the last archived segment before a batch ends.
-    fn archived_before(&self, batch: BatchIndex) -> BatchIndex {
+    pub fn archived_before(&self, batch: BatchIndex) -> BatchIndex {
         let last = self.segments.range(..Self::key(batch)).next_back();
         last.map_or(BatchIndex(0), |(&(last, _), _)| last)
     }
@@ -357,7 +319,7 @@ impl<'a> Source<'a> {
         }
     }
 
-    fn unreadable(&self, node: NodeId, what: &str, cause: impl ToString) -> ExportError {
+    pub fn unreadable(&self, node: NodeId, what: &str, cause: impl ToString) -> ExportError {
         let place = if node == STORE { "the shared store".into() } else { format!("node {node}") };
         let (kernel, what, cause) = (self.kernel, what.to_owned(), cause.to_string());
         ExportError::Unreadable { kernel, what, place, cause }
@@ -377,6 +339,7 @@ pub(crate) fn first_copy<T, E>(reads: impl Iterator<Item = Result<T, E>>) -> Res
 }
 
 /// Drops what follows the first missing batch after `known`, and returns that batch, unless nothing new would be left.
+/// A gap before a checkpoint does not count, since a restore begins there.
 fn end_before_gap(
     kernel: KernelId,
     inventory: &mut Inventory,
@@ -385,9 +348,11 @@ fn end_before_gap(
     let tail =
         inventory.tail.as_ref().and_then(|file| Some(Segment::decode(kernel, file).ok()?.span()));
     let spans: BTreeSet<_> = inventory.spans.iter().copied().chain(tail).collect();
+    let is_restorable = |span: &&Span| inventory.landmarks.binary_search(&span.last).is_ok();
+    let restorable = spans.iter().rfind(is_restorable).map(|span| span.first);
     let mut end = BatchIndex(0);
     for span in spans {
-        if span.first > end.max(known).next() {
+        if span.first > end.max(known).next() && Some(span.first) > restorable {
             if end < known {
                 return None;
             }
@@ -398,28 +363,4 @@ fn end_before_gap(
         end = end.max(span.last);
     }
     None
-}
-
-/// A cluster's shared store is an origin too, which outlasts the cluster.
-impl Origin for SharedStore {
-    fn kernels(&self) -> u32 {
-        self.settings().kernels
-    }
-
-    fn replicas(&self, _: KernelId) -> Vec<NodeId> {
-        vec![STORE]
-    }
-
-    fn lag_max_ms(&self) -> Option<u64> {
-        Some(STORE_LAG_MAX_MS)
-    }
-
-    fn inventory(&self, _: NodeId, kernel: KernelId) -> io::Result<Bytes> {
-        Ok(self.inventory(kernel).map_err(io::Error::other)?.encode())
-    }
-
-    fn file(&self, _: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
-        let file = self.kernel(kernel).get(name).map_err(io::Error::other)?;
-        Ok(file.ok_or(io::ErrorKind::NotFound)?)
-    }
 }

@@ -370,6 +370,15 @@ fn former_members_sign_only_for_an_export_from_before_the_auditor_saw_them_gone(
 }
 
 #[test]
+fn a_later_group_signs_for_an_end_from_before_it_held_the_kernel() {
+    let store = moving([&[1, 2, 3]; 3], &[4, 5]);
+    for (version, is_good) in [(3, true), (2, false)] {
+        assert_eq!(passes(&store, &keyring(&[3, 4, 5], holders(&[3, 4, 5], version))), is_good);
+    }
+    assert!(!passes(&moving([&[1, 2, 3]; 3], &[4]), &keyring(&[4], holders(&[4], 3))));
+}
+
+#[test]
 fn other_settings_are_not_what_was_signed() {
     let store = honest();
     edit_index(&store, |index| index["settings"]["key_window_ms"] = json!(1));

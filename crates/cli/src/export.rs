@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use crank_audit::{Endorsement, ObjectStore, Origin, SharedStore};
+use crank_audit::{Endorsement, Export, IndexError, ObjectStore, Origin, SharedStore};
 use crank_client::api::{Cluster, Problem};
 use crank_client::{Endpoint, Method};
 use crank_kernel::{BatchIndex, Hash, KernelId};
@@ -32,11 +32,11 @@ pub struct Options {
     /// A folder or s3://BUCKET/PREFIX. If it holds an earlier export, only what is new is added
     #[arg(value_name = "DEST", value_parser = location)]
     destination: String,
-    /// Ask no node: take the history from the store that they archive to. It will do when they are gone
+    /// Ask no node: take the history from the store that they archive to, or from an export. It will do when they are gone
     #[arg(long, value_name = "URL", value_parser = location)]
     from: Option<String>,
     /// End at this snapshot, so that a cluster can be restored to it
-    #[arg(long, value_name = "ID", value_parser = crate::snapshot::id, conflicts_with = "from")]
+    #[arg(long, value_name = "ID", value_parser = crate::snapshot::id)]
     snapshot: Option<String>,
     #[command(flatten)]
     remote: Remote,
@@ -54,10 +54,13 @@ impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let runtime = Runtime::new()?;
         let origin: Box<dyn Origin> = match &self.from {
-            Some(from) => Box::new(SharedStore::open(Arc::new(ObjectStore::open(from)?))?),
+            Some(from) => copy_at(from)?,
             None => Box::new(Nodes::of(&self.remote, &runtime)?),
         };
-        let find = |id: &String| runtime.block_on(crate::snapshot::find(&self.remote, id));
+        let find = |id: &String| match &self.from {
+            Some(from) => crate::snapshot::find_at(from, id),
+            None => runtime.block_on(crate::snapshot::find(&self.remote, id)),
+        };
         let snapshot = self.snapshot.as_ref().map(find).transpose()?;
         let store = create_privately(&self.destination)?;
         let exported = showing_progress("exporting", |progress| {
@@ -89,12 +92,21 @@ impl Options {
         report.result(&json, words);
         if !exported.short.is_empty() {
             bail!(CheckFailed(format!(
-                "the export is short, though it can be replayed and restored as far as it goes:\n{}",
+                "the export is short, though what it holds can be restored:\n{}",
                 exported.short.join("\n")
             )));
         }
         Ok(())
     }
+}
+
+/// The shared store or the export at a [`location`].
+fn copy_at(location: &str) -> Result<Box<dyn Origin>> {
+    let store = Arc::new(ObjectStore::open(location)?);
+    Ok(match Export::open(store.clone()) {
+        Err(IndexError::Absent) => Box::new(SharedStore::open(store)?),
+        export => Box::new(export?),
+    })
 }
 
 /// Where a history is, or is to be: an `s3://` URL, or a folder's absolute path.

@@ -4,14 +4,15 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use crank_audit::{Export, ObjectStore, SnapshotCut, SnapshotRows};
 use crank_client::{Method, Snapshot};
+use crank_storage::Store;
 use serde_json::json;
 use tokio::runtime::Runtime;
 
 use crate::audit::{Against, Machine};
-use crate::export::{Nodes, location};
+use crate::export::{Nodes, create_privately, location};
 use crate::lists::date;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
@@ -76,7 +77,7 @@ impl Options {
         let SnapshotCut { id, time_ms, close, .. } = &snapshot;
         let unwritten =
             || format!("snapshot {id} is taken, but not written; run this again with --id {id}");
-        let rows = self.write(&snapshot, &place, &runtime).with_context(unwritten)?;
+        let (rows, export) = self.write(&snapshot, &place, &runtime).with_context(unwritten)?;
         let SnapshotRows { balances, actors, rows: map_rows, in_flight, open_trades } = rows;
         let verdict = match open_trades {
             0 if *close || in_flight == 0 => "No trade was open.",
@@ -90,10 +91,16 @@ impl Options {
              in flight to {folder}\n{verdict}",
             if *close { "close" } else { "snapshot" }
         );
+        let is_whole = export.is_whole();
         report.result(
-            &json!({"ok": true, "id": id, "time_ms": time_ms, "close": close, "tables": rows}),
+            &json!({"ok": is_whole, "id": id, "time_ms": time_ms, "close": close, "tables": rows}),
             words,
         );
+        if !is_whole {
+            bail!(CheckFailed(format!(
+                "the tables are written, but the history lacks batches; `crank replay {place}` names them"
+            )));
+        }
         Ok(())
     }
 
@@ -119,16 +126,17 @@ impl Options {
         snapshot: &SnapshotCut,
         place: &str,
         runtime: &Runtime,
-    ) -> Result<SnapshotRows> {
+    ) -> Result<(SnapshotRows, Export)> {
         let folder = &self.destination;
-        fs::write(folder.join(UNFINISHED), serde_json::to_string_pretty(snapshot)? + "\n")?;
+        let description = serde_json::to_string_pretty(snapshot)? + "\n";
+        fs::write(folder.join(UNFINISHED), &description)?;
         let reaches_it =
             |it: &Export| it.kernels().all(|id| it.end(id).batch >= snapshot.batch(id));
         let kept = self.history.as_ref().and_then(|_| Export::at(place).ok()).filter(reaches_it);
         if !kept.as_ref().is_some_and(|it| it.kernels().all(|id| it.is_signed(id))) {
             // A signature covers all that came before, so an unsigned history goes on to where today's replicas sign.
             let until = kept.is_none().then_some(snapshot);
-            let (nodes, store) = (Nodes::of(&self.remote, runtime)?, ObjectStore::create(place)?);
+            let (nodes, store) = (Nodes::of(&self.remote, runtime)?, create_privately(place)?);
             let export = |progress: &_| crank_audit::export_until(&nodes, &store, until, progress);
             if let Some(kernel) = showing_progress("exporting", export)?.unsigned.first() {
                 bail!("no majority of kernel {kernel} has signed it");
@@ -138,10 +146,13 @@ impl Options {
         let rows = self
             .machine
             .ask(&export, "tabulating", |it| it.tabulate_snapshot(snapshot, folder))??;
+        if self.history.is_some() {
+            ObjectStore::open(place)?.put(&description_name(&snapshot.id), description.into())?;
+        }
         rustix::fs::syncfs(fs::File::open(folder)?)?;
         fs::rename(folder.join(UNFINISHED), folder.join(DESCRIPTION))?;
         fs::File::open(folder)?.sync_all()?;
-        Ok(rows)
+        Ok((rows, export))
     }
 
     fn check(&self, place: &str, report: Report) -> Result<()> {
@@ -198,6 +209,22 @@ pub async fn list(remote: Remote, report: Report) -> Result<()> {
 
 pub async fn find(remote: &Remote, id: &str) -> Result<SnapshotCut> {
     remote.insist(Method::GET, &format!("/v1/snapshots/{id}"), "").await
+}
+
+/// A snapshot that was written with `--history`, which outlasts the cluster and its list.
+pub fn find_at(place: &str, id: &str) -> Result<SnapshotCut> {
+    let name = description_name(id);
+    let file = ObjectStore::open(place)?.get(&name)?.with_context(|| {
+        format!("{place} does not know snapshot {id}; copy its {DESCRIPTION} there, as {name}")
+    })?;
+    let snapshot: SnapshotCut =
+        serde_json::from_slice(&file).with_context(|| format!("cannot read {place}/{name}"))?;
+    ensure!(snapshot.id == id, "{place}/{name} is of snapshot {}", snapshot.id);
+    Ok(snapshot)
+}
+
+fn description_name(id: &str) -> String {
+    format!("snapshots/{id}.json")
 }
 
 pub fn id(text: &str) -> Result<String, &'static str> {

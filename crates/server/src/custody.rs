@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use crank_control::{Fact, Map};
-use crank_kernel::KernelId;
+use crank_kernel::{KernelId, Time};
 use crank_node::NodeId;
 use crank_storage::{
     Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, SharedStore, Signer, Store, StoreError,
-    Tuning, Uploader,
+    Tuning, Uploader, former_places,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -48,6 +49,8 @@ pub struct Custody {
     pub node: NodeId,
     pub signer: Signer,
     shared: Option<SharedStore>,
+    /// Where that lay before it was moved.
+    former: Vec<SharedStore>,
 }
 
 /// An uploader, and whether its last round failed.
@@ -64,7 +67,15 @@ impl Custody {
         let signer = Signer::from_file(node, &key).map_err(|error| {
             StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
         })?;
-        Ok(Self { node, signer, shared: shared_store(settings, map)? })
+        let (shared, mut former) = (shared_store(settings, map)?, Vec::new());
+        if let (Some(shared), Some(place)) = (&shared, &settings.archiving.store) {
+            let warn =
+                |error: &_| tracing::warn!("cannot tell where the shared store was: {error}");
+            let places = former_places(&settings.data_dir, place).inspect_err(warn);
+            let stores = places.into_iter().flatten().flat_map(ObjectStore::on_demand);
+            former.extend(stores.map(|store| shared.at(store)));
+        }
+        Ok(Self { node, signer, shared, former })
     }
 
     /// A kernel's archive, and a reader of it.
@@ -194,15 +205,17 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
                 Some(trip) => trip.await.expect("a panic ends the process"),
                 None => {
                     let local_batches = api.settings.archiving.tuning.local_batches;
-                    (Box::new(Uploader::new(&local, shared.clone(), local_batches)), false)
+                    let uploader = Uploader::new(&local, shared.clone(), local_batches);
+                    (Box::new(uploader.moved_from(api.custody.former.clone())), false)
                 }
             };
-            let leads = replica.leader == Some(api.custody.node);
+            let leader = replica.leader;
             let (api, hands, prepared) = (Arc::clone(&api), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;
-                let round =
-                    spawn_blocking(move || go_round(trip, (kernel, leads), prepared, &api, &hands));
+                let round = spawn_blocking(move || {
+                    go_round(trip, (kernel, leader), prepared, &api, &hands)
+                });
                 round.await.expect("a panic ends the process")
             };
             trips.insert(kernel, tokio::spawn(round));
@@ -212,13 +225,14 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
 
 fn go_round(
     trip: Trip,
-    (kernel, leads): (KernelId, bool),
+    (kernel, leader): (KernelId, Option<NodeId>),
     prepared: Result<(), StoreError>,
     api: &ApiState,
     hands: &Hands,
 ) -> Trip {
     let (mut uploader, had_failed) = trip;
-    let before = uploader.stored();
+    let (before, leads) = (uploader.stored(), leader == Some(api.custody.node));
+    let began = Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     // A leader whose tail is damaged resigns, and its successor sends one.
     let tail = api.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
     let tail = || Handle::current().block_on(tail);
@@ -226,6 +240,8 @@ fn go_round(
     let budget = Budget { share: 0.0, time: PACKING_TIME };
     let round = |()| budget.spend(is_awaited, || uploader.round(leads, tail));
     let result = prepared.map_err(Into::into).and_then(round);
+    // A round that reports an old gap has still sent all that is new.
+    let result = result.and(leader.map_or(Ok(()), |_| uploader.mark_current(began)));
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
     }

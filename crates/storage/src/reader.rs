@@ -274,6 +274,21 @@ impl Reader {
 }
 
 impl Inventory {
+    /// That of a place which has only files, and no running replica.
+    pub fn of_copy(settings: Settings, spans: Vec<Span>, landmarks: Vec<BatchIndex>) -> Self {
+        Self {
+            settings,
+            manifest: None,
+            spans,
+            spares: Vec::new(),
+            landmarks,
+            tail: None,
+            has_lost_tail: false,
+            may_be_behind: false,
+            store_error: None,
+        }
+    }
+
     /// What [`Reader::inventory`] gives.
     pub fn encode(&self) -> Bytes {
         envelope::wrap(KIND, self)

@@ -7,6 +7,7 @@
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
 //! kernels/7/tail, tails/N         the batches since the last segment, if that was a while ago
+//! kernels/7/current               when it last had all of that kernel's batches
 //! ```
 //!
 //! A path or a URL may lead elsewhere at any moment. So the cluster agrees once on the store's id, and every
@@ -16,12 +17,12 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use crank_kernel::{Hash, KernelId, Settings};
+use crank_kernel::{Hash, KernelId, Settings, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
 use crate::tail::Tail;
-use crate::{Inventory, Store, StoreError, envelope, reader};
+use crate::{Inventory, Store, StoreError, envelope, mark, reader};
 
 const OWNER: &str = "archive.json";
 const ID: &str = "store-id";
@@ -158,18 +159,21 @@ impl SharedStore {
         // The tail comes first: it is only written once the segments before it are.
         let tail = Tail::read(&*store, kernel)?;
         let (spans, landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
-        let settings = self.settings().clone();
         Ok(Inventory {
-            settings,
-            manifest: None,
-            spans,
-            spares: Vec::new(),
-            landmarks,
             has_lost_tail: tail.has_lost_part(),
             tail: tail.into_segment(kernel).map(|tail| tail.encode()),
-            may_be_behind: false,
-            store_error: None,
+            ..Inventory::of_copy(self.settings().clone(), spans, landmarks)
         })
+    }
+
+    /// When it last had all of a kernel's history, if a node has said.
+    pub fn current_at(&self, kernel: KernelId) -> Result<Option<Time>, StoreError> {
+        mark::read(&*self.kernel(kernel))
+    }
+
+    /// The same store at a place where it lay before it was moved.
+    pub fn at(&self, store: Arc<dyn Store>) -> Self {
+        Self { store, ..self.clone() }
     }
 }
 

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use crank_audit::{
     AuditError, Auditor, History, Live, Origin, Progress, SharedStore, Subject, export,
 };
-use crank_kernel::{KernelId, NodeId, Settings};
+use crank_kernel::{KernelId, NodeId, Settings, Time};
 use crank_storage::segment::{Segment, Span};
-use crank_storage::{Inventory, MemoryStore, Store};
+use crank_storage::{Inventory, MemoryStore, Reader, Store, Uploader};
 
 use crate::cluster::SANDBOX;
 use crate::network::Weather;
@@ -81,6 +81,26 @@ fn an_export_ends_before_a_gap_in_the_store_and_goes_on_once_that_is_filled() {
     // The export has it now, so the store need not.
     files.delete(&name).unwrap();
     assert!(export().short.is_empty());
+}
+
+#[test]
+fn an_export_tells_a_kernel_that_could_not_upload_from_an_idle_one() {
+    let (store, _) = store(1, 100);
+    let mark = |kernel, after_ms: u64| {
+        let disk = Arc::new(MemoryStore::default());
+        let reader = Reader::new(KernelId(kernel), store.settings().clone(), disk);
+        let mut uploader = Uploader::new(&reader, store.clone(), 1);
+        for _ in 0..5 {
+            uploader.round(true, Vec::new).unwrap();
+            uploader.mark_current(Time(1_900_000_000_000 + after_ms)).unwrap();
+        }
+    };
+    (0..3).for_each(|kernel| mark(kernel, 0));
+    assert_eq!(shortfalls(&store), "");
+    [0, 2].into_iter().for_each(|kernel| mark(kernel, 3_600_000));
+    assert!(shortfalls(&store).starts_with("kernel 1 stopped writing"));
+    mark(1, 3_590_000);
+    assert_eq!(shortfalls(&store), "");
 }
 
 /// Replicas that have what a store has, and hear no leader.

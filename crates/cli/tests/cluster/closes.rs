@@ -1,6 +1,7 @@
 //! Closing the day while trading goes on, and what a snapshot is good for afterwards.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -210,4 +211,21 @@ fn a_snapshot_is_not_written_beside_a_history_that_stays_unsigned() {
         &["snapshot", &second, "--history", &history, "--id", taken["id"].as_str().unwrap()],
     );
     passes(&cluster, &["snapshot", &second, "--history", &history, "--check", "--keys", &keys]);
+}
+
+#[test]
+fn the_history_of_all_days_is_private_and_gives_an_earlier_one_without_the_cluster() {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).flags(CALM).start().unwrap();
+    let [monday, tuesday, history, export] =
+        ["monday", "tuesday", "history", "export"].map(|it| path(&cluster, it));
+    let taken = crank(&cluster, &["snapshot", &monday, "--history", &history]);
+    crank(&cluster, &["snapshot", &tuesday, "--history", &history]);
+    assert_eq!(fs::metadata(&history).unwrap().mode() & 0o077, 0);
+    cluster.kill(&[1]).unwrap();
+    let id = taken["id"].as_str().unwrap();
+    let order = ["history", "export", &export, "--from", &history, "--snapshot", id];
+    let file = fs::read(format!("{monday}/snapshot.json")).unwrap();
+    let described: Value = serde_json::from_slice(&file).unwrap();
+    assert_eq!(passes(&cluster, &order)["kernels"][0]["batch"], described["kernels"][0]["batch"]);
+    passes(&cluster, &["snapshot", &monday, "--check", "--history", &export]);
 }

@@ -11,17 +11,18 @@
 //! It shares nothing with the archive but the files, so a store that is slow or gone holds up nobody.
 
 mod beyond;
+mod former;
 mod tail_writer;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_kernel::{BatchIndex, Hash, KernelId, Time};
 use crank_node::archive::{Order, Recorded};
 
 use crate::checkpoint::{Manifest, PieceId, landmark};
 use crate::segment::{self, Segment, Span};
-use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader, tail};
+use crate::{ReadError, Reader, SharedStore, Store, StoreError, mark, reader, tail};
 use beyond::Beyond;
 use tail_writer::TailWriter;
 
@@ -44,7 +45,9 @@ pub struct Uploader {
     /// Of this node's disk alone.
     local: Reader,
     shared: SharedStore,
-    /// The kernel's folder there.
+    /// Where it lay before.
+    former: Vec<SharedStore>,
+    /// The kernel's folder in the store.
     store: Arc<dyn Store>,
     /// The store holds our history up to this batch, which has this digest. None until it is asked.
     stored: Option<(BatchIndex, Hash)>,
@@ -66,6 +69,8 @@ pub struct Uploader {
     /// The pieces of the last landmark that it sent, which the next mostly shares.
     pieces: BTreeSet<PieceId>,
     tail: TailWriter,
+    /// Whether the last round left the store with every batch that this replica had.
+    is_current: bool,
 }
 
 /// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
@@ -115,6 +120,8 @@ impl Uploader {
             store: shared.kernel(kernel),
             tail: TailWriter::new(kernel, shared.kernel(kernel)),
             shared,
+            former: Vec::new(),
+            is_current: false,
             stored: None,
             is_identified: false,
             local_batches,
@@ -151,9 +158,10 @@ impl Uploader {
     /// Does what there is to do, or some of it. `tail` gives the batches since the kept checkpoint.
     pub fn round(&mut self, leads: bool, tail: impl FnOnce() -> Vec<Recorded>) -> Result<()> {
         self.compared.clear();
+        self.is_current = false;
         if !self.is_identified && self.shared.id().is_some() {
             let anew = Self::new(&self.local, self.shared.clone(), self.local_batches);
-            *self = Self { is_identified: true, ..anew };
+            *self = Self { is_identified: true, former: std::mem::take(&mut self.former), ..anew };
         }
         // A segment's landmark is written before the manifest is.
         let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
@@ -178,6 +186,15 @@ impl Uploader {
             }
             None => Ok(()),
         }
+    }
+
+    /// Tells the store that it was up to date when the last round began, if that round found it so. Only a
+    /// replica that had a leader then may call this.
+    pub fn mark_current(&mut self, began: Time) -> Result<()> {
+        if std::mem::take(&mut self.is_current) {
+            mark::renew(&*self.store, began)?;
+        }
+        Ok(())
     }
 
     fn carry(
@@ -212,7 +229,7 @@ impl Uploader {
             self.is_carrying = false;
             if self.still >= TAIL_ROUNDS {
                 self.still = 0;
-                self.tail.turn(leads, &kept.summary, tail)?;
+                self.is_current = self.tail.turn(leads, &kept.summary, tail)?;
             }
         }
         Ok(())
@@ -220,10 +237,11 @@ impl Uploader {
 
     /// Looks, now and then, whether the store has what it had lost.
     fn is_put_back(&mut self) -> Result<bool> {
-        let Some((batch, rounds)) = &mut self.lost else { return Ok(false) };
+        let Some((batch, ref mut rounds)) = self.lost else { return Ok(false) };
         *rounds += 1;
         Ok(rounds.is_multiple_of(PATIENCE_ROUNDS)
-            && reader::spans(&*self.store)?.iter().any(|span| span.first == *batch))
+            && (self.fetch_left_behind(self.local.stored()?.end())?
+                || reader::spans(&*self.store)?.iter().any(|span| span.first == batch)))
     }
 
     /// Reads back the oldest segments that are due to be deleted here. Gives none if it finds a wrong file.
@@ -292,6 +310,9 @@ impl Uploader {
         if spans.iter().any(|span| span.contains(gap)) {
             self.stored = None;
         } else if next <= once_stored {
+            if self.fetch_left_behind(self.local.stored()?.end())? {
+                return Ok(true);
+            }
             // To wait would not bring it back, and would leave all later history to the disks.
             let resume = match spans.first() {
                 Some(&first) => self.local.segment(first)?.before().clone(),

@@ -51,19 +51,20 @@ impl TailWriter {
         Self { kernel, store, turns: 0, layout: None, seen: BTreeMap::new() }
     }
 
-    /// Sends what the store lacks of the batches after `kept`, up to which it has the segments.
+    /// Sends what the store lacks of the batches after `kept`, up to which it has the segments. Says whether
+    /// the store is known to hold them all.
     pub fn turn(
         &mut self,
         leads: bool,
         kept: &Summary,
         batches: impl FnOnce() -> Vec<Recorded>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<bool, StoreError> {
         self.turns += 1;
         let is_check_due = self.turns.is_multiple_of(TURNS_BETWEEN_CHECKS);
         let batches = if leads || is_check_due { batches() } else { Vec::new() };
         let batches = reader::batches_after(kept, &batches)?;
         if batches.is_empty() {
-            return Ok(());
+            return Ok(leads || is_check_due);
         }
         // After a failure nothing is assumed, and the next turn reads the slots.
         let known = self.layout.take().filter(|it| it.is_of(kept, batches));
@@ -79,8 +80,7 @@ impl TailWriter {
                 tail::repair(&*self.store, self.kernel, slot)?;
             }
         }
-        self.layout = Some(layout);
-        Ok(())
+        Ok(self.layout.insert(layout).held(batches) == batches.len())
     }
 
     /// Follows the slots for as long as each adds some of our batches.

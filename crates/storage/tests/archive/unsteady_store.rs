@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crank_kernel::BatchIndex;
 use crank_node::archive::Order;
 use crank_storage::segment::Segment;
-use crank_storage::{MemoryStore, SharedStore, Store, StoreError, UploaderError};
+use crank_storage::{MemoryStore, SharedStore, Store, StoreError, Uploader, UploaderError};
 
 use crate::group::{Disk, KERNEL, SCRIPT};
 use crate::script::settings;
@@ -254,6 +254,23 @@ fn later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment() {
     assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (14, 2));
     store.put(&name, file).unwrap();
     assert!((0..20).any(|_| depot.round(0, true).is_ok()));
+}
+
+#[test]
+fn a_store_that_was_moved_gets_what_was_pruned_after_the_copy() {
+    let (mut depot, _) = stored_but_not_yet_pruned();
+    let copy = MemoryStore::default();
+    for name in [depot.disk.list("kernels").unwrap(), vec!["store-id".into()]].concat() {
+        copy.put(&name, depot.disk.get(&name).unwrap().unwrap()).unwrap();
+    }
+    depot.keep_until(60);
+    (0..3).for_each(|_| depot.round(0, true).unwrap());
+    let moved = depot.shared.at(Arc::new(copy));
+    let uploader = Uploader::new(&depot.reader(0), moved.clone(), 1);
+    uploader.moved_from(vec![depot.shared.clone()]).round(true, Vec::new).unwrap();
+    for folder in ["history", "checkpoints", "pieces"] {
+        assert_eq!(moved.kernel(KERNEL).list(folder).unwrap(), depot.stored(folder));
+    }
 }
 
 #[test]

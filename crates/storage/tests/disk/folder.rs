@@ -81,3 +81,12 @@ fn a_folder_of_a_later_format_is_refused_as_that_whatever_its_identity_looks_lik
         assert_eq!(snapshot(root.path()), before);
     }
 }
+
+#[test]
+fn a_folder_remembers_where_the_shared_store_was() {
+    let folder = tempfile::tempdir().unwrap();
+    let former = |place| crank_storage::former_places(folder.path(), place).unwrap();
+    assert!(former("a").is_empty() && former("a").is_empty());
+    assert_eq!([former("b"), former("b")], [["a"]; 2]);
+    assert_eq!(former("c"), ["b", "a"]);
+}

@@ -1,6 +1,7 @@
 //! Exports from real archives to a real folder, and replays it, whole and tampered with.
 
-#[path = "../../storage/tests/archive/script.rs"]
+mod gaps;
+#[path = "../../../storage/tests/archive/script.rs"]
 mod script;
 
 use std::sync::{Arc, LazyLock, Mutex};
@@ -377,8 +378,12 @@ fn an_export_takes_only_segments_that_join_the_latest_checkpoint() {
 
     let name = Span { first: BatchIndex(5), last: BatchIndex(8) }.name();
     cluster.0[..2].iter().for_each(|node| node[0].0.delete(&name).unwrap());
-    let error = cluster.export(&MemoryStore::default()).unwrap_err();
-    assert!(matches!(error, ExportError::Missing(KernelId(0), BatchIndex(5))), "{error}");
+    let store = MemoryStore::default();
+    let short = cluster.export(&store).unwrap().short;
+    assert_eq!(short, ["batches 1 to 8 of kernel 0 have no copy that joins its history"]);
+    assert!(!store.files().contains_key(&format!("kernels/0/{name}")));
+    let whole = exported().files().clone();
+    assert!(store.list("kernels").unwrap().iter().all(|name| store.files()[name] == whole[name]));
 }
 
 #[test]

@@ -1,20 +1,22 @@
 //! Writes an export: surveys the replicas, cuts their histories consistently, has them sign the cut,
 //! and copies whatever the destination does not hold yet.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+mod part;
 
-use bytes::Bytes;
-use crank_kernel::{BatchIndex, Hash, KernelId};
-use crank_storage::checkpoint::{Manifest, PieceId, landmark};
-use crank_storage::segment::{Segment, Span};
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use crank_kernel::{BatchIndex, KernelId};
+use crank_storage::checkpoint::{PieceId, landmark};
+use crank_storage::segment::Span;
 use crank_storage::{Store, StoreError, Summary, envelope};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use self::part::{Part, intact_files};
 use crate::index::{INDEX, Index, Listing, Text};
-use crate::shortfall::shortfalls;
-use crate::source::{Source, first_copy};
+use crate::shortfall::{shortfalls, stale_kernels};
+use crate::source::Source;
 use crate::{End, IndexError, Origin, Progress, SnapshotCut, cut};
 
 /// What an export holds.
@@ -83,9 +85,6 @@ pub enum ExportError {
 
 type Result<T> = std::result::Result<T, ExportError>;
 
-/// A file's name in its kernel's folder, and its hash.
-type Entry = (String, Text<Hash>);
-
 /// Exports every kernel's history up to now. If the store holds an earlier export of it, adds to that.
 pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Result<Exported> {
     export_until(origin, store, None, progress)
@@ -111,13 +110,26 @@ pub fn export_until(
         return Err(ExportError::Occupied(KernelId(0)));
     }
     let known = |id: u32| earlier.get(id as usize).map_or(BatchIndex(0), |listing| listing.batch);
+    let mark = |kernel| {
+        origin.current_at(kernel).map_err(|error| ExportError::Unreadable {
+            kernel,
+            what: "the time of the last upload".into(),
+            place: "the shared store".into(),
+            cause: error.to_string(),
+        })
+    };
+    let began = Instant::now();
+    let marks = (0..kernels).into_par_iter().map(KernelId).map(mark).collect::<Result<Vec<_>>>()?;
     let sources =
         (0..kernels).into_par_iter().map(|id| Source::survey(origin, KernelId(id), known(id)));
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let cut = snapshot.map_or_else(|| cut::consistent(&sources), |it| cut::at(it, &sources))?;
-    let short = match snapshot {
+    let mut short = match snapshot {
         Some(_) => Vec::new(),
-        None => shortfalls(&sources, &cut, origin.lag_max_ms())?,
+        None => {
+            let stale = stale_kernels(origin, &sources, began, &marks)?;
+            [shortfalls(&sources, &cut, origin.lag_max_ms())?, stale].concat()
+        }
     };
     // Nothing is written until every kernel is known to continue what is there.
     (&sources, &cut, &earlier).into_par_iter().try_for_each(|(source, end, earlier)| {
@@ -132,17 +144,27 @@ pub fn export_until(
     let incomplete = (&sources, &mut index.kernels).into_par_iter().map(|(source, listing)| {
         let earlier = earlier.get(source.kernel.0 as usize);
         let folder = listing.path("");
-        let present = store.list(&listing.folder())?;
-        let present = present.iter().filter_map(|path| path.strip_prefix(&folder)).collect();
-        Part { source, store, folder: &folder, earlier, present, bytes: &bytes }
+        let intact = earlier.map(|it| intact_files(store, it)).transpose()?.unwrap_or_default();
+        Part { source, store, folder: &folder, earlier, intact, bytes: &bytes }
             .write(listing, progress)
     });
     let incomplete_checkpoints = incomplete.collect::<Result<Vec<_>>>()?.concat();
     store.put(INDEX, envelope::wrap_json(&index))?;
     index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing))?;
 
-    let is_unsigned = |(listing, end): &(&Listing, &Summary)| !listing.is_signed_by(&end.members);
-    let unsigned = index.kernels.iter().zip(&cut).filter(is_unsigned);
+    for listing in &index.kernels {
+        short.extend(listing.gaps().into_iter().map(|Span { first, last }| {
+            format!(
+                "batches {first} to {last} of kernel {} have no copy that joins its history",
+                listing.kernel
+            )
+        }));
+    }
+    // Those who held a kernel at an earlier snapshot may have left, and then its present members sign.
+    let unsigned = index.kernels.iter().zip(cut.iter().zip(&sources));
+    let unsigned = unsigned.filter(|(listing, (end, source))| {
+        !listing.is_signed_by(&end.members) && !listing.is_signed_by(&source.members)
+    });
     Ok(Exported {
         kernels: index.kernels.iter().map(Listing::end).collect(),
         unsigned: unsigned.map(|(listing, _)| listing.kernel).collect(),
@@ -184,115 +206,4 @@ pub(crate) fn remove_unlisted(store: &dyn Store, listing: &Listing) -> Result<()
         }
     }
     Ok(())
-}
-
-/// One kernel's part of the export, being written.
-struct Part<'a> {
-    source: &'a Source<'a>,
-    store: &'a dyn Store,
-    folder: &'a str,
-    earlier: Option<&'a Listing>,
-    present: BTreeSet<&'a str>,
-    bytes: &'a AtomicU64,
-}
-
-impl Part<'_> {
-    /// Returns the paths of the checkpoints that it has left out.
-    fn write(&self, listing: &mut Listing, progress: &Progress) -> Result<Vec<String>> {
-        let end = listing.batch;
-        // The replicas need not have what an earlier export does, but for its last segment.
-        let mut old: Vec<_> = self.earlier.iter().flat_map(|earlier| earlier.spans()).collect();
-        old.pop();
-        let after = old.last().map_or(BatchIndex(0), |span| span.last);
-        let new = self.segments(after, end).par_bridge().map(|segment| {
-            let segment = segment?;
-            let name = segment.span().name();
-            let entry = self.reuse(&name).map_or_else(|| self.put(name, segment.encode()), Ok);
-            Ok((segment.span(), entry?))
-        });
-        let old = old.into_par_iter().map(|span| Ok((span, self.old_segment(span)?)));
-        let count = |(span, entry): (Span, Entry)| {
-            progress.advance(span.last.0 + 1 - span.first.0);
-            entry
-        };
-        listing.files = new.chain(old).map(|it: Result<_>| it.map(count)).collect::<Result<_>>()?;
-        if end > BatchIndex(0) {
-            let hash = self.source.segment(end)?.hash(end).ok().flatten();
-            listing.hash = Text(hash.ok_or(self.source.missing(end))?);
-        }
-
-        let earlier = self.earlier.iter().flat_map(|earlier| earlier.files.keys());
-        let pieces: Vec<_> = earlier.filter(|name| PieceId::parse(name).is_some()).collect();
-        listing.files.extend(pieces.iter().filter_map(|name| self.reuse(name)));
-        let has_pieces = pieces.iter().all(|name| self.present.contains(name.as_str()));
-        let known = self.earlier.iter().flat_map(|earlier| earlier.checkpoints());
-        let known: BTreeSet<_> = known.chain(self.source.checkpoints()).collect();
-        let ends: Vec<_> = listing.spans().map(|span| span.last).collect();
-        let mut incomplete = Vec::new();
-        for batch in ends.into_iter().filter(|batch| known.contains(batch)) {
-            match self.reuse(&landmark::name(batch)).filter(|_| has_pieces) {
-                Some(entry) => listing.files.extend([entry]),
-                None => match self.checkpoint(batch, listing)? {
-                    Some(entries) => listing.files.extend(entries),
-                    None => incomplete.push(listing.path(&landmark::name(batch))),
-                },
-            }
-        }
-        Ok(incomplete)
-    }
-
-    /// The segments between two batches, last first, since each names the digest of the one before it.
-    fn segments(
-        &self,
-        after: BatchIndex,
-        end: BatchIndex,
-    ) -> impl Iterator<Item = Result<Segment>> + Send {
-        let ending_at = move |last: BatchIndex| {
-            (last > after).then(|| {
-                let segment = self.source.segment(last)?;
-                let first = segment.span().first.max(after.next());
-                segment.part(Span { first, last }).map_err(|_| self.source.missing(first))
-            })
-        };
-        std::iter::successors(ending_at(end), move |later| {
-            ending_at(later.as_ref().ok()?.before().batch)
-        })
-    }
-
-    fn old_segment(&self, span: Span) -> Result<Entry> {
-        self.reuse(&span.name()).map(Ok).unwrap_or_else(|| {
-            let segment = self.source.segment(span.last)?.part(span);
-            self.put(span.name(), segment.map_err(|_| self.source.missing(span.first))?.encode())
-        })
-    }
-
-    /// Copies the first replica's checkpoint whose pieces all exist, and returns the files that it has added.
-    fn checkpoint(&self, batch: BatchIndex, listing: &Listing) -> Result<Option<Vec<Entry>>> {
-        let copy_piece =
-            |id: PieceId| self.source.piece(id)?.map(|file| self.put(id.name(), file)).transpose();
-        let copy = |manifest: Result<Manifest>| {
-            let manifest = manifest?;
-            let wanted = manifest.pieces().filter(|id| !listing.files.contains_key(&id.name()));
-            let pieces = wanted.collect::<Vec<_>>().into_par_iter().map(copy_piece);
-            let Some(mut entries) = pieces.collect::<Result<Option<Vec<_>>>>()? else {
-                return Ok(None);
-            };
-            entries.push(self.put(landmark::name(batch), manifest.encode())?);
-            Ok(Some(entries))
-        };
-        first_copy(self.source.manifests(batch).map(copy).filter_map(Result::transpose))
-    }
-
-    /// A file that an earlier export left. It is not read again: that is for a replay to do.
-    fn reuse(&self, name: &str) -> Option<Entry> {
-        let hash = self.earlier?.files.get(name).filter(|_| self.present.contains(name))?;
-        Some((name.to_owned(), *hash))
-    }
-
-    fn put(&self, name: String, file: Bytes) -> Result<Entry> {
-        self.bytes.fetch_add(file.len() as u64, Relaxed);
-        let hash = Text(Hash::of(&file));
-        self.store.put(&format!("{}{name}", self.folder), file)?;
-        Ok((name, hash))
-    }
 }
