@@ -59,6 +59,8 @@ pub(crate) struct Nemesis {
     /// The kernels that have lost more than a minority of their disks, and when. There is no time if a
     /// change of members was under way, whose outcome decides whether they have.
     pub shut: BTreeMap<KernelId, Option<Duration>>,
+    /// The nodes that were wiped together for that.
+    wiped: Vec<NodeId>,
     /// Whether the operator has restarted a node since the last vouch, to clear a replica away.
     pub has_cleared_away: bool,
     /// What has struck, and when.
@@ -96,6 +98,7 @@ impl Nemesis {
             gap: chance.time(election / 6, election * 3),
             bad_clock: chance.pick(world.shape.placement.group(KernelId(0))),
             raging: false,
+            wiped: Vec::new(),
             agenda: Agenda::new(),
             restarting: BTreeSet::new(),
             drained: BTreeMap::new(),

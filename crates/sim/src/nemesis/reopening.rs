@@ -42,7 +42,7 @@ impl Nemesis {
                 self.shut.insert(kernel, is_sure.then_some(world.now()));
             }
         }
-        world.judge.expects_loss = true;
+        (world.judge.expects_loss, self.wiped) = (true, victims.to_vec());
         world.probes.reach_if(world.has_moved(), Probe::MajorityWipedAfterMove);
         for &node in victims {
             self.take_down(world, node, Death::PowerLoss);
@@ -104,6 +104,15 @@ impl Nemesis {
     /// Does what `crank vouch` does, for each kernel that was hurt and has no leader.
     pub fn vouch(&mut self, world: &mut World) {
         self.has_cleared_away = false;
+        // A leader may have made voters of learners that were wiped a moment before.
+        for kernel in world.shape.placement.kernels() {
+            let is_hurt =
+                |it: &Members| !it.is_majority_of_seats(|node| !self.wiped.contains(&node));
+            let is_shut = |&node| world.status(node, kernel).is_some_and(|it| it.shut);
+            if world.judge.possible_members(kernel).any(is_hurt) && self.wiped.iter().any(is_shut) {
+                self.shut.entry(kernel).or_default();
+            }
+        }
         for &kernel in self.shut.keys() {
             if world.leader(kernel).is_none() {
                 world.vouch(kernel);

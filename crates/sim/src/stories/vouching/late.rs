@@ -44,3 +44,24 @@ fn nor_does_it_give_up_a_confirmed_request_under_a_later_list() {
     let balance = call("firm/late", "balance", Value::Null);
     assert_eq!(stage.read(Node(NODES[0]), &balance, "cash", false), "firm/late cash at n1: 7");
 }
+
+/// Seed 85012594 found this on `96095e44`, where no operator vouched for that kernel.
+#[test]
+fn a_kernel_reopens_after_most_new_voters_were_wiped_as_the_joint_step_began() {
+    let mut stage = Stage::with_checkpoints(6);
+    let leader = stage.world.leader(KERNEL).unwrap();
+    stage.world.place(KERNEL, [4, 5, 6].map(NodeId).to_vec());
+    stage.world.shape.node_ids().for_each(|node| stage.world.inform(node));
+    stage.wait_until(leader, |status| status.voters.len() == 6);
+    for node in [4, 5].map(NodeId) {
+        stage.world.stop(node, Death::PowerLoss);
+        stage.world.swap_disk(node, Disk::default());
+    }
+    stage.wait(ms(3_000));
+    [4, 5].into_iter().for_each(|node| stage.world.start(NodeId(node)));
+    stage.place([1, 2, 4]);
+    assert!(stage.status().contains("shut: the disks of nodes 4, 5"), "{}", stage.status());
+    stage.world.judge.replicas.may_be_left_out = true;
+    stage.vouch();
+    stage.assert_all_recover();
+}
