@@ -1,12 +1,24 @@
 # A kernel goes on without confirmed batches, in silence, although the shared store and another kernel both know of them
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/core/k126-old-majority-goes-on.py) is expected to fail.
+**Fixed.** Found by an independent check of the core.
 
-K126 on real processes: a kernel goes on without confirmed batches, in silence, although the shared store and another kernel both know of them.
+## How it showed
 
-Kernel 0's three disks come back as two old copies and an empty one. Kernel 1, on other nodes, runs throughout. Kernel 0 then says `serving`, 40 confirmed calls are gone,
-and their batch numbers are used again. Worse, the stream to kernel 1 stays broken: its next messages reuse numbers, and so are taken for repeats. Those are messages of calls that were
-confirmed after the loss, and no incident names them.
+A kernel came back on two old copies and an empty disk. It served without 40 confirmed calls, though another kernel and the shared store knew of them, and its next messages were dropped as repeats.
 
-Promise: D82, B6 (docs/operations/recovery.md calls the loss undetectable). Takes: most of one kernel's disks put back from a backup.
-Cause: `of_all` in crates/node/src/rejoin/verdict.rs hears only the members. `Streams::admit` in crates/node/src/replica/streams.rs sees an ack beyond what was sent, and only drops it.
+## Cause
+
+A group that had restarted heard only its own members.
+
+## Fix
+
+Its first replicas to join now [ask all nodes and the shared store](../asking-the-cluster.md) how far the kernel had got. If that is beyond every log, the kernel is shut until an operator vouches.
+This also stops an old copy from when the kernel had one replica (K127).
+
+## Test
+
+The three tests of `old_disks.rs`.
+
+## Cost
+
+Such a group waits up to 3 s for a node that is down, and 10 s for a store that hangs. Proof that is out of reach for so long is not heard.

@@ -198,6 +198,9 @@ impl World {
                         let event = |report: Report| Event::Archive(kernel, report);
                         events.extend(handled.reports.into_iter().map(event));
                     }
+                    Effect::Inquire(kernel) => {
+                        events.push_back(Event::Reached(kernel, Default::default()))
+                    }
                     Effect::Reply(..) | Effect::Remark(..) => {}
                     Effect::CallOut(_)
                     | Effect::HangUp(_)

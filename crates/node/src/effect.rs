@@ -36,6 +36,8 @@ pub enum Effect {
     CallOut(Box<Outbound>),
     /// Give up the calls that this kernel has asked for so far. They are the next leader's now.
     HangUp(KernelId),
+    /// Ask the other nodes and the shared store how far this kernel had got, then report [`Event::Reached`](crate::Event::Reached).
+    Inquire(KernelId),
     /// Something worth a log line or a counter has happened.
     Remark(KernelId, Remark),
 }

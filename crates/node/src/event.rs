@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::{Fetched, KernelId};
+use crank_kernel::{BatchIndex, Era, Fetched, KernelId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, Message, NodeId, Operation, Ran, Ticket, Usage, Wanted, WriteId, archive};
@@ -60,6 +60,8 @@ pub enum Event {
     },
     /// A kernel's archive has news.
     Archive(KernelId, archive::Report),
+    /// The answer to [`Effect::Inquire`](crate::Effect::Inquire): the latest batch that anyone knows to be committed.
+    Reached(KernelId, (Era, BatchIndex)),
     /// An operator acts on this node's replica of a kernel.
     Intervene(KernelId, Intervention),
     /// These nodes have been removed from the cluster, and never vote again. It must come before a vouch.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crank_kernel::{BatchIndex, Hash, KernelId, Query};
+use crank_kernel::{BatchIndex, Era, Hash, KernelId, Query};
 use rand_core::Rng;
 
 use crate::archive::{Order, Recorded};
@@ -120,6 +120,7 @@ impl Node {
             Event::Archive(kernel, report) => {
                 self.with(kernel, |replica, cx| replica.hear_archive(cx, report))
             }
+            Event::Reached(kernel, at) => self.with(kernel, |it, cx| it.hear_of_reach(cx, at)),
             Event::Intervene(kernel, what) => {
                 self.with(kernel, |replica, cx| replica.intervene(cx, what))
             }
@@ -235,6 +236,11 @@ impl Node {
     /// A replica's log as it is in memory, for mending the copy on the disk.
     pub fn entries(&self, kernel: KernelId) -> Vec<crate::Entry> {
         self.replicas.get(kernel).map(Replica::entries).unwrap_or_default()
+    }
+
+    /// The last batch that each replica here knows to be committed, even one that has left its group.
+    pub fn reaches(&self) -> Vec<(KernelId, (Era, BatchIndex))> {
+        self.replicas.values().map(Replica::reach).collect()
     }
 
     fn keep_time(&mut self) {

@@ -95,6 +95,10 @@ impl Custody {
         Self { shared: self.shared.clone().filter(is_ready), ..self.clone() }
     }
 
+    pub fn store(&self) -> Option<&SharedStore> {
+        self.shared.as_ref()
+    }
+
     /// Whether history is also kept off this node's disk.
     pub fn has_shared_store(&self) -> bool {
         self.shared.is_some()

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::catalog::Catalog;
 use crate::cluster::control::{self, Control, Incarnation, Incarnations, Rounds};
 use crate::cluster::desk::Desk;
+use crate::cluster::inquiry::{Inquirer, Proofs};
 use crate::cluster::join::{Membership, dismissal, profile};
 use crate::cluster::survey::Surveyor;
 use crate::cluster::trust::{Trust, Vigil};
@@ -255,6 +256,7 @@ fn start(
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         metrics: Arc::clone(&metrics),
+        proofs: Proofs::new(histories.clone()),
         routes: Arc::default(),
     };
     let node_routes = Arc::clone(&desk.routes);
@@ -269,6 +271,13 @@ fn start(
         runs,
         archives,
         indexer: Arc::clone(&indexer),
+        inquirer: Arc::new(Inquirer {
+            runtime: Handle::current(),
+            control: Arc::clone(&control),
+            peers: Arc::clone(&peers),
+            store: custody.store().cloned(),
+            inbox: inbox.clone(),
+        }),
         calls: Calls::new(settings.outbound.clone(), inbox.clone()),
         peers: Arc::clone(&peers),
         inbox: inbox.clone(),

@@ -14,6 +14,19 @@ pub mod absence {
     pub const GAP_MIN: Duration = Duration::from_millis(250);
 }
 
+/// For `cluster/inquiry.rs`.
+pub mod inquiry {
+    use super::Duration;
+
+    /// How long a node gets for each try. A dead one delays a group that has restarted by their sum.
+    pub const NODE_TRIES: [Duration; 3] =
+        [Duration::from_millis(300), Duration::from_millis(700), Duration::from_secs(2)];
+    /// The same for a shared store that hangs.
+    pub const STORE_PATIENCE: Duration = Duration::from_secs(10);
+    /// Well below the time that a group takes to restart, so that no answer misses its last batches.
+    pub const SHELF_LIFE: Duration = Duration::from_millis(200);
+}
+
 /// For `catalog.rs`.
 pub mod catalog {
     use super::Duration;

@@ -80,6 +80,11 @@ impl Reader {
         segment.hash(batch).map_err(|damage| ReadError::Damaged(segment.span().name(), damage))
     }
 
+    /// That of the history up to the kept checkpoint, unless the manifest is missing or damaged.
+    pub fn summary(&self) -> Option<Summary> {
+        Some(self.manifest().ok()??.summary)
+    }
+
     /// An encoded [`Inventory`]. Take the node's tail first: then the history reaches at least to its start.
     pub fn inventory(&self, tail: Vec<Recorded>) -> Result<Bytes, ReadError> {
         Ok(self.take_stock(tail)?.encode())

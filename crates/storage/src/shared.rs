@@ -153,6 +153,18 @@ impl SharedStore {
         Arc::new(KernelFolder { shared: self.clone(), prefix: format!("kernels/{kernel}/") })
     }
 
+    /// The latest batch of a kernel that it holds.
+    pub fn reach(&self, kernel: KernelId) -> Result<crate::Moment, StoreError> {
+        let store = self.kernel(kernel);
+        let tail = Tail::read(&*store, kernel)?.into_segment(kernel);
+        let last =
+            reader::spans(&*store)?.last().map(|span| store.get(&span.name())).transpose()?;
+        let last =
+            last.flatten().and_then(|file| crate::segment::Segment::decode(kernel, &file).ok());
+        let ends = tail.iter().chain(&last).filter_map(|it| it.summary(it.span().last).ok());
+        Ok(ends.map(|end| end.moment()).max().unwrap_or_default())
+    }
+
     /// All that it can give to an export.
     pub fn inventory(&self, kernel: KernelId) -> Result<Inventory, StoreError> {
         let store = self.kernel(kernel);

@@ -47,6 +47,7 @@ mod members;
 mod mimic;
 mod mishaps;
 mod monitoring;
+mod old_disks;
 mod operations;
 mod outbound;
 mod packaging;

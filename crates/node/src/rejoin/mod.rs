@@ -27,6 +27,8 @@
 //! - Count a majority by the last members that the log names, committed or not, and name new ones only
 //!   once those are committed, and an entry of the leader's own term too.
 
+mod directive;
+mod inquiry;
 #[cfg(test)]
 mod model;
 mod roster;
@@ -39,10 +41,12 @@ mod vouch;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use crank_kernel::Era;
+use crank_kernel::{BatchIndex, Era};
 use serde::{Deserialize, Serialize};
 
 use crate::{Members, NodeId, Position, Wanted};
+pub use directive::Directive;
+use inquiry::Inquiry;
 use roster::Roster;
 pub use roster::{Boot, Greeting, Stamp};
 pub use standing::{REMEDY, Standing};
@@ -80,6 +84,7 @@ pub struct Rejoin {
     committed: Position,
     /// What was known to be committed when it last asked afresh because no log seemed to hold that.
     sought: Position,
+    inquiry: Inquiry,
     /// Why the last full round of answers left it shut, if it did.
     loss: Option<Loss>,
     patience_ticks: u8,
@@ -102,30 +107,6 @@ pub struct Hello {
     pub summons: bool,
 }
 
-/// What the replica must do next.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub enum Directive {
-    /// This peer may have restarted, so what it has promised so far must not be counted any more.
-    /// A leader forgets how much of its log the peer holds, and a candidate forgets its vote. Any
-    /// Raft message for the peer that has no stamp yet is dropped, as it may rest on those beliefs.
-    Forget(NodeId),
-    /// Take part in Raft from now on, as a follower in `term` that has already voted, for itself.
-    Join {
-        /// No lower than the replica's own term.
-        term: u64,
-    },
-    /// Only after [`Rejoin::vouch`]: no log is left, and these begin the group again.
-    Found(Arc<Members>),
-    /// Only after [`Rejoin::vouch`]: drop the log and go on from this position, as a follower in its
-    /// term that has already voted. Some member holds a checkpoint of that batch.
-    Resume(Tip),
-    /// Only after [`Rejoin::vouch`]: move to this term, and add a batch that names these members to the log.
-    Reseat(u64, Members),
-    /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far, and call
-    /// [`Rejoin::marked`] once that is synced. A later such directive takes this one's place.
-    MarkWhole,
-}
-
 impl Rejoin {
     /// Starts out abstaining.
     pub fn new(me: NodeId, boot: Boot, disk: Disk) -> Self {
@@ -138,11 +119,31 @@ impl Rejoin {
             hints: Vec::new(),
             committed: Position::default(),
             sought: Position::default(),
+            inquiry: Inquiry::default(),
             loss: None,
             patience_ticks: PATIENCE_TICKS,
             vouched: None,
             vouch: None,
             directives: VecDeque::new(),
+        }
+    }
+
+    /// The same, for a process that has just started. It is not the first to join until the cluster has been asked.
+    pub fn after_restart(me: NodeId, boot: Boot, disk: Disk) -> Self {
+        Self { inquiry: Inquiry::Unasked, ..Self::new(me, boot, disk) }
+    }
+
+    /// Whether the caller must now ask the cluster how far the kernel had got, and then call [`Self::reached`].
+    pub fn poll_inquiry(&mut self) -> bool {
+        (self.inquiry == Inquiry::Wanted).then(|| self.inquiry = Inquiry::Open).is_some()
+    }
+
+    /// The latest batch of which the cluster holds proof. A caller that knows it need not wait to be asked.
+    pub fn reached(&mut self, (era, batch): (Era, BatchIndex), log: &Log) {
+        if self.inquiry != Inquiry::Waived
+            && std::mem::replace(&mut self.inquiry, Inquiry::Answered(era, batch)).is_awaited()
+        {
+            self.judge(log);
         }
     }
 
@@ -292,6 +293,7 @@ impl Rejoin {
                 let demoted = self.latest.demoted.filter(|&it| !is_held && self.awaited() == [it]);
                 Standing::Behind { floor: floor.last, demoted }
             }
+            (None, None) if self.inquiry.is_awaited() => Standing::Inquiring,
             (None, None) if !self.latest.is_known() => Standing::Unclaimed,
             (None, None) => Standing::Waiting { unheard: self.awaited() },
         }
@@ -354,6 +356,10 @@ impl Rejoin {
         let mut heard = self.roster.testimonies();
         heard.push((self.roster.me(), self.testimony(log)));
         self.committed = verdict::furthest(&heard, |witness| witness.log.committed);
+        let proven = self.inquiry.committed_beyond(verdict::furthest(&heard, |it| it.log.last));
+        self.committed = self.committed.max(proven.unwrap_or_default());
+        heard.last_mut().expect("it hears itself").1.log.committed = self.committed;
+        let is_first = heard.iter().all(|(_, witness)| witness.floor.is_none());
 
         self.latest = verdict::furthest_tip(&heard, Testimony::reach).members;
         self.turn_to_members(log);
@@ -391,6 +397,7 @@ impl Rejoin {
                 self.ask_afresh();
             }
             Verdict::Shut(loss) => self.loss = Some(loss),
+            Verdict::Join { .. } if is_first && self.inquiry.demand() => {}
             Verdict::Join { term, floor } => self.join(term, floor),
             Verdict::Resume { term, start } => {
                 self.join(term, start.clone());
@@ -405,7 +412,7 @@ impl Rejoin {
     /// The operator's word holds for those who can be reached now, not after some later cut.
     fn reopen(&mut self, verdict: Verdict) -> Verdict {
         // It joins anew, so that it too moves to the new era.
-        (self.vouch, self.floor, self.committed) = Default::default();
+        (self.vouch, self.floor, self.committed, self.inquiry) = Default::default();
         if let Verdict::Join { floor, .. } = &verdict
             && floor.last == Position::default()
         {

@@ -34,6 +34,8 @@ pub enum Standing {
     Saving,
     /// It is an ordinary Raft replica.
     CaughtUp,
+    /// All members have restarted, so it asks the rest of the cluster.
+    Inquiring,
 }
 
 impl fmt::Display for Standing {
@@ -63,6 +65,10 @@ impl fmt::Display for Standing {
             Self::Saving => {
                 write!(formatter, "waiting for its disk to save what it has caught up on")
             }
+            Self::Inquiring => write!(
+                formatter,
+                "asks the other nodes and the shared store how far its kernel had got"
+            ),
             Self::CaughtUp => write!(formatter, "caught up"),
         }
     }

@@ -1,6 +1,6 @@
 //! A replica among its peers: what it lets Raft hear, when it campaigns, and what it saves and sends.
 
-use crank_kernel::BatchIndex;
+use crank_kernel::{BatchIndex, Era, KernelId};
 
 use super::clock::Comparison;
 use super::progress::Standstill;
@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::id::era_of;
 use crate::message::{Body, Reading, Speech, Voter};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
-use crate::{Message, NodeId, Position, Remark, Write, WriteId};
+use crate::{Effect, Message, NodeId, Position, Remark, Write, WriteId};
 
 /// How far the disk has got with a change to the label that something waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +63,17 @@ impl Replica {
     /// Notes a commit that its own log may lack. It testifies to that, so the group cannot go on without it unnoticed.
     pub fn hear_of_commit(&mut self, committed: Position) {
         self.told_committed = self.told_committed.max(committed);
+    }
+
+    pub fn hear_of_reach(&mut self, cx: &mut Context, reached: (Era, BatchIndex)) {
+        self.rejoin.reached(reached, &self.log_summary());
+        self.obey_rejoin(cx);
+    }
+
+    /// The last batch that it knows to be committed.
+    pub fn reach(&self) -> (KernelId, (Era, BatchIndex)) {
+        let committed = self.consensus.last_committed();
+        (self.id, (era_of(committed.term), committed.index))
     }
 
     /// A node that it has spoken to has no replica.
@@ -339,6 +350,7 @@ impl Replica {
                 }
             }
         }
+        cx.effects.extend(self.rejoin.poll_inquiry().then_some(Effect::Inquire(self.id)));
         let log = self.log_summary();
         while let Some((to, hello)) = self.rejoin.poll_hello(&log) {
             let voter = self

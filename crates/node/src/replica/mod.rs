@@ -175,7 +175,7 @@ impl Replica {
         let votes = Votes::new(cx.config.build, label.votes, has_forgotten, saved.has_given_up);
         let mut replica = Self {
             id,
-            rejoin: Rejoin::new(me, Boot(cx.config.boot), label.disk),
+            rejoin: Rejoin::after_restart(me, Boot(cx.config.boot), label.disk),
             mark: Mark::Settled,
             consensus: Consensus::new(me, label.members.clone(), label.raft, saved.entries),
             told_committed: Position::default(),

@@ -324,6 +324,7 @@ impl Group {
                     self.post(node, Event::Archive(KERNEL, Report::Kept(batch)));
                 }
             }
+            Effect::Inquire(_) => self.post(node, Event::Reached(KERNEL, Default::default())),
             Effect::Reply(_, reply) => self.replies.push(reply),
             Effect::Remark(_, remark) => self.remarks.push((node, remark)),
             _ => {}

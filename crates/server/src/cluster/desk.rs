@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::absence::Deadline;
 use crate::cluster::control::Control;
+use crate::cluster::inquiry::Proofs;
 use crate::cluster::survey::{NodeStatus, Survey, Surveyor};
 use crate::compiler::Compiler;
 use crate::indexer::{self, Indexer};
@@ -41,6 +42,8 @@ pub enum Question {
     Get(String),
     /// What does your index say?
     Index(indexer::Question),
+    /// What is the latest batch of this kernel that you know to be committed?
+    Reach(KernelId),
 }
 
 /// What a door knew when it let an operator's order pass.
@@ -72,6 +75,7 @@ pub enum Response {
     /// The node does not serve HTTP yet.
     Starting,
     Index(indexer::Answer),
+    Reach(crank_storage::Moment),
 }
 
 /// An HTTP response, on its way to the node that the client asked.
@@ -96,6 +100,7 @@ pub struct Desk {
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
     pub indexer: Arc<Indexer>,
+    pub proofs: Proofs,
     pub metrics: Arc<Metrics>,
     /// Set once the node serves HTTP.
     pub routes: Arc<OnceLock<Weak<dyn NodeRoutes>>>,
@@ -133,6 +138,9 @@ impl Desk {
                     None => Response::Starting,
                 },
                 Question::Index(question) => Response::Index(self.indexer.answer(question).await),
+                Question::Reach(kernel) => {
+                    Response::Reach(self.proofs.of(kernel, &self.inbox).await)
+                }
                 Question::Deadline(span) => Response::Deadline(Deadline::after(span)),
                 Question::Intervene(kernel, intervention, permit) => {
                     self.intervene(kernel, intervention, permit).await

@@ -2,6 +2,7 @@
 
 pub mod control;
 pub mod desk;
+pub mod inquiry;
 pub mod join;
 pub mod survey;
 pub mod trust;

@@ -156,6 +156,7 @@ impl Member {
             let routes = Arc::default();
             let (indexer, _) = crate::indexer::Indexer::new(&settings, me, inbox.clone());
             let desk = Desk {
+                proofs: Default::default(),
                 me,
                 indexer,
                 allow_faults,

@@ -42,7 +42,7 @@ pub struct Archives {
 type Queue = Mutex<CheckpointQueue<Turn>>;
 
 /// The histories of the replicas that are here, for any thread to read.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Histories(Arc<BTreeMap<KernelId, (Reader, AtomicBool)>>);
 
 impl Histories {

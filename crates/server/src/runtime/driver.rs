@@ -16,6 +16,7 @@ use crank_node::{
 };
 use rustc_hash::FxHashMap;
 
+use crate::cluster::inquiry::Inquirer;
 use crate::indexer::Indexer;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
@@ -45,6 +46,7 @@ pub struct Hands {
     pub archives: Archives,
     pub indexer: Arc<Indexer>,
     pub calls: Calls,
+    pub inquirer: Arc<Inquirer>,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
     pub inbox: Inbox,
@@ -223,6 +225,7 @@ impl Driver {
                 Effect::Archive(kernel, order) => self.hands.archives.order(kernel, order),
                 Effect::Index(kernel, excerpt) => self.hands.indexer.add(kernel, excerpt),
                 Effect::CallOut(call) => self.hands.calls.begin(*call),
+                Effect::Inquire(kernel) => self.hands.inquirer.begin(kernel),
                 Effect::HangUp(kernel) => self.hands.calls.hang_up(kernel),
                 Effect::Remark(kernel, remark) => {
                     self.metrics.remark(kernel, remark.name(), remark.level(), &remark);

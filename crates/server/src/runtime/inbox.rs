@@ -174,6 +174,12 @@ impl Inbox {
         replicas
     }
 
+    /// The last batch that each replica on this node knows to be committed.
+    pub async fn reaches(&self) -> Vec<(KernelId, crank_storage::Moment)> {
+        let shards = (0..self.mail.len()).map(|shard| self.inspect_shard(shard, Node::reaches));
+        futures_util::future::join_all(shards).await.concat()
+    }
+
     /// Has every shard take a step of a clean stop, and returns once all have.
     pub async fn stop(&self, step: Stop) {
         self.announce(|| Event::Stop(step));

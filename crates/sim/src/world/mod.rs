@@ -358,6 +358,7 @@ impl World {
                 self.judge.ordered(self.now, node, kernel, &order);
                 self.order(node, kernel, order);
             }
+            Effect::Inquire(kernel) => self.post(node, Event::Reached(kernel, Default::default())),
             Effect::CallOut(call) => self.call_out(node, *call),
             // An answer may always be on its way already, so the node must bear getting them all.
             Effect::HangUp(_) | Effect::Index(..) => {}

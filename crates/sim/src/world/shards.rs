@@ -27,7 +27,13 @@ impl Sharded {
     ) -> Self {
         let shards = Shards::new(&config.placement, config.me, count);
         let node = |shard| Node::new(Config { shard, ..config.clone() }, logs.clone(), now);
-        let nodes = shards.iter().map(node).collect();
+        let mut nodes: Vec<_> = shards.iter().map(node).collect();
+        // All who know more than a group's disks may be out of reach, so no promise may rest on their word.
+        for node in &mut nodes {
+            for (kernel, _) in node.reaches() {
+                node.handle(now, Event::Reached(kernel, Default::default()));
+            }
+        }
         Self { shards, nodes, writes: VecDeque::new(), last_write: WriteId(0) }
     }
 
@@ -39,6 +45,7 @@ impl Sharded {
             Event::Client { kernel, .. }
             | Event::Archive(kernel, _)
             | Event::Read(kernel, _)
+            | Event::Reached(kernel, _)
             | Event::Fetched { kernel, .. }
             | Event::Intervene(kernel, _) => self.shards.of_kernel(*kernel),
             Event::Ran(ran) => self.shards.of_kernel(ran.kernel()),
