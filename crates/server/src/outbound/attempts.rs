@@ -79,7 +79,7 @@ impl Attempts {
                 Some(ending) = open.next() => ending,
                 () = &mut next, if settled.is_none() && next.deadline() < deadline => {
                     // A retry that is cut off would cast doubt on a call that has done nothing.
-                    let is_clean = open.is_empty() && !self.may_have_acted();
+                    let is_clean = open.is_empty() && self.doubt <= Doubt::Unavailable;
                     let grace = if is_clean { SILENCE_MIN } else { Duration::ZERO };
                     open.push(call.attempt(client, deadline.max(Instant::now() + grace)));
                     next.set(sleep(silence));
@@ -101,9 +101,15 @@ impl Attempts {
         }
     }
 
-    /// Whether an ending speaks for all attempts with its key. A server checks credentials before it looks at the key.
+    /// Whether an ending speaks for all attempts with its key. A server checks credentials before it looks at the key, and a
+    /// gateway may give almost any refusal. So only a status that is about the request's own work makes up for a lost answer.
     fn is_outcome(&self, ending: &Ending) -> bool {
-        !will_pass(ending, self.may_have_acted()) && !matches!(ending.status(), Some(401 | 407))
+        match ending.status() {
+            Some(200..300 | 303 | 402) => true,
+            Some(401 | 403 | 407) => false,
+            _ if self.doubt == Doubt::AnswerLost => false,
+            _ => !will_pass(ending, self.doubt > Doubt::Unavailable),
+        }
     }
 
     /// The answer to a call that has no response.
@@ -222,6 +228,29 @@ mod tests {
         );
         assert_eq!(outcome(Method::POST, &["500 Oops\r\nretry-after: 9999"]).await, Ok(500));
         assert_eq!(outcome(Method::POST, &[EXPIRED]).await, Ok(401));
+    }
+
+    #[tokio::test]
+    async fn no_refusal_that_may_precede_a_look_at_the_key_hides_a_lost_answer() {
+        for replies in [
+            &[HANG_UP, "302 Sign in"],
+            &[HANG_UP, "400 Stale signature"],
+            &[HANG_UP, "403 Expired"],
+            &["502 Gone", "404 No route"],
+            &[HANG_UP, "422 In progress"],
+            &["500 Oops", "403 Expired"],
+        ] {
+            let outcome = outcome(Method::POST, replies).await;
+            assert_eq!(outcome, Err(FailureKind::Timeout), "{replies:?}");
+        }
+        assert_eq!(outcome(Method::POST, &["500 Oops", "422 Invalid"]).await, Ok(422));
+    }
+
+    #[tokio::test]
+    async fn a_conflict_that_lasts_is_heard_unless_an_attempt_may_still_run() {
+        const TAKEN: &str = "409 Taken\r\nretry-after: 9999";
+        assert_eq!(outcome(Method::POST, &["503 Later", TAKEN]).await, Ok(409));
+        assert_eq!(outcome(Method::POST, &[HANG_UP, TAKEN]).await, Err(FailureKind::Timeout));
     }
 
     #[tokio::test]
