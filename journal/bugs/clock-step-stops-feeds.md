@@ -1,13 +1,8 @@
 # Feeds stop in silence when all clocks step back
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/clock-step-stops-feeds.py) is expected to fail.
+**Fixed.** An independent check of the feeds found it. After the clocks were set back, a feed gave no event, no end and no error.
 
-The nodes' clocks are corrected backwards by five minutes. Every kernel serves and trades settle, but no feed gives their events until
-the five minutes have passed. A read with `follow=false` neither ends nor fails, and makes the kernels log empty batches all the while.
-
-Promises: D137, N118, D14, and "Feeds wait while any kernel is down": none is.
-Takes: one step back of the clocks of most of a kernel's replicas, as when a time server is put right.
-Cause: each kernel's time stands still where it was, and those times differ. crates/index/src/merge.rs, `advance`, gives out an event only once
-every kernel has passed its time, which no tick can bring about. In crates/server/src/http/feeds/reader.rs, `next`, each useless tick
-counts as `has_moved`, so `require_progress` never fails.
-Control: the same step forwards.
+- **The cause.** Kernels' times then stand still at different values, and each useless tick counted as progress.
+- **The fix.** Only an event, or a further page of a backlog, is progress. A stream whose event has waited for as long as a request may ends with 503. The event itself must wait until the clocks have caught up, since the kernel that is behind may yet emit one that comes before it.
+- **The test.** `a_feed_ends_while_its_event_waits_for_a_kernel_whose_time_stands_still`.
+- **The cost.** If kernels' clocks differ by more than the time limit of a request, their readers must reconnect.

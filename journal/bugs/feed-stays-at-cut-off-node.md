@@ -1,11 +1,8 @@
 # A feed at a node that is cut off looks quiet
 
-**Open.** An independent check of the clients found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/clients/feed-stays-at-cut-off-node.py) is expected to fail.
+**Fixed.** An independent check of the clients found it. A node that was cut off went on sending `:`, so no client left it.
 
-A client that knows all three nodes follows a feed. Its node, which leads no kernel, is cut off from its peers. The other two go on settling, but the client hears
-of no further event for as long as the cut lasts, and gets no error. The node sends `:` every ten seconds, as for a quiet feed, so no client moves on.
-The same client's `events` fail over within ten seconds, and so does its feed, within thirty, if the node that is cut off was the leader.
-Promise: D64 (service goes on with a majority), N102, and docs/guide/http.md: the clients "fail over and resume events".
-Takes: one node cut off from its peers, while clients still reach it.
-Cause: crates/server/src/http/feeds/reader.rs. `Reader::next` passes over a replica only if another page of the same round is further on, which none is if all
-come from the node's own index. `Sources::fetch` counts each such page as a success, and `Listener::follow` and `Hub::run` never require progress.
+- **The cause.** A page from the node's own index counted as proof that there was no news.
+- **The fix.** A reader that finds no news asks the node's `Frontier` where the leaders stand, and takes no page from an index that is behind that. If a leader cannot be heard, the stream ends with 503.
+- **The test.** `a_feed_ends_at_a_node_that_hears_no_leader`.
+- **The cost.** A node with quiet followers reads each kernel every five seconds.

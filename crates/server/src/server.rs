@@ -324,6 +324,7 @@ fn start(
         tails: http::Tails::default(),
         past_reads: Default::default(),
         feeds: http::Hub::default(),
+        frontier: http::Frontier::default(),
         indexes: Replicas::new(me, Arc::clone(&control), Arc::clone(&peers)),
         indexer,
         young_kernels: Default::default(),

@@ -169,6 +169,8 @@ pub mod trust_vigil {
     pub const ABSENCE: Duration = Duration::from_secs(2);
     /// How long it goes on asking. The others may be starting too, or waking from the same pause.
     pub const ASKING_LIMIT: Duration = Duration::from_secs(2);
+    /// How long it waits for the control kernel, once most of that kernel's nodes have answered. It allows for an election.
+    pub const CONTROL_LIMIT: Duration = Duration::from_secs(8);
     /// Between its tries, so that it does not flood peers that are starting.
     pub const ASKING_PAUSE: Duration = Duration::from_millis(100);
     /// Between the looks of a request that waits for this.
@@ -361,6 +363,11 @@ pub mod indexer {
     pub const ROUND_PAUSE_A_NODE: Duration = Duration::from_millis(1);
     /// Between the moves of a quiet feed's cursor.
     pub const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+    /// Between a node's questions to the leaders while its feeds are quiet, and after one that has failed.
+    pub const FRONTIER_PAUSE: Duration = Duration::from_secs(5);
+    pub const FRONTIER_RETRY_PAUSE: Duration = Duration::from_secs(1);
+    /// A kernel that has logged nothing for so long gets a tick when a feed is read. Events are kept for at least a day.
+    pub const IDLE_MAX_MS: u64 = 600_000;
     /// How far ahead of this node's clock a reader may begin, without a look at the kernels' clocks.
     pub const CLOCK_SLACK: Duration = Duration::from_secs(2);
 }

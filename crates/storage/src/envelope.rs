@@ -57,12 +57,19 @@ impl Damage {
 
 /// Encodes a value and wraps it.
 pub(crate) fn wrap(kind: Kind, value: &impl Serialize) -> Bytes {
+    wrap_padded(kind, value, 0)
+}
+
+/// The same with so many zeros after the value, which a reader passes over.
+pub(crate) fn wrap_padded(kind: Kind, value: &impl Serialize, padding_bytes: usize) -> Bytes {
     let header = [&kind[..], &VERSION.to_le_bytes()].concat();
     let content_bytes: usize =
         postcard::serialize_with_flavor(value, Size::default()).expect("our own types encode");
-    let mut bytes = Vec::with_capacity(header.len() + content_bytes + size_of::<u128>());
+    let mut bytes =
+        Vec::with_capacity(header.len() + content_bytes + padding_bytes + size_of::<u128>());
     bytes.extend(header);
     let mut bytes = postcard::to_extend(value, bytes).expect("our own types encode");
+    bytes.resize(bytes.len() + padding_bytes, 0);
     bytes.extend(xxh3_128(&bytes).to_le_bytes());
     bytes.into()
 }

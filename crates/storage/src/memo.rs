@@ -10,10 +10,13 @@ use serde::de::DeserializeOwned;
 use crate::Damage;
 use crate::envelope::{self, Kind};
 use crate::folder::sync;
+use crate::space::is_full;
 use crate::store::is_bad_sector;
 
 pub(crate) const FILES: [&str; 2] = ["map", "map.copy"];
 const KIND: Kind = *b"CWMP";
+/// Each copy has this much room to grow while the disk is full: several hundred revocations.
+const SLACK_BYTES: usize = 32 << 10;
 
 /// The node's copy of the cluster map.
 #[derive(Debug, Clone)]
@@ -25,9 +28,29 @@ impl Memo {
         read_either(&self.0, FILES, |bytes| envelope::unwrap(KIND, bytes))
     }
 
-    /// Replaces it durably. A crash leaves the old or the new.
+    /// Replaces it durably. A crash leaves the old or the new. A full disk takes it too, unless it has outgrown its slack.
     pub fn write(&self, value: &impl Serialize) -> io::Result<()> {
-        write_both(&self.0, FILES, &envelope::wrap(KIND, value))
+        match write_both(&self.0, FILES, &envelope::wrap_padded(KIND, value, SLACK_BYTES)) {
+            Err(error) if is_full(&error) => self.overwrite(value),
+            written => written,
+        }
+    }
+
+    /// Writes into the room that the copies have. A damaged one comes first, so that a crash never leaves both so.
+    fn overwrite(&self, value: &impl Serialize) -> io::Result<()> {
+        let found = |name| Some((fs::read(self.0.join(name)).ok()?, self.0.join(name)));
+        let mut copies = Vec::from_iter(FILES.into_iter().filter_map(found));
+        copies.sort_by_key(|(old, _)| envelope::unwrap::<()>(KIND, old).is_ok());
+        let needed_bytes = envelope::wrap(KIND, value).len();
+        if copies.len() < FILES.len() || copies.iter().any(|(old, _)| old.len() < needed_bytes) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        for (old, path) in copies {
+            let mut file = File::options().write(true).open(path)?;
+            file.write_all(&envelope::wrap_padded(KIND, value, old.len() - needed_bytes))?;
+            file.sync_all()?;
+        }
+        Ok(())
     }
 }
 

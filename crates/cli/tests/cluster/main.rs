@@ -57,6 +57,7 @@ mod security;
 mod split_firms;
 mod stage;
 mod streams;
+mod stuck_feeds;
 mod testing;
 mod tutorial;
 mod typescript;

@@ -13,10 +13,10 @@ use crank_json::{write_integer, write_string};
 const RETRY_AFTER_S: u16 = 1;
 
 /// A problem, as a client is told of it.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct ApiError(Box<Members>);
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Members {
     status: StatusCode,
     code: &'static str,
@@ -48,6 +48,12 @@ impl ApiError {
         if self.0.code == code {
             self.0.detail = format!("{}; {advice}", self.0.detail);
         }
+        self
+    }
+
+    /// Says what has failed, if that is not what the client asked for.
+    pub fn about(mut self, subject: &str) -> Self {
+        self.0.detail = format!("{subject}: {}", self.0.detail);
         self
     }
 

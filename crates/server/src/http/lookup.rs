@@ -29,7 +29,7 @@ use crate::timeouts::indexer::RETRY_PAUSE;
 static ASKING: Semaphore = Semaphore::const_new(32);
 
 /// How many nodes index a kernel at most, unless its replicas are moving.
-const INDEXES_MAX: usize = 4;
+pub const INDEXES_MAX: usize = 4;
 
 /// Why no index has said what became of a key, with the words of the last.
 pub enum Untold {

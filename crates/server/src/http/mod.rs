@@ -67,7 +67,7 @@ pub use self::connections::serve;
 use self::error::ApiError;
 pub use self::events::Tails;
 pub(crate) use self::explain::gentle_child;
-pub use self::feeds::Hub;
+pub use self::feeds::{Frontier, Hub};
 pub use self::guard::Guard;
 use self::guard::Pass;
 use self::identity::ClusterId;
@@ -101,6 +101,7 @@ pub struct ApiState {
     pub tails: Tails,
     pub(crate) past_reads: crate::past_reads::PastReads,
     pub feeds: Hub,
+    pub frontier: Frontier,
     pub indexes: crate::indexer::Replicas,
     pub indexer: Arc<crate::indexer::Indexer>,
     pub young_kernels: earlier_use::YoungKernels,

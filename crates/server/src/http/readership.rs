@@ -2,18 +2,23 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use axum::http::StatusCode;
 use bytes::Bytes;
-use crank_kernel::{ActorId, Answer, Code, FEED_GUARD, KernelId, Problem, Query};
+use crank_kernel::{ActorId, Answer, App, Code, FEED_GUARD, KernelId, Problem, Query};
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
 use futures_util::future::join_all;
+use serde_json::Value;
+use tokio::time::Instant;
 
 use super::answer::interpret;
 use super::error::ApiError;
 use super::{ApiState, Pass};
 
 const CBOR_NULL: &[u8] = &[0xf6];
-const CBOR_FALSE: &[u8] = &[0xf4];
+/// `null` and `undefined`.
+const CBOR_NOTHING: [&[u8]; 2] = [CBOR_NULL, &[0xf7]];
+const CBOR_TRUE: &[u8] = &[0xf5];
 /// A stream holds places for so many reads.
 const READS_AT_ONCE: usize = 64;
 /// Beyond so many, actors are asked again.
@@ -37,7 +42,7 @@ impl Readership {
         Self { kernel, unguarded_types: HashSet::new(), verdicts: HashMap::new() }
     }
 
-    /// Fails if the actor has the view, and that fails or returns `false`.
+    /// Fails if the actor has the view, and that fails or does not let the client in.
     pub async fn require(
         &self,
         api: &ApiState,
@@ -47,7 +52,8 @@ impl Readership {
         self.ask(api, pass, actor).await.map(drop)
     }
 
-    /// Asks those actors that have not been asked. Fails if one of them cannot answer now.
+    /// Asks those actors that have not been asked. Fails if one of them says neither yes nor no, since to pass over
+    /// its events would leave a gap.
     pub async fn learn(
         &mut self,
         api: &ApiState,
@@ -70,8 +76,8 @@ impl Readership {
                     Ok(Leave::NotNeeded) => {
                         _ = self.unguarded_types.insert(actor.actor_type.clone())
                     }
-                    Err(trouble) if trouble.will_pass() || trouble.status().is_server_error() => {
-                        return Err(trouble);
+                    Err(trouble) if trouble.status() != StatusCode::FORBIDDEN => {
+                        return Err(trouble.about(&format!("`{FEED_GUARD}` of {actor}")));
                     }
                     verdict => _ = self.verdicts.insert(actor.clone(), verdict.is_ok()),
                 }
@@ -96,20 +102,40 @@ impl Readership {
             argument: Bytes::from_static(CBOR_NULL),
         };
         let read = Operation::Read(view, Freshness::Linearizable);
-        match api.inbox.perform(self.kernel, read, api.settings.request_timeout).await {
+        let asked = Instant::now();
+        let reply = api.inbox.perform(self.kernel, read, api.settings.request_timeout).await;
+        let says_true = match &reply {
             Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
                 if problem.code == Code::UnknownMethod =>
             {
-                Ok(Leave::NotNeeded)
+                return Ok(Leave::NotNeeded);
             }
             Reply::Read(Answer::View(Ok(result)), _)
-            | Reply::Combined(Combined { result: Ok(result), .. })
-                if result == CBOR_FALSE =>
-            {
-                let detail = format!("{actor} does not let this principal read its feed");
-                Err(Problem::new(Code::Forbidden, detail).into())
+            | Reply::Combined(Combined { result: Ok(result), .. }) => {
+                (!CBOR_NOTHING.contains(&&**result)).then_some(result == CBOR_TRUE)
             }
-            reply => interpret(self.kernel, reply).map(|_| Leave::Given),
-        }
+            _ => Some(false),
+        };
+        interpret(self.kernel, reply)?;
+        let is_given = match says_true {
+            Some(says_true) => says_true,
+            None => {
+                api.catalog.refresh(asked).await?;
+                returns_nothing(&api.catalog.known().apps, &actor.actor_type)
+            }
+        };
+        let detail = || format!("{actor} does not let this principal read its feed");
+        is_given
+            .then_some(Leave::Given)
+            .ok_or_else(|| Problem::new(Code::Forbidden, detail()).into())
     }
+}
+
+/// Whether a type's guard is declared with no result. It then refuses by `forbid` alone. From any other, nothing means no.
+fn returns_nothing(apps: &[App], actor_type: &str) -> bool {
+    let manifests = apps.iter().flat_map(|app| [&app.manifest].into_iter().chain(&app.others));
+    let found = manifests.flat_map(|it| &it.types).find(|it| it.name == actor_type);
+    let guard = found.and_then(|it| it.methods.iter().find(|it| it.name == FEED_GUARD));
+    let schema = guard.and_then(|it| it.result_schema.parse::<Value>().ok());
+    schema.is_some_and(|schema| schema["type"] == "null")
 }

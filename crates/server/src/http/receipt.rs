@@ -5,7 +5,7 @@ use crank_kernel::{BatchIndex, Hash, KernelId, RequestId};
 use crank_json::{write_hex, write_integer};
 
 /// Where in the history an answer comes from.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Receipt {
     pub request: Option<RequestId>,
     pub kernel: KernelId,

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::answer::unknown_request;
 use super::error::ApiError;
-use super::lookup::not_indexed;
+use super::lookup::{INDEXES_MAX, not_indexed};
 use super::{ApiState, Pass, Shared};
 use crate::cluster::desk::{Question, Relayed, Response};
 use crate::timeouts::indexer::RETRY_PAUSE;
@@ -35,23 +35,36 @@ pub async fn check(
     handler.map_or(Ok(()), |(actor, method)| pass.reaches(&actor, &method))
 }
 
+/// An index of an earlier release, or what that has written, names no method. So that counts only once all have been asked.
 async fn find(api: &ApiState, request: RequestId) -> Handler {
-    let (path, mut turn) = (PATH.replace("{request}", &request.to_string()), 0);
-    loop {
-        let (asking, node) = (ASKING.acquire().await, api.indexes.choose(request.kernel, turn));
-        match api.indexes.ask_desk(node, Question::Get(path.clone()), turn).await {
-            Some(Response::Relayed(Relayed { status: 200, body, .. }))
-                if let Ok(handler) = serde_json::from_slice(&body) =>
-            {
-                return handler;
+    let path = &PATH.replace("{request}", &request.to_string());
+    first_named(|turn| async move {
+        let (_asking, node) = (ASKING.acquire().await, api.indexes.choose(request.kernel, turn));
+        match api.indexes.ask_desk(node, Question::Get(path.clone()), turn).await? {
+            Response::Relayed(Relayed { status: 200, body, .. }) => {
+                serde_json::from_slice(&body).ok()
             }
             // That node runs a release which has no such path.
-            Some(Response::Relayed(Relayed { status: 404, .. })) => return None,
-            _ => drop(asking),
+            Response::Relayed(Relayed { status: 404, .. }) => Some(None),
+            _ => None,
         }
-        sleep(RETRY_PAUSE * turn as u32).await;
+    })
+    .await
+}
+
+async fn first_named<Said: Future<Output = Option<Handler>>>(
+    ask: impl Fn(usize) -> Said,
+) -> Handler {
+    let (mut turn, mut was_answered) = (0, false);
+    while !was_answered || turn < INDEXES_MAX {
+        match ask(turn).await {
+            Some(Some(handler)) => return Some(handler),
+            Some(None) => was_answered = true,
+            None => sleep(RETRY_PAUSE * turn as u32).await,
+        }
         turn += 1;
     }
+    None
 }
 
 /// Answers at [`PATH`].
@@ -62,4 +75,12 @@ pub async fn answer(
     let request: RequestId = request.parse().map_err(|_| unknown_request())?;
     let handler = api.indexer.handler(request).await;
     handler.map(Json).map_err(|why| not_indexed(request.kernel, &why.to_string()))
+}
+
+#[tokio::test]
+async fn one_index_of_an_earlier_release_does_not_speak_for_the_others() {
+    let named = Some((ActorId { actor_type: "firm".into(), id: "a".into() }, "open".to_owned()));
+    let said = [Some(None), None, Some(named.clone())];
+    assert_eq!(first_named(|turn| std::future::ready(said[turn].clone())).await, named);
+    assert_eq!(first_named(|turn| std::future::ready(said[turn % 2].clone())).await, None);
 }

@@ -105,6 +105,22 @@ fn a_copy_of_the_map_on_a_bad_sector_is_passed_over_but_not_taken_for_none() {
     assert!(memo.read::<i32>().is_err());
 }
 
+#[test]
+fn a_map_that_has_grown_is_saved_though_the_disk_takes_no_new_file() {
+    let root = tempfile::tempdir().unwrap();
+    let (memo, grown) = (crank_storage::Claim::new(root.path()).unwrap().memo(), "x".repeat(9999));
+    memo.write(&"small").unwrap();
+    let bytes = fs::metadata(root.path().join("map")).unwrap().len();
+    std::os::unix::fs::symlink("/dev/full", root.path().join("map.draft")).unwrap();
+    memo.write(&grown).unwrap();
+    assert!(memo.write(&"x".repeat(1 << 20)).is_err());
+    for copy in ["map", "map.copy"].map(|name| root.path().join(name)) {
+        assert_eq!(memo.read().unwrap(), Some(grown.clone()));
+        assert_eq!(fs::metadata(&copy).unwrap().len(), bytes);
+        fs::remove_file(copy).unwrap();
+    }
+}
+
 /// Sixteen kernels trade at uneven rates, and cut their logs as replicas do. All sizes are a 256th of the real ones.
 #[test]
 fn a_steady_load_is_seldom_written_twice() {

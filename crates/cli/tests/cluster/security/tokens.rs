@@ -194,3 +194,26 @@ fn a_repeat_of_a_revocation_spares_the_tokens_that_were_made_since() {
     assert_eq!(revoke(), first);
     assert_eq!(token.get(&cluster, 1, "/v1/token").status, 200);
 }
+
+#[test]
+fn a_revocation_that_no_node_has_saved_holds_after_all_restart() {
+    let mut cluster = start(3, &[]);
+    let token = Token::new(&cluster, "--principal thief --scope */*/*");
+    for node in cluster.all() {
+        let draft = cluster.node(node).data_dir.join("map.draft");
+        cluster
+            .wait_for("the map's draft to be free", |_| std::fs::create_dir(&draft).ok())
+            .unwrap();
+    }
+    crank(&cluster, &["token", "revoke", &token.id]);
+    cluster.kill(&cluster.all()).unwrap();
+    cluster.restart(&cluster.all()).unwrap();
+    let bearer = format!("Bearer {}", token.text);
+    let ask = |cluster: &crank_harness::Cluster| {
+        cluster
+            .http(1, (crank_client::Method::GET, "/v1/token"), &[("authorization", &bearer)], "")
+            .ok()
+    };
+    let has_verdict = |cluster: &_| ask(cluster).filter(|it| it.status != 503);
+    assert_eq!(refusal(&cluster.wait_for("a verdict", has_verdict).unwrap(), 401), "token_revoked");
+}

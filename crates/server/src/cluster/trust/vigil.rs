@@ -8,12 +8,14 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Witnesses;
 use crate::absence::{Mark, Moment};
 use crate::cluster::control::Control;
-use crate::timeouts::trust_vigil::{ABSENCE, ASKING_LIMIT, ASKING_PAUSE, BEAT, LOOK_PAUSE};
+use crate::timeouts::trust_vigil::{
+    ABSENCE, ASKING_LIMIT, ASKING_PAUSE, BEAT, CONTROL_LIMIT, LOOK_PAUSE,
+};
 
 /// Knows when this node was last present.
 pub struct Vigil(RwLock<Option<Moment>>);
@@ -27,7 +29,7 @@ impl Vigil {
             loop {
                 let mark = Mark::now();
                 if !kept.is_present() {
-                    ask_around(&witnesses).await;
+                    ask_around(&control, &witnesses).await;
                     control.until_kept().await;
                 }
                 // In this order, so that no pause since the mark is taken for presence.
@@ -53,7 +55,7 @@ impl Vigil {
     }
 }
 
-async fn ask_around(witnesses: &Witnesses) {
+async fn ask_around(control: &Control, witnesses: &Witnesses) {
     let (began, mut who) = (tokio::time::Instant::now(), "no other node has");
     while witnesses.confirm(None).await.is_none() {
         if witnesses.were_heard().await {
@@ -63,5 +65,14 @@ async fn ask_around(witnesses: &Witnesses) {
             return tracing::warn!("{who} said what was revoked lately; going by the map as it is");
         }
         sleep(ASKING_PAUSE).await;
+    }
+    // They may all have stopped before they had saved the last revocation, which then only the control kernel's log has.
+    let read = async {
+        while control.latest().await.is_err() {
+            sleep(ASKING_PAUSE).await;
+        }
+    };
+    if timeout(CONTROL_LIMIT, read).await.is_err() {
+        tracing::warn!("the control kernel does not serve; going by the other nodes' maps");
     }
 }

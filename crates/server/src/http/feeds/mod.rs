@@ -3,6 +3,7 @@
 //! A stream that is behind has a [`Reader`] of its own, which goes no faster than its client. Once it is level it
 //! joins the node's [`Hub`], so each index is asked once for each node, however many clients follow.
 
+mod frontier;
 mod hub;
 mod reader;
 
@@ -21,6 +22,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+pub use self::frontier::Frontier;
 pub use self::hub::Hub;
 use self::hub::Subscription;
 use self::reader::{Frame, Reader};
@@ -101,7 +103,7 @@ async fn open(
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
     let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
     let needs_ends = is_now || !follows || suspect.is_some();
-    let ends = if needs_ends { reader::ends(&api).await? } else { Vec::new() };
+    let ends = if needs_ends { frontier::ends(&api, false).await? } else { Vec::new() };
     let end = ends.iter().copied().fold(Place::START, Ord::max);
     if suspect.is_some_and(|place| place > end)
         || given.is_some_and(|it| it.place().kernel.0 >= api.settings.kernel.kernels)
@@ -148,6 +150,11 @@ impl Listener {
     async fn follow(&mut self, mut reader: Reader) -> Result<(), ApiError> {
         loop {
             while !reader.is_level() {
+                self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
+            }
+            // The hub tells nobody why it fails, so this reader must find out whether its own events are stuck.
+            let awaited = reader.awaited();
+            while self.cursor.place() < awaited.min(reader.awaited()) {
                 self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
             }
             let mut subscription =

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crank_index::{Audience, Cursor, Entry, Forked, Merge, Page, Place, Unanswered, rfc3339};
 use crank_kernel::{BatchIndex, Code, DeliveryId, Event, KernelId, Problem};
 use crank_node::excerpt::decode_event;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -45,7 +45,7 @@ pub struct Reader {
     /// Whether it may skip events that are no longer kept.
     wants_oldest: bool,
     next_round: Instant,
-    /// For how long its rounds have not moved the cursor.
+    /// For how long it has waited for a kernel in vain. A cursor that moves is no proof of progress, since a kernel's time may stand still.
     stalled: Duration,
     /// The single client that it reads for, if any, and what that is charged for the last round.
     client: Option<(Outbox, Places)>,
@@ -63,21 +63,22 @@ struct Sources {
 #[derive(Clone, Default)]
 struct Source {
     turn: usize,
+    /// An index that lacks this batch is behind the kernel's leader.
+    at_least: BatchIndex,
     /// The rounds since it last gave a page.
     failures: usize,
     /// When the first of them began, and what went wrong in the last.
     failing: Option<(Instant, Unanswered)>,
 }
 
-/// Where each kernel's last batch ends. All that anyone had an answer of lies before these places.
-pub async fn ends(api: &Arc<ApiState>) -> Result<Vec<Place>, ApiError> {
-    let last_page = async |kernel| {
-        let at_least = api.latest_batch(kernel).await?;
-        Ok::<_, ApiError>(PageWanted { kernel, at_least, after: Place::END })
-    };
-    let mut wanted =
-        try_join_all((0..api.settings.kernel.kernels).map(KernelId).map(last_page)).await?;
-    let (mut sources, mut ends) = (Sources::new(Arc::clone(api)), Vec::new());
+/// Where the wanted pages end. A question for all readers does not wait behind those for single clients.
+pub async fn last_places(
+    api: &Arc<ApiState>,
+    mut wanted: Vec<PageWanted>,
+    is_shared: bool,
+) -> Result<Vec<Place>, ApiError> {
+    let mut sources = Sources { is_shared, ..Sources::new(Arc::clone(api)) };
+    let mut ends = Vec::new();
     loop {
         for page in sources
             .fetch(&wanted, &Audience::default(), (1, Place::START))
@@ -133,7 +134,17 @@ impl Reader {
         self.merge.is_level() && self.merge.is_confirmed()
     }
 
-    /// Whether it has given out all that the kernels had emitted by their [`ends`].
+    /// The place of the last event that it holds, or else of its cursor.
+    pub fn awaited(&self) -> Place {
+        self.merge.awaited()
+    }
+
+    /// Whether it holds events that some kernel has yet to pass.
+    fn is_waiting(&self) -> bool {
+        self.cursor().place() < self.awaited()
+    }
+
+    /// Whether it has given out all that the kernels had emitted by these places.
     pub fn has_passed(&self, ends: &[Place]) -> bool {
         ends.iter().all(|&end| self.merge.has_passed(end))
     }
@@ -149,7 +160,7 @@ impl Reader {
         }
     }
 
-    /// Fails if the cursor has stood still for as long as a request may wait.
+    /// Fails if it has waited in vain for as long as a request may.
     pub fn require_progress(&self) -> Result<(), ApiError> {
         if self.stalled < self.sources.api.settings.request_timeout {
             return Ok(());
@@ -158,7 +169,8 @@ impl Reader {
             (0..).map(KernelId).zip(&self.sources.kernels).find_map(|(kernel, source)| {
                 Some(not_indexed(kernel, &source.failing.as_ref()?.1.to_string()))
             });
-        let detail = "a kernel takes no new batch, and feeds wait for it; see `crank status`";
+        let detail = "feeds wait for a kernel that takes no new batch, or whose time is behind \
+                      another's; see `crank status`";
         Err(failure.unwrap_or_else(|| ApiError::unavailable(detail)))
     }
 
@@ -174,7 +186,12 @@ impl Reader {
         let (called, before) = (Instant::now(), self.cursor());
         self.rest().await;
         let (began, mut has_more) = (Instant::now(), false);
-        let page = |(kernel, after)| PageWanted { kernel, after, at_least: BatchIndex(0) };
+        let was_waiting = self.is_waiting();
+        let page = |(kernel, after): (KernelId, _)| PageWanted {
+            kernel,
+            after,
+            at_least: self.sources.kernels[kernel.0 as usize].at_least,
+        };
         let wanted: Vec<_> = self.merge.wanted_pages().map(page).collect();
         let terms = (self.merge.page_bytes(), self.merge.awaited());
         let pages = self.sources.fetch(&wanted, &self.audience, terms).await?;
@@ -203,7 +220,15 @@ impl Reader {
             Problem::new(Code::CursorExpired, detail)
         })?;
         let has_moved = self.cursor() != before;
-        self.stalled = if has_moved { Duration::ZERO } else { self.stalled + called.elapsed() };
+        let is_idle = entries.is_empty() && !has_more;
+        let is_stalled = is_idle && was_waiting == self.is_waiting();
+        self.stalled = if is_stalled { self.stalled + called.elapsed() } else { Duration::ZERO };
+        if self.is_waiting() {
+            self.require_progress()?;
+        }
+        if is_idle {
+            self.sources.heed_frontier().await?;
+        }
         if !(has_more || (has_moved && !self.merge.is_level())) {
             self.next_round = began + ROUND_PAUSE + ROUND_PAUSE_A_NODE * self.sources.nodes;
         }
@@ -227,6 +252,14 @@ impl Sources {
     fn new(api: Arc<ApiState>) -> Self {
         let kernels = vec![Source::default(); api.settings.kernel.kernels as usize];
         Self { api, kernels, is_shared: false, nodes: 0 }
+    }
+
+    /// From now on, it takes no page from an index that is behind. Fails if some kernel's leader cannot be heard.
+    async fn heed_frontier(&mut self) -> Result<(), ApiError> {
+        for end in self.api.frontier.recent(&self.api).await?.iter() {
+            self.kernels[end.kernel.0 as usize].at_least = end.batch;
+        }
+        Ok(())
     }
 
     /// Asks one replica of each kernel, with one question to each node. Returns the pages that came, and for a kernel
