@@ -1,8 +1,25 @@
 # Old code that swaps rows leaves their new fields behind
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/k1-merge-thaws-a-moved-row.py) is expected to fail.
+**Fixed in part.** It was known, and an independent check of apps showed it on a cluster.
 
-K1: after a rollback, old code swaps two rows. The frozen card arrives thawed, and the other is frozen. The call gets 200, and there is no incident.
+## How it showed
 
-Promises: D52, N89. Takes: a migration whose `merge` accepts every write, as both guides show, and a rollback. The control swaps on the new version.
-Cause: crates/kernel/src/crank/old_writes.rs, `overwrite`, keeps new fields under their key.
+After a rollback, old code swapped two rows under a `merge` that accepts every write. The frozen card arrived thawed, and the other was frozen.
+
+## Cause
+
+New fields stay under their key.
+
+## Fix
+
+Old code may copy or move a row only if it might remove it (`crank/old_writes/copies.rs`). The kernel knows a copy by its looks: an object or array that equals a row which the crank has read, at any depth in another row, the fields or a message.
+
+A row that is changed on its way, or is written after an await, is not recognised. No rule can tell that from a new row: `{ cents: a.cents - 1 }` may be either. The only sure rule would refuse every write after a read of such a row, which would stop the ordinary transfer that `merge` exists for. With `ALLOW_REMOVAL`, a move is allowed as before.
+
+## Test
+
+`old_writes::old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use`. It also requires the old behaviour under rules 2.
+
+## Cost
+
+It needs rules 3. Old code pays 128 fuel for each byte of such rows that it reads. A transfer that happens to look like a swap is refused too.

@@ -1,9 +1,23 @@
-# After a rollback, old TypeScript code turns a stored `null` into `undefined`, in an added field `limit?: number | null`
+# Old TypeScript code turned a stored `null` into `undefined`
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/k13-null-becomes-undefined.py) is expected to fail.
+**Fixed.** It was known, and an independent check of apps showed it on a cluster.
 
-K13: after a rollback, old TypeScript code turns a stored `null` into `undefined`, in an added field `limit?: number | null`.
+## How it showed
 
-Here `null` means "no limit", and `undefined` means "the usual one". The call gets 200. With a limit of 5, which is the control, the field stays.
-Promises: N87, D121. Takes: such a field, and an old task or a rollback that writes the actor.
-Cause: crates/kernel/src/apps/schema/outline.rs, `digest`, counts both as unset.
+A new field `limit?: number | null` was confirmed as `null`. After a rollback and one write it was `undefined`.
+
+## Cause
+
+Every null member counted as unset, since Rust writes one for each `None`.
+
+## Fix
+
+Null counts as set for the names that some release's TypeScript can tell from `undefined` (`names_with_own_null`). It then stays in an actor's fields, and guards a row, like any other value.
+
+## Test
+
+`old_writes::old_code_keeps_its_own_order_and_nulls_and_the_nulls_of_new_fields`. It also requires the old behaviour under rules 2.
+
+## Cost
+
+It needs rules 3. It goes by name, so a plain `T | null` of the same name elsewhere in that value is guarded too.

@@ -1,20 +1,25 @@
-# A deploy check does not look inside the keys of a Rust map, so confirmed amounts vanish in silence
+# The deploy check did not look inside the keys of a Rust map
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/key-struct-changes-unchecked.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
-A deploy check does not look inside the keys of a Rust map, so confirmed amounts vanish in silence.
+## How it showed
 
-An actor keeps `positions: BTreeMap<Lot, u64>`, and `Lot` is a `#[data]` struct.
+An actor kept a `BTreeMap<Lot, u64>`. A deploy that dropped a field of `Lot` got 200, and positions of 100 and 50 became 50. So did a rollback of a version that had added an `Option` to `Lot`, with one unrelated write. A tuple key could be narrowed too.
 
-1. Version 2 adds `venue: Option<String>` to `Lot`, which needs no migration. A client books 100 ACME at venue A and 50 at venue B.
-   After `crank rollback`, the two entries read as one, and any call that writes another field stores that. After rolling forward the actor
-   has 50 ACME at no venue. Every call got 200, and there is no incident.
-2. Version 3 drops the field `year` from `Lot`. The deploy gets 200, where the same change to a map's values gets 409.
-   100 ACME of 2020 and 50 of 2021 become 50.
+## Cause
 
-The control is the same struct in a `Vec<(Lot, u64)>`, where nothing is lost and the second deploy is refused.
+`schemars` drops a key's schema, and the SDK had only serde's phrase for it, "struct Lot". The kernel did not look for unknown members in keys.
 
-Promises: N87 (old code never loses an optional field), D52 (an upgrade or rollback loses nothing), D55 (a module that does not fit is refused).
-Takes: a map in the state, or in a row, whose key is a struct, a tuple or an enum with contents; and a deploy that changes that key. No fault.
-Cause: crates/sdk/src/schema/expected.rs, `key_schema`, describes such a key as `{"type": "string", "format": "struct Lot"}`, which is
-serde's phrase and has none of its fields. So both versions have one schema. crates/kernel/src/apps/schema/outline.rs, `digest`, also passes over keys.
+## Fix
+
+The SDK learns a key's fields, items and variants from its decoder's complaints (`schema/key_parts.rs`). The deploy check compares them, and the rule for old writes looks into keys.
+The description is an annotation, so a module that is built again fits its earlier build. To refuse what cannot be compared would have left deployed apps with no upgrade at all, since a migration's `Before` is compared too.
+So a module from an earlier SDK is protected only once it has been built again. Keys inside an untagged enum are not described.
+
+## Test
+
+`apps::schema::notes::tests::a_change_inside_a_key_is_seen`, which also requires that the earlier comparison sees nothing.
+
+## Cost
+
+It needs rules 3, and both modules built with this SDK. Describing a module takes one trial for each field name and key struct.

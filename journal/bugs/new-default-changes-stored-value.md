@@ -1,14 +1,24 @@
-# A deploy that changes how new Rust actors begin also changes a confirmed value of existing ones, if serde leaves that value out
+# A new default changed a stored value that serde had left out
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/new-default-changes-stored-value.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
-A deploy that changes how new Rust actors begin also changes a confirmed value of existing ones, if serde leaves that value out.
+## How it showed
 
-A card has `#[serde(default)]`, and `limit: Option<u64>` with the usual `skip_serializing_if = "Option::is_none"`. A client lifts its limit, and gets 200.
-Version 2 gives new cards a limit of 100. The deploy gets 200 with no migration, and the existing card now has that limit too. Nobody can lift it again.
-The control is the same actor without `skip_serializing_if`, which keeps its `None`.
+A limit with `#[serde(default)]` and `skip_serializing_if` was confirmed as `None`. A deploy changed only `Default`, and the stored limit became 100.
 
-Promises: N85 (an actor keeps its stored values through upgrades), D52, D55, D121.
-Takes: those two attributes, and a deploy that changes the default. No fault.
-Cause: crates/kernel/src/apps/schema.rs counts `default` among the `ANNOTATIONS`. It looks at it only for a field that is being added
-(`obstacle_to_adding`), and not for one that the old version may have left out.
+## Cause
+
+The deploy check took `default` for a comment, except on a field that was being added.
+
+## Fix
+
+A member that either version may leave out must be read as the same value by both, or the deploy needs a migration (`apps/schema/notes.rs`). `schemars` omits a default that would be skipped, so the SDK now notes it in a comment.
+Without that note, as in a generic type or an earlier SDK's module, a change from one skipped default to another is not seen.
+
+## Test
+
+`apps::schema::notes::tests::a_default_may_change_only_if_no_stored_value_relies_on_it`, which also requires that the earlier comparison sees nothing.
+
+## Cost
+
+It needs rules 3. To give an `Option` its first default now takes a migration, since values from before that field was added lack it.

@@ -1,16 +1,25 @@
-# After a rollback, a confirmed write to an actor's fields is dropped in silence, if old code cannot tell it from what it was shown
+# Old code's write to a field was dropped if it equalled what that code was shown
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/old-write-to-fields-is-dropped.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
-After a rollback, a confirmed write to an actor's fields is dropped in silence, if old code cannot tell it from what it was shown.
+## How it showed
 
-Version 2 migrates `enabled: boolean` to `access: "none" | "trial" | "full"`, and shows a trial to old code as not enabled. After a rollback, a client calls
-`disable`, and gets 200. After rolling forward, the user still has the trial. The migration's `merge`, which says that this write means "none", is never asked.
-There is no incident.
+Version 2 showed a trial to old code as `enabled: false`. After a rollback, `disable` got 200, and the trial stayed. `merge` was never asked.
 
-The control is the same value in a row, where `merge` is asked. journal/old-code-and-new-rows.md says why it must be: "Old code that sets 5 dollars where 5.37 is stored may mean 5.00".
+## Cause
 
-Promises: D52 (a rollback loses nothing), N89 (`merge` gives what is stored when old code overwrites a value), B2.
-Takes: a migration of an actor's fields whose `down` maps two values to one, and a rollback or an old task. No fault.
-Cause: crates/typescript/sdk/runtime/state.ts, `save`, sends nothing if the fields have the bytes that they were given, though they were assigned to. `mayBeUnstored`
-covers only code that has the migration itself, and `keeps_newer_root` in crates/kernel/src/crank/writer.rs would drop that. By reading, `write_back` in crates/sdk/src/root.rs does the same.
+An SDK stores nothing if the fields have the bytes that it was given.
+
+## Fix
+
+Before old code runs, the kernel works out whether writing back what it shows would change or lose anything (`crank/old_writes/ambiguous.rs`). If so, it gives the fields a longer encoding, which any SDK then stores again, also one that is deployed already.
+TypeScript sees assignments to the actor's fields, so those go to `merge`. Rust cannot see an assignment, and neither can TypeScript inside an object. Such a crank is refused, since to merge would [turn 537 cents into 500](../old-code-and-new-rows.md#an-independent-check) for a method that assigned nothing.
+A method that takes `&self`, or whose text uses only maps, goes on. So does all code if the migration only adds fields, or if its `merge` returns `stored` for what `down` shows.
+
+## Test
+
+`old_writes::an_assignment_of_the_value_that_was_shown_is_merged_or_refused`, in both languages. It also requires the old behaviour under rules 2.
+
+## Cost
+
+It needs rules 3. Old code pays for one more `merge` or `up` in each crank on newer fields. A TypeScript module from an earlier SDK is refused on such fields even if it only reads them in a method.

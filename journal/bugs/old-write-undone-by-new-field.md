@@ -1,14 +1,23 @@
-# After a rollback, old code's own confirmed write is put back in silence, if an added optional field is set inside the same field of the actor
+# Old code's own write was put back if a new optional field was set beside it
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/old-write-undone-by-new-field.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
-After a rollback, old code's own confirmed write is put back in silence, if an added optional field is set inside the same field of the actor.
+## How it showed
 
-Version 2 adds `note?: string` to the tickets of a queue, which is a `Record` in the order of arrival. After a rollback, `toBack("ada")` gets 200, but Ada
-is still first. And `lift()`, which sets an old member `limit?: number | null` to `null`, gets 200 and leaves it `undefined`. Both show at once, to the version that wrote them.
-The manual says that such a write is refused. K13 is about the new field, and this is about the old ones. The control has no note set.
+After a rollback, old code reordered a `Record`, or set an old member to `null`, in a field that had a new optional member set inside it. It got 200, and nothing changed.
 
-Promises: D52 (a rollback loses nothing), D121, B2.
-Takes: an optional field that is set inside one of an actor's fields, and a rollback or an old task. No fault.
-Cause: crates/kernel/src/apps/schema/outline.rs. `digest` sorts the members of a map, and leaves out named ones that are null. So `complete` takes the field for
-unchanged, and stores the earlier value in its place.
+## Cause
+
+The kernel took such a field for unchanged, and put the earlier bytes back to keep the new member.
+
+## Fix
+
+The kernel keeps the bytes that were written, and adds the unknown members to them (`apps/schema/outline/edit.rs`).
+
+## Test
+
+`old_writes::old_code_keeps_its_own_order_and_nulls_and_the_nulls_of_new_fields`. It also requires the old behaviour under rules 2.
+
+## Cost
+
+It needs rules 3.

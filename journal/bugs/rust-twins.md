@@ -1,11 +1,23 @@
-# `old-write-to-fields-is-dropped` and `unset-field-pauses-old-task` show in Rust too
+# Two bugs of old TypeScript code showed in Rust too
 
-**Open.** An independent check of earlier leads found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/leads/rust-twins.py) is expected to fail.
+**Fixed.** An independent check of earlier leads found it.
 
-The Rust twins of old-write-to-fields-is-dropped and unset-field-pauses-old-task.
+## How it showed
 
-1. After a rollback, `disable` gets 200. After rolling forward the user still has the trial: `merge` was never asked. The control is the same value in a row.
-2. A deploy that only adds an `Option`, which is set nowhere, makes an older task pause its vat. The control is the same task before that deploy.
+[A dropped write](old-write-to-fields-is-dropped.md) and [a needless pause](unset-field-pauses-old-task.md) showed in Rust too.
 
-Promises: D52, N89, B2, N86. Takes: a migration, and a rollback or an old task. No fault.
-Cause: 1. crates/sdk/src/root.rs, `write_back`. 2. crates/kernel/src/crank/old_writes.rs, `survives_round_trip`.
+## Cause
+
+The same as theirs.
+
+## Fix
+
+Both fixes are in the kernel. In Rust the write is refused, and not merged.
+
+## Test
+
+`old_writes::an_assignment_of_the_value_that_was_shown_is_merged_or_refused` and `old_writes::an_optional_field_that_is_set_nowhere_holds_back_no_old_task`.
+
+## Cost
+
+The same as theirs.

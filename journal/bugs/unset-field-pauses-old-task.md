@@ -1,14 +1,23 @@
-# Adding an optional field pauses a vat, although that field is set nowhere and the only migration loses nothing
+# An optional field that was set nowhere paused the vat of an old task
 
-**Open.** An independent check of apps found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/apps/unset-field-pauses-old-task.py) is expected to fail.
+**Fixed.** An independent check of apps found it.
 
-Adding an optional field pauses a vat, although that field is set nowhere and the only migration loses nothing.
+## How it showed
 
-Version 2 migrates dollars to cents, with empty `oldWrites`, which is "all that a migration needs if its `down` loses nothing". Version 3 only adds
-`note: string | null`. A task from version 1 then writes a wallet that version 2 had stored. It is held back, as if it "would lose what a newer version has stored",
-and every call to that vat gets 503 until a further version is deployed. The control is the same task with version 2 still active.
-K65 takes a new field that is set. Here none is.
+Version 2 had a migration that lost nothing, and version 3 added `note: string | null`. A task of version 1 then paused its vat.
 
-Promises: N86 (an optional field needs no migration), N89, D52, D53.
-Takes: a task, or a message for a retired method, that outlasts two deploys. No fault. By reading, a Rust `Option` does the same.
-Cause: crates/kernel/src/crank/old_writes.rs, `survives_round_trip`, compares bytes. Version 3's `up` writes `note: null`, and the stored value has no such member.
+## Cause
+
+The round trip was compared by bytes. Version 3's `up` wrote `note: null`, and the stored value had no such member.
+
+## Fix
+
+Both values are compared without the fields that the migration's schema shows to be unset.
+
+## Test
+
+`old_writes::an_optional_field_that_is_set_nowhere_holds_back_no_old_task`. It also requires the old behaviour under rules 2.
+
+## Cost
+
+It needs rules 3.

@@ -15,6 +15,7 @@ pub mod candidate;
 pub mod feed_guard;
 mod file;
 mod fit;
+mod listed;
 pub mod old_manifest;
 mod pending;
 mod program;
@@ -32,54 +33,22 @@ use crank_abi::Manifest;
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
-use self::added_fields::Outdated;
+use self::added_fields::Outlines;
 use self::file::ModuleFile;
+pub use self::listed::{App, Role, Version};
 pub(crate) use self::program::Program;
 use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
-pub(crate) use self::schema::Outline;
+pub(crate) use self::schema::{Outline, fingerprints, sorted};
 use crate::api::id::ModuleTag;
 use crate::api::objection::{Objection, require};
-use crate::api::rules::OFFER_MS;
+use crate::api::rules::{OFFER_MS, Rules};
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::tasks::Tasks;
 use crate::{Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Release, Time};
-
-/// A module that a kernel keeps.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Version {
-    /// Its app.
-    pub app: String,
-    /// What its author calls it.
-    pub version: String,
-    /// Its latest release, whose number is 0 if it has had none.
-    pub release: Release,
-    /// When that was, or else when it was installed.
-    pub time: Time,
-    /// Why it is kept.
-    pub role: Role,
-    /// How many tasks wait on it.
-    pub tasks: u64,
-}
-
-/// Why a module is kept. Of several reasons, the first is given.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// New deliveries start on it.
-    Active,
-    /// It was active before, so a rollback needs it.
-    Previous,
-    /// Actors may have state, or messages may be in flight, that no later module knows.
-    Converter,
-    /// It is installed, and waits for its release.
-    Installed,
-    /// Tasks that began on it have yet to end.
-    Draining,
-}
 
 /// What has happened to a module. It is a record apart, since the module's own is large.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -98,12 +67,14 @@ struct Kept {
     /// A later release that can run every message that was written for this one.
     heir: Option<ModuleTag>,
     stand_ins: StandIns,
-    outdated: Outdated,
+    outlines: Outlines,
 }
 
 /// Invariant: `modules`, `careers` and `kept` have the same hashes.
 pub(crate) struct Apps {
     sandbox: Sandbox,
+    /// Those in force.
+    rules: &'static Rules,
     modules: Table<Hash, ModuleFile>,
     careers: Table<Hash, Career>,
     /// By app: a release that is later than the active one, and that this kernel could not yet take.
@@ -122,7 +93,11 @@ pub(crate) struct Apps {
 }
 
 impl Apps {
-    pub fn restore(sandbox: Sandbox, saved: &mut Saved) -> Result<Self, Fault> {
+    pub fn restore(
+        sandbox: Sandbox,
+        rules: &'static Rules,
+        saved: &mut Saved,
+    ) -> Result<Self, Fault> {
         let modules = Table::<Hash, ModuleFile>::restore(Section::Modules, saved)?;
         let careers = Table::<Hash, Career>::restore(Section::Careers, saved)?;
         if !modules.range(..).map(|(hash, _)| hash).eq(careers.range(..).map(|(hash, _)| hash)) {
@@ -138,6 +113,7 @@ impl Apps {
         let heirs = Table::restore(Section::Heirs, saved)?;
         let mut apps = Self {
             sandbox,
+            rules,
             modules,
             careers,
             pending,
@@ -151,6 +127,11 @@ impl Apps {
         };
         apps.derive();
         Ok(apps)
+    }
+
+    pub fn adopt(&mut self, rules: &'static Rules) {
+        self.rules = rules;
+        self.derive();
     }
 
     pub fn install(&mut self, wasm: &[u8], now: Time) -> Result<(), Objection> {
@@ -273,14 +254,6 @@ impl Apps {
         self.has_migrations | self.may_lack_fields
     }
 
-    /// The outlines of those schemas of a module that lack another release's field, by their text.
-    pub fn outdated_schemas(&self, module: &Program) -> Option<&BTreeMap<String, Outline>> {
-        let kept =
-            self.kept.iter().find(|it| self.may_lack_fields && it.program.hash == module.hash)?;
-        Some(kept.outdated.get(module, released(self.of_app(kept.app()))))
-            .filter(|it| !it.is_empty())
-    }
-
     /// In the order of their names.
     pub fn active(&self) -> Vec<App> {
         let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
@@ -336,7 +309,7 @@ impl Apps {
     fn derive(&mut self) {
         for kept in &mut self.kept {
             kept.career = *self.careers.get(&kept.program.hash).expect("each module has a career");
-            kept.outdated = Outdated::default();
+            kept.outlines = Outlines::default();
         }
         // Of the modules without a release, the last to be installed is the likeliest to get one.
         self.kept.sort_by_key(|Kept { program, career, .. }| {
@@ -377,7 +350,11 @@ impl Apps {
             let (later, [kept, ..]) = self.kept.split_at_mut(place) else { break };
             let has_own_fields = || {
                 self.may_lack_fields
-                    && added_fields::has_own_fields(&kept.program, released(later.iter()))
+                    && added_fields::has_own_fields(
+                        &kept.program,
+                        released(later.iter()),
+                        self.rules,
+                    )
             };
             if kept.career.release > 0
                 && matches!(kept.role, Role::Installed | Role::Draining)
@@ -402,7 +379,7 @@ impl Kept {
             role: Role::Installed,
             heir: None,
             stand_ins: StandIns::default(),
-            outdated: Outdated::default(),
+            outlines: Outlines::default(),
         }
     }
 
@@ -427,6 +404,7 @@ impl Part for Apps {
         // The sandbox and the recent routes are only caches, and a program follows from its module.
         let Self {
             sandbox: _,
+            rules: _,
             modules,
             careers,
             pending,
@@ -442,21 +420,10 @@ impl Part for Apps {
         careers.list(listing);
         pending.list(listing);
         heirs.list(listing);
-        for Kept { program, career, role, heir, stand_ins: _, outdated: _ } in kept {
+        for Kept { program, career, role, heir, stand_ins: _, outlines: _ } in kept {
             listing.unsaved("one of Apps::kept", || (program.hash, career, role, heir));
         }
         types.iter().for_each(|(name, entry)| listing.unsaved(name, || entry.describe()));
         listing.unsaved("Apps::has_migrations", || (has_migrations, has_new_maps, may_lack_fields));
     }
-}
-
-/// A deployed app.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct App {
-    /// The hash of its `.wasm` file.
-    pub module: Hash,
-    /// What it says about itself.
-    pub manifest: Manifest,
-    /// The same of each of its other releases that has a type which this one lacks. Such actors outlive a rollback.
-    pub others: Vec<Manifest>,
 }

@@ -11,6 +11,7 @@ pub mod isolation;
 pub mod live;
 pub mod lives;
 mod residents;
+pub mod shown;
 pub mod step;
 pub mod task;
 pub mod undo;

@@ -227,7 +227,13 @@ fn handler(method: &Method) -> TokenStream {
         State::Untouched => method.returned.make(&result),
         State::Read if method.is_view => quote!(__sdk::view(|__state: &Self| #result).flatten()),
         State::Read => quote!(__sdk::read(|__state: &Self| #result).flatten()),
-        State::Written => quote!(__sdk::write(|__state: &mut Self| #result).flatten()),
+        State::Written => {
+            let fields = match &method.used_fields {
+                Some(fields) => quote!(::core::option::Option::Some(&[#(#fields),*])),
+                None => quote!(::core::option::Option::None),
+            };
+            quote!(__sdk::write_using(#fields, |__state: &mut Self| #result).flatten())
+        }
     };
     let codec = codec(&method.returned.told());
     let answer = match method.returned.is_borrowed() {

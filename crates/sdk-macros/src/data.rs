@@ -7,7 +7,7 @@ use syn::ext::IdentExt;
 use syn::{Attribute, DeriveInput, ItemStruct, Meta, PathArguments, Type, parse_quote};
 
 use crate::plain::codec;
-use crate::shape;
+use crate::{notes, shape};
 
 pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     let (derives, refusals) = (derives(), shape::refuse_unreadable(&item));
@@ -15,6 +15,11 @@ pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     let traits = shape::note_variants(&mut item);
     shape::demand_decoders(&mut item);
     shape::describe_flattened(&mut item);
+    notes::note_field_names(&mut item);
+    // The schema of a generic type cannot count on an encoder.
+    if item.generics.params.is_empty() {
+        notes::note_skipped(&item.attrs, notes::fields_of(&mut item.data));
+    }
     let mark =
         item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
     // The schema of a generic type cannot count on a decoder.
@@ -42,7 +47,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         #[allow(unused_imports)]
         use __sdk::NotPlain as _;
     };
-    let (mut names, mut maps) = (TokenStream::new(), Vec::new());
+    let (mut names, mut maps, mut map_names) = (TokenStream::new(), Vec::new(), Vec::new());
     let (mut binds, mut checks) = (TokenStream::new(), TokenStream::new());
     for field in &mut item.fields {
         let (Some(ident), Type::Path(path)) = (&field.ident, &mut field.ty) else { continue };
@@ -57,6 +62,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         let codec = codec(&generics.args[1]);
         generics.args.push(parse_quote!(#marker));
         maps.push(field.ty.clone());
+        map_names.push(name.clone());
         let conditions = Vec::from_iter(field.attrs.iter().filter(|it| it.path().is_ident("cfg")));
         binds.extend(quote!(#(#conditions)* self.#ident.bind(_first_rows);));
         checks.extend(quote!(#(#conditions)* self.#ident.check();));
@@ -76,6 +82,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
             }
         });
     }
+    notes::note_skipped(&item.attrs, &mut item.fields);
     let (derives, ident) = (derives(), &item.ident);
     let codec = codec(ident);
     let note = (!maps.is_empty())
@@ -85,6 +92,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
 
         impl ::crankworks::__private::State for #ident {
             const CODEC: ::crankworks::__private::Codec<Self> = { #imports #codec };
+            const MAP_NAMES: &[&str] = &[#(#map_names),*];
 
             fn maps() -> ::std::vec::Vec<::crankworks::__private::abi::Map> {
                 ::std::vec![#(<#maps>::describe()),*]

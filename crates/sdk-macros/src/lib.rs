@@ -4,10 +4,12 @@ mod actor;
 mod data;
 mod layout;
 mod method;
+mod notes;
 mod overlap;
 mod plain;
 mod returned;
 mod shape;
+mod used_fields;
 
 use proc_macro::TokenStream;
 use syn::parse::Nothing;

@@ -1,7 +1,7 @@
 //! Reads one method's declaration, and says what is wrong with it in the author's terms.
 
 use proc_macro2::TokenStream;
-use quote::{quote, quote_spanned};
+use quote::{ToTokens, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
 use syn::{
@@ -10,6 +10,7 @@ use syn::{
 };
 
 use crate::returned::Returned;
+use crate::used_fields::used_fields;
 
 const VIEW_WAITS: &str = "a view answers at once, from its own actor's state";
 
@@ -23,6 +24,7 @@ pub struct Method {
     pub is_view: bool,
     pub is_async: bool,
     pub state: State,
+    pub used_fields: Option<Vec<String>>,
     pub takes_context: bool,
     pub argument: Option<(Ident, Type)>,
     pub returned: Returned,
@@ -84,6 +86,7 @@ impl Method {
             is_view,
             is_async: signature.asyncness.is_some(),
             state,
+            used_fields: used_fields(function.block.to_token_stream()),
             takes_context,
             argument,
             returned: Returned::of(signature, actor),

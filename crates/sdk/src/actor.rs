@@ -53,6 +53,9 @@ pub trait State: Sized {
     /// How its root value is encoded.
     const CODEC: Codec<Self>;
 
+    /// The names of the fields that are maps.
+    const MAP_NAMES: &[&str];
+
     /// Its maps' part of the manifest.
     fn maps() -> Vec<crank_abi::Map>;
 

@@ -13,6 +13,7 @@ mod examples;
 mod expected;
 mod flattened;
 mod forms;
+mod key_parts;
 mod nested_maps;
 mod overlap;
 #[cfg(test)]
@@ -33,6 +34,7 @@ pub use self::examples::{ADVICE, find_example, overhear_objection};
 use self::expected::Place;
 pub use self::flattened::Flattened;
 pub use self::forms::Form;
+pub use self::key_parts::note_field_names;
 pub use self::nested_maps::note_maps;
 pub use self::overlap::mark_variants;
 use self::rivals::Rivals;
@@ -99,8 +101,15 @@ pub fn plain_schema<T: JsonSchema>() -> String {
 pub fn bare_schema<T: JsonSchema>() -> Value {
     let root = schemars::schema_for!(T).to_value();
     examples::forget();
+    key_parts::forget();
     overlap::forget();
     root
+}
+
+/// The comment by which the deploy check knows what a field is read as, if serde has skipped it.
+pub fn if_left_out<T: serde::Serialize>(value: &T) -> String {
+    let value = serde_json::to_value(value).unwrap_or_else(|_| encode(value).into());
+    format!("If left out: {value}")
 }
 
 /// A schema whose variants cannot be mixed up unnoticed, and what may be the keys of its maps.
@@ -277,7 +286,7 @@ impl<'a> Probe<'a> {
         {
             key = unreadable::text(&keys);
             others = if keys["enum"].is_array() { &[] } else { others };
-            self.notes.push((pointer.into(), "x-keys", keys));
+            self.notes.push((pointer.into(), "x-keys", self.with_parts(keys, &with_key)));
         }
         // Null is the wrong shape for most values, so an objection is the key's.
         let is_taken = |key: &&Value| {

@@ -33,6 +33,10 @@ pub(crate) struct Rules {
 
     /// Replaced code runs only a message that was written for it, and that no later release can take.
     pub routes_each_message: bool,
+    /// What old code writes is stored as it was written, with all that it could not see, or else refused.
+    pub keeps_old_writes_exact: bool,
+    /// Schemas differ if the inside of a map's keys does, or what a member that is left out stands for.
+    pub compares_keys_and_defaults: bool,
 
     /// What lost batches may have done is done again only with an operator's consent.
     pub repeats_need_consent: bool,
@@ -58,6 +62,8 @@ impl Rules {
             isolates_forwards: version >= 3,
 
             routes_each_message: version >= 3,
+            keeps_old_writes_exact: version >= 3,
+            compares_keys_and_defaults: version >= 3,
 
             repeats_need_consent: version >= 3,
             counts_imbalance: version >= 3,

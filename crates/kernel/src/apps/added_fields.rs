@@ -8,35 +8,68 @@ use std::sync::OnceLock;
 
 use crank_abi::ActorType;
 
-use super::Program;
 use super::program::places;
-use super::schema::{Demand, Outline, differences};
+use super::schema::{Demand, Outline, compare, names_with_own_null};
+use super::{Apps, Program, released};
+use crate::actors::shape::Shape;
+use crate::api::rules::Rules;
 
 /// A type, one of its maps or its root value, and one of that place's shapes.
 type Position<'a> = (&'a str, Option<&'a str>, usize);
 
-/// The outlines of those schemas of one module that lack a field, by their text. They are made when that module first writes.
+/// Outlines of one module's schemas, by their text. They are made when they are first needed.
 #[derive(Default)]
-pub(super) struct Outdated(OnceLock<BTreeMap<String, Outline>>);
+pub(super) struct Outlines {
+    outdated: OnceLock<BTreeMap<String, Outline>>,
+    of_migrations: OnceLock<BTreeMap<String, Outline>>,
+}
 
-impl Outdated {
-    /// `releases` are all those of the module's app.
-    pub fn get<'a>(
-        &self,
-        own: &Program,
-        releases: impl Iterator<Item = &'a Program>,
-    ) -> &BTreeMap<String, Outline> {
-        self.0.get_or_init(|| {
-            let (all, mut outlines) = (schemas_by_position(releases), BTreeMap::new());
-            for (position, schema) in read_schemas(own).chain(merged_schemas(own)) {
-                let mut others = all.get(&position).into_iter().flatten();
-                if let Some(fuller) = others.find(|other| !covers(schema, other)) {
-                    outlines
-                        .insert(schema.into(), Outline::of(schema, schema.len() + fuller.len()));
+impl Apps {
+    /// The outlines of those schemas of a module that lack another release's field, by their text.
+    pub fn outdated_schemas(&self, module: &Program) -> Option<&BTreeMap<String, Outline>> {
+        let kept =
+            self.kept.iter().find(|it| self.may_lack_fields && it.program.hash == module.hash)?;
+        let outlines = kept.outlines.outdated.get_or_init(|| {
+            let all = schemas_by_position(released(self.of_app(kept.app())));
+            let mut found = BTreeMap::<_, (usize, BTreeSet<_>)>::new();
+            for (position, schema) in read_schemas(module).chain(merged_schemas(module)) {
+                let others = || all.get(&position).into_iter().flatten();
+                if let Some(fuller) = others().find(|other| !covers(schema, other, self.rules)) {
+                    let (bytes, own_nulls) = found.entry(schema).or_default();
+                    *bytes = schema.len() + fuller.len();
+                    own_nulls.extend(others().flat_map(|it| names_with_own_null(it)));
                 }
             }
-            outlines
-        })
+            let outline = |(schema, (bytes, own_nulls)): (&str, _)| {
+                (schema.into(), Outline::of(schema, bytes, own_nulls, self.rules))
+            };
+            found.into_iter().map(outline).collect()
+        });
+        Some(outlines).filter(|it| !it.is_empty())
+    }
+
+    /// The outlines of what the migration from a shape takes, and of what it makes.
+    pub fn outlines_of_migration(
+        &self,
+        actor_type: &str,
+        map: Option<&str>,
+        from: Shape,
+    ) -> Option<[&Outline; 2]> {
+        let module = self.converter(actor_type, map, Shape(from.0 + 1))?;
+        let outlines = self.find(module.hash).ok()?.outlines.of_migrations.get_or_init(|| {
+            let migrations = module.manifest.types.iter().flat_map(|it| &it.migrations);
+            let outline = |schema: &String| {
+                let own_nulls = names_with_own_null(schema);
+                (schema.clone(), Outline::of(schema, 2 * schema.len(), own_nulls, self.rules))
+            };
+            migrations.flat_map(|it| [&it.before_schema, &it.after_schema]).map(outline).collect()
+        });
+        let place = module.migrations_of(actor_type, map).nth(from.0.into())? as usize;
+        let migration = &module.manifest.actor_type(actor_type)?.migrations[place];
+        // That of an outdated schema knows the nulls of the fields that it lacks.
+        let outdated = self.outdated_schemas(module);
+        let outline = |schema| outdated.and_then(|it| it.get(schema)).or(outlines.get(schema));
+        Some([outline(&migration.before_schema)?, outline(&migration.after_schema)?])
     }
 }
 
@@ -51,14 +84,18 @@ pub(super) fn may_differ<'a>(releases: impl Iterator<Item = &'a Program>) -> boo
 pub(super) fn has_own_fields<'a>(
     module: &Program,
     others: impl Iterator<Item = &'a Program>,
+    rules: &Rules,
 ) -> bool {
     let all = schemas_by_position(others);
-    read_schemas(module)
-        .any(|(position, own)| !all.get(&position).into_iter().flatten().any(|it| covers(it, own)))
+    read_schemas(module).any(|(position, own)| {
+        !all.get(&position).into_iter().flatten().any(|it| covers(it, own, rules))
+    })
 }
 
-fn covers(schema: &str, other: &str) -> bool {
-    differences(other, schema, Demand::SameOrMoreFields).next().is_none()
+fn covers(schema: &str, other: &str, rules: &Rules) -> bool {
+    compare(other, schema, Demand::SameOrMoreFields, rules.compares_keys_and_defaults)
+        .next()
+        .is_none()
 }
 
 fn schemas_by_position<'a>(

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use crank_abi::{Access, ActorType, Manifest, Method};
 
 use super::program::places;
-use super::schema::{Demand, differences};
+use super::schema::{Demand, compare, differences};
 use super::{Apps, Program, Role};
 use crate::{Code, Problem};
 
@@ -32,8 +32,8 @@ impl Apps {
             // What came after it was checked against it, and is kept for the messages that it cannot run.
             return Ok(());
         }
-        let mut found = Vec::new();
-        new.types.iter().for_each(|actor_type| compare_migrations(actor_type, &mut found));
+        let (mut found, notes) = (Vec::new(), self.rules.compares_keys_and_defaults);
+        new.types.iter().for_each(|actor_type| compare_migrations(actor_type, notes, &mut found));
         if !found.is_empty() {
             let heading = "a migration's result is not the shape that is read after it:";
             return Err(refusal(heading.into(), &found));
@@ -42,9 +42,9 @@ impl Apps {
             let old = &*kept.program.manifest;
             for was in &old.types {
                 let is = new.actor_type(&was.name);
-                is.inspect(|is| compare_state(was, is, &mut found));
+                is.inspect(|is| compare_state(was, is, notes, &mut found));
                 if kept.role == Role::Active {
-                    compare_interface(was, is, &mut found);
+                    compare_interface(was, is, notes, &mut found);
                     is.inspect(|is| self.compare_retired_maps(was, is, &mut found));
                 }
             }
@@ -114,19 +114,19 @@ fn name_place(of: &ActorType, map: Option<&str>) -> String {
 }
 
 /// Each migration must make what the next one takes, and the last what the code reads.
-fn compare_migrations(actor_type: &ActorType, found: &mut Vec<String>) {
+fn compare_migrations(actor_type: &ActorType, notes: bool, found: &mut Vec<String>) {
     for (map, shapes) in places(actor_type) {
         let migrations = actor_type.migrations.iter().filter(|it| it.map.as_deref() == map);
         for (number, migration) in (1..).zip(migrations) {
             let place = format!("{}, after its migration {number}", name_place(actor_type, map));
             let unlike =
-                differences(&migration.after_schema, shapes[number], Demand::SameOrMoreFields);
+                compare(&migration.after_schema, shapes[number], Demand::SameOrMoreFields, notes);
             found.extend(unlike.map(|it| format!("{place}{it}")));
         }
     }
 }
 
-fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
+fn compare_state(was: &ActorType, is: &ActorType, notes: bool, found: &mut Vec<String>) {
     let mut old_places: BTreeMap<_, _> = places(was).collect();
     for (map, new_shapes) in places(is) {
         let Some(old_shapes) = old_places.remove(&map) else { continue };
@@ -139,7 +139,7 @@ fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
                 false => format!("{place}, as its migration {} takes it", shape + 1),
             };
             let demand = if shape == old_last { Demand::SameOrMoreFields } else { Demand::Same };
-            found.extend(differences(old, new, demand).map(|it| format!("{place}{it}")));
+            found.extend(compare(old, new, demand, notes).map(|it| format!("{place}{it}")));
             if shape == last && found.len() > before {
                 found.push(format!("{place} needs a migration from the shape that is deployed"));
             }
@@ -148,14 +148,19 @@ fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
     let old_maps: BTreeMap<_, _> = was.maps.iter().map(|map| (&map.name, map)).collect();
     for map in &is.maps {
         let Some(old) = old_maps.get(&map.name) else { continue };
-        let keys = differences(&old.key_schema, &map.key_schema, Demand::Same);
+        let keys = compare(&old.key_schema, &map.key_schema, Demand::Same, notes);
         let (of, map) = (&is.name, &map.name);
         found
             .extend(keys.map(|it| format!("{of} map `{map}` keys{it}; other keys need a new map")));
     }
 }
 
-fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<String>) {
+fn compare_interface(
+    was: &ActorType,
+    is: Option<&ActorType>,
+    notes: bool,
+    found: &mut Vec<String>,
+) {
     let of = &was.name;
     let Some(is) = is else {
         return found
@@ -175,9 +180,10 @@ fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<St
         if old.kind != new.kind {
             found.push(format!("{of}.{name} was a {:?}, and is now a {:?}", old.kind, new.kind));
         }
-        let argument = differences(&old.argument_schema, &new.argument_schema, Demand::NoNarrower);
+        let argument =
+            compare(&old.argument_schema, &new.argument_schema, Demand::NoNarrower, notes);
         found.extend(argument.map(|it| format!("{of}.{name} argument{it}")));
-        let result = differences(&old.result_schema, &new.result_schema, Demand::NoWider);
+        let result = compare(&old.result_schema, &new.result_schema, Demand::NoWider, notes);
         found.extend(result.map(|it| format!("{of}.{name} result{it}")));
     }
 }
@@ -213,6 +219,6 @@ fn types_with_many_maps_and_migrations_are_compared_in_one_pass() {
         retired: Vec::new(),
     };
     let mut found = Vec::new();
-    compare_state(&of, &of, &mut found);
+    compare_state(&of, &of, true, &mut found);
     assert_eq!(found, [""; 0]);
 }

@@ -12,11 +12,13 @@ use serde_json::Value;
 
 use self::case::{Case, SHOWN_MAX, describe, kind_of, weight, whole_weight};
 pub(super) use self::literal::takes_value;
-pub(crate) use self::outline::Outline;
+pub(super) use self::notes::names_with_own_null;
+pub(crate) use self::outline::{Outline, fingerprints, sorted};
 use self::spread::spread;
 
 mod case;
 mod literal;
+mod notes;
 mod outline;
 mod spread;
 
@@ -81,9 +83,19 @@ pub(super) enum Demand {
 
 /// Each way in which `new` falls short, as ` at .a.b: was .., is now ..`.
 pub(super) fn differences(old: &str, new: &str, demand: Demand) -> btree_set::IntoIter<String> {
+    compare(old, new, demand, false)
+}
+
+/// The same, with or without what the schemas' [`notes`] say.
+pub(super) fn compare(
+    old: &str,
+    new: &str,
+    demand: Demand,
+    reads_notes: bool,
+) -> btree_set::IntoIter<String> {
     let (mut found, steps_left) = (BTreeSet::new(), STEPS_PER_BYTE * (old.len() + new.len()));
     // To look for added fields is more work, and might be too much.
-    let is_same = || differences(old, new, Demand::Same).count() == 0;
+    let is_same = || compare(old, new, Demand::Same, reads_notes).count() == 0;
     if old == new || (demand == Demand::SameOrMoreFields && is_same()) {
         return found.into_iter();
     }
@@ -96,7 +108,8 @@ pub(super) fn differences(old: &str, new: &str, demand: Demand) -> btree_set::In
             };
             for &old_writes in directions {
                 let roots = if old_writes { [&old, &new] } else { [&new, &old] };
-                let mut search = Search::new(roots, old_writes, demand, steps_left);
+                let mut search =
+                    Search { reads_notes, ..Search::new(roots, old_writes, demand, steps_left) };
                 let intricate = || vec![": the schemas are too intricate to compare".to_owned()];
                 found.extend(search.compare(roots[0], roots[1], "").unwrap_or_else(intricate));
             }
@@ -111,6 +124,7 @@ struct Search<'a> {
     roots: [&'a Value; 2],
     old_writes: bool,
     demand: Demand,
+    reads_notes: bool,
     /// The pairs under way. To meet one again is to have found no difference on the way round.
     open: Vec<([&'a Value; 2], bool)>,
     /// Whether the way here leads through a choice of schemas that a value's kind does not settle.
@@ -120,7 +134,15 @@ struct Search<'a> {
 
 impl<'a> Search<'a> {
     fn new(roots: [&'a Value; 2], old_writes: bool, demand: Demand, steps_left: usize) -> Self {
-        Self { roots, old_writes, demand, open: Vec::new(), is_in_union: false, steps_left }
+        Self {
+            roots,
+            old_writes,
+            demand,
+            reads_notes: false,
+            open: Vec::new(),
+            is_in_union: false,
+            steps_left,
+        }
     }
 
     /// This and the methods that it calls give nothing if the work is too much.
@@ -249,6 +271,8 @@ impl<'a> Search<'a> {
         for keyword in [KEYS, "propertyNames"] {
             if let Some(keys) = read.get(keyword) {
                 let written = write.get(keyword).unwrap_or(&ANYTHING);
+                let inner = notes::key(written).zip(notes::key(keys)).filter(|_| self.reads_notes);
+                let (written, keys) = inner.unwrap_or((written, keys));
                 found.extend(self.compare(written, keys, &format!("{path}.<key>"))?);
             }
         }
@@ -278,6 +302,13 @@ impl<'a> Search<'a> {
                 found.push(self.change(&path, presence(write, name), presence(read, name)));
             } else if let (Some(written), Some(taken)) = (written.or(written_rest), taken) {
                 found.extend(self.compare(written, taken, &path)?);
+                if self.reads_notes
+                    && matches!(self.demand, Demand::Same | Demand::SameOrMoreFields)
+                    && !requires(write, name)
+                    && let Some([meant, read]) = notes::other_default(written, taken)
+                {
+                    found.push(self.change(&path, &meant, &read));
+                }
             }
         }
         let patterns = |it: &'a Value| it["patternProperties"].as_object().into_iter().flatten();

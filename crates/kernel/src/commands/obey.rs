@@ -162,7 +162,7 @@ impl State {
             Command::AdoptRules { rules } if *rules <= self.head.version() => return Ok(()),
             Command::AdoptRules { rules } => {
                 // To refuse would be to part ways with the replicas that do know them.
-                Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?;
+                self.apps.adopt(Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?);
                 self.prepare_imbalance_for(*rules)?;
                 self.head.adopted = *rules;
             }

@@ -437,11 +437,13 @@ impl Writer<'_, '_> {
         let told = lens.write_entry(
             &mut self.crank.work.entry,
             cause,
-            self.task.isolation,
+            (self.task.isolation, true),
             &mut self.crank.fuel,
         )?;
-        if let Err(failure) = told {
-            return Ok(Err(failure));
+        match told {
+            Ok(None) => {}
+            Ok(from) => self.shown().ambiguous_from = from,
+            Err(failure) => return Ok(Err(failure)),
         }
         let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {

@@ -4,35 +4,42 @@
 //! it may see only a part. It may overwrite or remove the value if `up(down(value)) == value`, or if the migration declares
 //! what becomes of the new fields. Otherwise its crank fails, as if the migration had.
 //!
-//! An optional field that was added without a migration is under the same rule, if it is not null. But a root value cannot move to
+//! An optional field that was added without a migration is under the same rule, if it is set. But a root value cannot move to
 //! another key, so old code may overwrite it, and such fields stay. That holds too inside any field that it has left unchanged.
 //!
 //! A row of a map that the code neither has nor retires is new as a whole. Only `destroy` can reach it.
 //!
 //! The rule is applied to the net effect of a crank. To remove a row and write its key again in one crank is to overwrite it.
-//! Nothing is remembered from one crank to the next, and no value is followed from one place to another.
+//! Nothing is remembered from one crank to the next. Two kinds of write overwrite nothing, and are judged apart: [`copies`] of a
+//! row, and an assignment that leaves an [`ambiguous`] root value as it was shown.
+
+mod ambiguous;
+mod asks;
+mod copies;
 
 use std::collections::BTreeMap;
 
 use crank_abi::{Address, Direction, Failure, FailureKind};
 use minicbor::Decoder;
-use minicbor::data::Type;
 
 use crate::actors::Place;
 use crate::actors::shape::{Shape, mark, unmark};
 use crate::api::rules::BYTE_FUEL;
-use crate::apps::Outline;
+use crate::apps::{Outline, sorted};
 use crate::crank::lens::{Lens, name_value};
 use crate::guest::Halt;
+use crate::messages::message::Message;
+use crate::tasks::shown::Shown;
 
-/// Below this depth, only the same bytes are the same value. Each level above it is copied once more.
-const SORT_DEPTH_MAX: u64 = 16;
+/// For each byte of a value that is looked through or sorted.
 const OUTLINE_BYTE_FUEL: u64 = 16 * BYTE_FUEL;
 const ALLOW_REMOVAL: &str = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
 
 /// Applies the rule to the writes of the crank under way. Returns the merged values that must be stored in their places.
-pub(crate) fn check_old_writes(
+fn check_old_writes(
     lens: Lens<'_>,
+    shown: Option<&Shown>,
+    messages: &[Message],
     fuel: &mut u64,
 ) -> Result<Vec<(Place, Vec<u8>)>, Halt> {
     // For each place that had a newer value: that value, and what the crank has left there.
@@ -42,8 +49,7 @@ pub(crate) fn check_old_writes(
     if outdated.is_none() && !lens.state.apps.has_migrations() {
         return Ok(Vec::new());
     }
-    let outline_of =
-        |map: Option<&str>| outdated?.get(lens.program.schema_of(lens.actor.actor_type, map)?);
+    let outline_of = |map: Option<&str>| outline_of(lens, map);
     for write in lens.state.actors.written().filter(|it| !matches!(it.place, Place::Timer(_))) {
         is_destroyed |= write.place == Place::Root && write.after.is_none();
         if let Some((_, after)) = changes.get_mut(&write.place) {
@@ -71,11 +77,26 @@ pub(crate) fn check_old_writes(
                 check.overwrite_outdated(map, outline, stored, written)?
             }
             (Some(written), None) => check.overwrite(map, stored, written)?,
-            (None, _) => check.remove(map, outline, stored).map(|()| None)?,
+            (None, _) => check.remove(map, outline, stored, "removes").map(|()| None)?,
         };
         merged.extend(value.map(|value| (place.clone(), value)));
     }
+    if let Some(shown) = shown {
+        check.copies(&shown.rows, messages)?;
+        if let Some(from) = shown.ambiguous_from
+            && shown.is_root_given_back
+            && !changes.contains_key(&Place::Root)
+        {
+            return Err(ambiguous::refusal(lens.actor, from));
+        }
+    }
     Ok(merged)
+}
+
+/// That of the code's own schema for a place, if it lacks an optional field there.
+fn outline_of<'a>(lens: Lens<'a>, map: Option<&str>) -> Option<&'a Outline> {
+    let outdated = lens.state.apps.outdated_schemas(lens.program)?;
+    outdated.get(lens.program.schema_of(lens.actor.actor_type, map)?)
 }
 
 /// Fails unless a `destroy` may remove the rows of this map: the code knows of it, or the active version has retired it, or
@@ -102,7 +123,7 @@ pub(crate) fn check_new_map(lens: Lens<'_>, map: &str, fuel: &mut u64) -> Result
 }
 
 /// Whether the actor's root value has a newer shape than the code's.
-pub(crate) fn has_newer_root(lens: Lens<'_>) -> Result<bool, Halt> {
+fn has_newer_root(lens: Lens<'_>) -> Result<bool, Halt> {
     let root = lens.state.actors.root(lens.name)?;
     Ok(root.is_some_and(|root| unmark(root).0 > lens.own_shape(None)))
 }
@@ -227,20 +248,21 @@ impl<'a> Check<'a, '_> {
         map: Option<&'a str>,
         outline: Option<&Outline>,
         (shape, stored): (Shape, &[u8]),
+        action: &str,
     ) -> Result<(), Halt> {
         let mut lowest = self.lens.own_shape(map);
         if let Some(outline) = outline
             && !(self.next_shape(map).is_some() && self.allows_removal(map, lowest)?)
             && let Some([key, _]) = outline.unknown_in(&self.as_given(map, (shape, stored))?).pop()
         {
-            return Err(self.refusal_for_field(map, key, "removes", ALLOW_REMOVAL));
+            return Err(self.refusal_for_field(map, key, action, ALLOW_REMOVAL));
         }
         while lowest < shape && self.allows_removal(map, lowest)? {
             lowest.0 += 1;
         }
         for (from, stored) in self.after_each_migration(map, stored, (lowest, shape))? {
             if !self.allows_removal(map, from)? && !self.survives_round_trip(map, from, &stored)? {
-                return Err(self.refusal(map, from, "removes", ALLOW_REMOVAL));
+                return Err(self.refusal(map, from, action, ALLOW_REMOVAL));
             }
         }
         Ok(())
@@ -276,8 +298,7 @@ impl<'a> Check<'a, '_> {
         Ok(answer)
     }
 
-    /// Whether `up(down(value)) == value`. The order of a map's members does not count, since the value may have been
-    /// written from a hash map, or by a version that declares its fields in another order.
+    /// Whether `up(down(value)) == value`.
     fn survives_round_trip(
         &mut self,
         map: Option<&str>,
@@ -286,12 +307,30 @@ impl<'a> Check<'a, '_> {
     ) -> Result<bool, Halt> {
         let seen = self.lens.migrate(map, from, value, Direction::Down, self.fuel)?;
         let again = self.lens.migrate(map, from, &seen, Direction::Up, self.fuel)?;
-        if again == value || again.len() != value.len() {
-            return Ok(again == value);
+        self.are_same(map, from, [value, &again])
+    }
+
+    /// Whether two values of the shape that a migration makes are the same. The order of a map's members does not count, since
+    /// a value may have been written from a hash map, or by a version that declares its fields in another order. Nor does
+    /// an optional field that is null in one, and was yet to be added when the other was written.
+    fn are_same(
+        &mut self,
+        map: Option<&str>,
+        from: Shape,
+        values: [&[u8]; 2],
+    ) -> Result<bool, Halt> {
+        let ([one, other], state) = (values, self.lens.state);
+        let is_exact = state.head.rules()?.keeps_old_writes_exact;
+        if one == other || !is_exact && one.len() != other.len() {
+            return Ok(one == other);
         }
-        *self.fuel += SORT_DEPTH_MAX * BYTE_FUEL * value.len() as u64;
-        let [value, again] = [value, &again].map(|it| sort_members(&mut Decoder::new(it), 0));
-        Ok(value.is_some() && value == again)
+        *self.fuel += OUTLINE_BYTE_FUEL * one.len() as u64;
+        let outlines = state.apps.outlines_of_migration(self.lens.actor.actor_type, map, from);
+        let [one, other] = values.map(|value| match outlines.filter(|_| is_exact) {
+            Some([_, after]) => sorted(&after.without_unset(value)?),
+            None => sorted(value),
+        });
+        Ok(one.is_some() && one == other)
     }
 
     fn refusal_for_field(&self, map: Option<&str>, key: &[u8], action: &str, remedy: &str) -> Halt {
@@ -315,28 +354,4 @@ impl<'a> Check<'a, '_> {
         );
         Halt::Failure(Failure::new(FailureKind::Migration, message))
     }
-}
-
-/// The next CBOR value, with the members of its maps sorted.
-fn sort_members(decoder: &mut Decoder<'_>, depth: u64) -> Option<Vec<u8>> {
-    let start = decoder.position();
-    let (count, is_map) = match decoder.datatype().ok()? {
-        Type::Map if depth < SORT_DEPTH_MAX => (decoder.map().ok()??, true),
-        Type::Array if depth < SORT_DEPTH_MAX => (decoder.array().ok()??, false),
-        _ => decoder.skip().ok().map(|()| (0, false))?,
-    };
-    let mut bytes = decoder.input().get(start..decoder.position())?.to_vec();
-    let mut members = Vec::new();
-    for _ in 0..count {
-        let mut member = sort_members(decoder, depth + 1)?;
-        if is_map {
-            member.extend(sort_members(decoder, depth + 1)?);
-        }
-        members.push(member);
-    }
-    if is_map {
-        members.sort_unstable();
-    }
-    bytes.extend(members.concat());
-    Some(bytes)
 }

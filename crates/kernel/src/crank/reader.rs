@@ -1,9 +1,12 @@
 //! The asks that change nothing, and the runs that may make no others: views and migrations.
 
+use std::borrow::Cow;
+
 use crank_abi::{Ask, Cause, EscrowAsk, Failure, LogLevel, Rows, Scene};
 use crank_sandbox::Module;
 
 use crate::actors::Span;
+use crate::actors::shape::Shape;
 use crate::api::rules::{ASK_FUEL, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::collections::encoding::append;
 use crate::crank::adapter;
@@ -151,23 +154,31 @@ impl Lens<'_> {
     }
 
     /// Writes what a guest is told as its run starts. That fails if the root value cannot be converted.
+    /// For a run that `may_write`, it names the migration by which that value is [ambiguous](Self::mark_if_ambiguous).
     #[inline]
     pub fn write_entry(
         &self,
         entry: &mut Vec<u8>,
         cause: &Cause<'_>,
-        isolation: Isolation,
+        (isolation, may_write): (Isolation, bool),
         fuel: &mut u64,
-    ) -> Result<Result<(), Failure>, Fault> {
-        let root = self.state.actors.root(self.name)?.filter(|_| isolation != Isolation::Outlived);
-        let root = match root.map(|stored| self.show(None, stored, fuel)).transpose() {
+    ) -> Result<Result<Option<Shape>, Failure>, Fault> {
+        let stored =
+            self.state.actors.root(self.name)?.filter(|_| isolation != Isolation::Outlived);
+        let mut root = match stored.map(|stored| self.show(None, stored, fuel)).transpose() {
             Ok(root) => root,
             Err(halt) => return halt.into_failure().map(Err),
+        };
+        let ambiguous_from = match (stored, &mut root) {
+            (Some(stored), Some(Cow::Owned(shown))) if may_write => {
+                self.mark_if_ambiguous(stored, shown, fuel)?
+            }
+            _ => None,
         };
         let now_ms = self.state.head.time.0;
         let scene = Scene { actor: self.actor, now_ms, root: root.as_deref() };
         write_entry(entry, scene, cause, isolation.is_overtaken());
-        Ok(Ok(()))
+        Ok(Ok(ambiguous_from))
     }
 
     /// Runs a view.
@@ -179,7 +190,9 @@ impl Lens<'_> {
         branches: Option<&Branches<'_>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
-        if let Err(failure) = self.write_entry(entry, &cause, Isolation::Unwatched, &mut fuel)? {
+        if let Err(failure) =
+            self.write_entry(entry, &cause, (Isolation::Unwatched, false), &mut fuel)?
+        {
             return Ok((fuel, Err(failure)));
         }
         let (spent, result) = Reader { lens: Some(self), logs, branches }.run(

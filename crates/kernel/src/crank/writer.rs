@@ -14,7 +14,7 @@ use crate::apps::Program;
 use crate::collections::encoding::{append, encode};
 use crate::crank::emit::{check_app, emit, recipients};
 use crate::crank::lens::Lens;
-use crate::crank::old_writes::{check_new_map, check_old_writes, has_newer_root};
+use crate::crank::old_writes::check_new_map;
 use crate::crank::parts::branches::refuse_branch;
 use crate::crank::reader::{Reader, check_row};
 use crate::crank::{Crank, conditions, conflicts};
@@ -52,7 +52,7 @@ impl Answers for Writer<'_, '_> {
         if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
             // None of these owns anything.
             match *ManuallyDrop::new(read_usual_ask(question)) {
-                Some(Ask::Get { map, key }) => {
+                Some(Ask::Get { map, key }) if !self.crank.state.apps.has_old_writes() => {
                     return self.lens().get((map, key), answer, converted);
                 }
                 Some(Ask::SetRoot(value)) => return self.set_root(value),
@@ -94,7 +94,11 @@ impl Answers for Writer<'_, '_> {
                 }
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                return Reader { lens, logs, branches: None }.read(ask, answer, converted);
+                let start = answer.len();
+                let fuel =
+                    Reader { lens, logs, branches: None }.read(ask.clone(), answer, converted)?;
+                *converted += self.note_rows(&ask, &answer[start..])?;
+                return Ok(fuel);
             }
             Ask::Escrow(ask) => return self.ask_escrow(ask, answer),
             Ask::SetRoot(value) => return self.set_root(value),
@@ -255,14 +259,6 @@ impl<'a> Writer<'a, '_> {
         Lens { state: self.crank.state, program, actor, name }
     }
 
-    /// An SDK also stores fields that its handler has not changed. That must not overwrite what a newer version has stored.
-    #[inline]
-    fn keeps_newer_root(&self) -> Result<bool, Halt> {
-        Ok(self.crank.state.apps.has_migrations()
-            && self.crank.work.effects.undos.is_bookkeeping()
-            && has_newer_root(self.lens())?)
-    }
-
     /// Writes a row or, with none, the root value.
     #[inline(always)]
     fn store(&mut self, row: Option<(&str, &[u8])>, value: &[u8]) -> Result<(), Halt> {
@@ -279,20 +275,6 @@ impl<'a> Writer<'a, '_> {
     #[inline]
     fn note_writes(&mut self, before: usize) {
         self.crank.work.effects.undos.note_writes(before..self.crank.state.actors.writes());
-    }
-
-    /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
-    #[cold]
-    pub fn check_old_writes(&mut self) -> Result<(), Halt> {
-        let Self { program, actor, name, .. } = *self;
-        let (lens, mut fuel) = (Lens { state: self.crank.state, program, actor, name }, 0);
-        let merged = check_old_writes(lens, &mut fuel);
-        self.crank.fuel += fuel;
-        // A merge only completes a write of the handler's, so it is no effect of its own.
-        for (place, value) in merged? {
-            self.crank.state.actors.write(name, place, Some(&value));
-        }
-        Ok(())
     }
 
     fn remove(&mut self, place: Place) {

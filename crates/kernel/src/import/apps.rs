@@ -32,7 +32,7 @@ pub(super) fn import(
     for (dropped, heir) in records.sorted(section::HEIRS)? {
         save(saved, Section::Heirs, &ModuleTag(dropped), &ModuleTag(heir));
     }
-    state.apps = Apps::restore(sandbox.clone(), saved)?;
+    state.apps = Apps::restore(sandbox.clone(), state.head.rules()?, saved)?;
     let types = state.apps.programs().flat_map(|program| &program.manifest.types);
     let escrow_types = types.filter(|it| it.escrow.is_some()).map(|it| it.name.clone()).collect();
 

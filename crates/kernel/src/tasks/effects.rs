@@ -11,6 +11,7 @@ use crate::parts::claims::CrankClaims;
 use crate::tasks::conditions::CrankConditions;
 use crate::tasks::isolation::Access;
 use crate::tasks::lives::CrankLife;
+use crate::tasks::shown::Shown;
 use crate::tasks::task::OpenCall;
 use crate::tasks::undo::CrankUndos;
 use crate::{EventLog, Fetch};
@@ -50,6 +51,8 @@ pub(crate) struct Effects {
     pub life: CrankLife,
     /// Nothing unless it has looked at a condition.
     pub conditions: Option<Box<CrankConditions>>,
+    /// Nothing unless it runs old code.
+    pub shown: Option<Box<Shown>>,
 }
 
 impl Effects {
@@ -79,7 +82,7 @@ impl Effects {
         }
         self.access = Access::default();
         self.life = CrankLife::default();
-        self.conditions = None;
+        (self.conditions, self.shown) = (None, None);
         self.offspring = Offspring::default();
         self.calls.clear();
         self.undos = CrankUndos::default();

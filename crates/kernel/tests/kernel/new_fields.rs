@@ -47,6 +47,9 @@ const OVERWRITES: [&str; 10] = [
     "put back",
 ];
 
+/// Those of them that also put it elsewhere in the crank that read it. No `merge` excuses that.
+const COPIES: [&str; 4] = ["swap", "slow swap backwards", "move and blank", "archive and blank"];
+
 /// An old task that sleeps, and so many cards, in a cluster that has just been upgraded.
 fn stage(way: &str, cards: u64) -> (Cluster, Ticket) {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
@@ -77,6 +80,8 @@ fn assert_held_back(cluster: &Cluster, task: Ticket, way: &str) {
     assert!(cluster.fate(task).is_open(), "{way}: the new field is lost");
     let [(pause, _)] = cluster.standing(0).paused.try_into().unwrap();
     let remedy = if OVERWRITES.contains(&way) { "`merge`" } else { "`ALLOW_REMOVAL`" };
+    let is_copy = COPIES.contains(&way) && pause.note.contains("copies or moves");
+    let remedy = if is_copy { "`ALLOW_REMOVAL`" } else { remedy };
     assert!(pause.note.contains(remedy), "{way}: {}", pause.note);
 }
 
@@ -91,7 +96,7 @@ fn an_old_task_is_held_back_until_the_migration_says_what_becomes_of_the_new_fie
 
         cluster.deploy(&build(MERGING, 0)).unwrap();
         cluster.drain();
-        if REMOVALS.contains(&way) {
+        if REMOVALS.contains(&way) || COPIES.contains(&way) {
             assert_held_back(&cluster, task, way);
             cluster.deploy(&build(LENIENT, 0)).unwrap();
         }

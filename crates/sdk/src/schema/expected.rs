@@ -134,7 +134,7 @@ fn is_plain(expected: &str) -> bool {
     expected == PLAIN || expected.starts_with("enum ") || expected.ends_with(" identifier")
 }
 
-fn key_schema(expected: &str) -> Value {
+pub fn key_schema(expected: &str) -> Value {
     match expected.split_at_checked(1).filter(|(_, bits)| bits.parse::<u8>().is_ok()) {
         Some(("u", bits)) => {
             json!({"type": "integer", "format": format!("uint{bits}"), "minimum": 0})

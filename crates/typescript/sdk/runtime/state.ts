@@ -9,7 +9,7 @@ import { arms } from "./arms.ts";
 import { branchOf } from "./branch.ts";
 import { writeValue } from "./codec.ts";
 import type { Draft } from "./draft.ts";
-import { hasChanged, same } from "./engine.ts";
+import { bytes, hasChanged, same } from "./engine.ts";
 import { checkPlain, freeze } from "./freeze.ts";
 import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
@@ -26,6 +26,9 @@ const enum Standing {
   Absent,
 }
 
+/** The first byte of the ABI's constant of this name. No actor has so many fields that it would begin so. */
+const AMBIGUOUS_ROOT = 0xba;
+
 /** Where the stored value's length is in the wire, or zero if there is none. */
 let stored = 0;
 /** Where the wire has the fields as they were before this crank. */
@@ -33,6 +36,8 @@ let beforeStart = 0;
 let beforeLength = -1;
 /** Whether a constructor is running. */
 let isCreating = false;
+/** Whether they stand for other values, which a newer version has stored. To assign what is there is then a change. */
+let isAmbiguous = false;
 /** Whether the handler has given a field another value, since `takeChange` last looked. */
 let isSet = false;
 /** Whether it has assigned to a field in this crank, even the value that was there. */
@@ -60,6 +65,7 @@ export function notice(): void {
   stored = readByte() === 1 ? at : 0;
   beforeLength = stored === 0 ? -1 : readVarint();
   if (stored !== 0) beforeStart = skip(beforeLength);
+  isAmbiguous = stored !== 0 && bytes[beforeStart] === AMBIGUOUS_ROOT;
 }
 
 export function isStored(): boolean {
@@ -129,6 +135,7 @@ export function save(waits: boolean): void {
   if (standing === Standing.Destroyed && hasBareChange && scene.type.escrow === undefined) return destroyBare();
   if (standing !== Standing.Live || isOvertaken) return;
   noteBare();
+  if (isAmbiguous && !isAssigned && !isShared) return;
   const start = begin(Ask.SetRoot);
   // A getter could also hide a change that has no undo behind one that has.
   if (waits || hasCoveredChange) scene.onMember = checkPlain;
@@ -164,7 +171,7 @@ export function snapshot(): ArrayBuffer | undefined {
 /** Whether they would still be stored so. */
 export function isAsIn(before: ArrayBuffer | undefined): boolean {
   const start = begin();
-  if (before === undefined || !tryWrite()) return false;
+  if (before === undefined || (isAmbiguous && isAssigned) || !tryWrite()) return false;
   const end = at;
   const isSame = end - start === before.byteLength && (paste(before), same(start, end, end - start));
   seek(start);
@@ -240,6 +247,7 @@ function letGo(name: string): void {
 export function destroy(): void {
   tell(begin(Ask.Destroy));
   stored = 0;
+  isAmbiguous = false;
   if (standing === Standing.Live) standing = Standing.Destroyed;
   changes++;
 }
@@ -262,7 +270,7 @@ const WATCH: ProxyHandler<any> = {
     arms?.write(name);
     share(value);
     isAssigned = true;
-    if (!isShared && !Object.is(target[name], value)) isSet = true;
+    if (isAmbiguous || (!isShared && !Object.is(target[name], value))) isSet = true;
     return Reflect.set(target, name, value);
   },
   defineProperty: (target, name: string, property) => (use(name) && assumeWrite(), Reflect.defineProperty(target, name, property)),

@@ -1,15 +1,21 @@
 //! Which members of a stored value its reader would pass over.
 
-use std::collections::BTreeMap;
+mod cbor;
+mod edit;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::Decoder;
 use minicbor::data::Type;
 use serde_json::Value;
 
+use self::cbor::{Member, has_next, is_nothing, join, members, name_in, take};
+pub(crate) use self::cbor::{fingerprints, sorted};
 use super::case::Case;
 use super::spread::spread;
-use super::{Demand, STEPS_PER_BYTE, Search, list};
+use super::{Demand, KEYS, STEPS_PER_BYTE, Search, list, notes};
 use crate::Hash;
+use crate::api::rules::Rules;
 
 /// No SDK writes a value that is nested so deep.
 const DEPTH_MAX: usize = 256;
@@ -18,6 +24,10 @@ const DEPTH_MAX: usize = 256;
 pub(crate) struct Outline {
     /// The whole value's comes first. They refer to each other by their places here, since a type may hold itself.
     parts: Vec<Part>,
+    /// The names of the members for which null is a value. Any other member that is null is unset.
+    own_nulls: BTreeSet<String>,
+    /// Whether a value that is completed keeps its writer's order and nulls.
+    grafts: bool,
 }
 
 enum Part {
@@ -26,6 +36,8 @@ enum Part {
     Object {
         named: BTreeMap<String, usize>,
         others: Option<usize>,
+        /// Nothing unless the keys have parts.
+        keys: Option<usize>,
     },
     Array {
         first: Vec<usize>,
@@ -33,12 +45,9 @@ enum Part {
     },
 }
 
-/// A key and its value, as CBOR.
-type Member<'v> = [&'v [u8]; 2];
-
 impl Outline {
     /// The work is bounded by `bytes`, which is the size of this schema and of one that it has been compared with.
-    pub fn of(schema: &str, bytes: usize) -> Self {
+    pub fn of(schema: &str, bytes: usize, own_nulls: BTreeSet<String>, rules: &Rules) -> Self {
         let root = spread(&serde_json::from_str(schema).unwrap_or_default(), schema.len());
         let mut search = Search::new([&root; 2], true, Demand::Same, 2 * STEPS_PER_BYTE * bytes);
         let (mut schemas, mut places, mut parts) = (vec![&root], BTreeMap::new(), Vec::new());
@@ -58,7 +67,10 @@ impl Outline {
                 Some(Case { schema, kind: Some("object"), .. }) => {
                     let named = schema["properties"].as_object().into_iter().flatten();
                     let named = named.map(|(name, it)| (name.clone(), place(it))).collect();
-                    Part::Object { named, others: other_members(schema).next().map(place) }
+                    let keys =
+                        notes::key(&schema[KEYS]).filter(|_| rules.compares_keys_and_defaults);
+                    let keys = keys.map(&mut place);
+                    Part::Object { named, others: other_members(schema).next().map(place), keys }
                 }
                 Some(Case { schema, kind: Some("array"), .. }) => {
                     let first = list(&schema["prefixItems"]).iter().map(&mut place).collect();
@@ -67,10 +79,45 @@ impl Outline {
                 _ => Part::Closed,
             });
         }
-        Self { parts }
+        let grafts = rules.keeps_old_writes_exact;
+        Self { parts, own_nulls: if grafts { own_nulls } else { BTreeSet::new() }, grafts }
     }
 
-    /// The members, at any depth, that the schema does not name and that are not null. They are sorted.
+    /// Whether another outline names all the members that this one does.
+    pub fn is_within(&self, other: &Self) -> bool {
+        let (mut left, mut seen) = (vec![(0, 0)], BTreeSet::new());
+        while let Some(pair) = left.pop() {
+            match (&self.parts[pair.0], &other.parts[pair.1]) {
+                _ if !seen.insert(pair) => {}
+                (
+                    Part::Object { named, others, .. },
+                    Part::Object { named: all, others: rest, .. },
+                ) => {
+                    for (name, part) in named {
+                        let Some(same) = all.get(name) else { return false };
+                        left.push((*part, *same));
+                    }
+                    left.extend(others.zip(*rest));
+                }
+                (Part::Array { first, others }, Part::Array { first: all, others: rest }) => {
+                    left.extend(
+                        first.iter().copied().zip(all.iter().copied()).chain(others.zip(*rest)),
+                    );
+                }
+                _ => {}
+            }
+        }
+        true
+    }
+
+    /// Whether two values differ only in order, and in members that the schema does not name.
+    pub fn look_alike(&self, values: [&[u8]; 2]) -> bool {
+        let [one, other] =
+            values.map(|it| self.digest(0, &mut Decoder::new(it), 0, &mut Vec::new()));
+        one.is_some() && one == other
+    }
+
+    /// The members, at any depth, that the schema does not name and that are set. They are sorted.
     pub fn unknown_in<'v>(&self, value: &'v [u8]) -> Vec<Member<'v>> {
         let mut unknown = Vec::new();
         self.digest(0, &mut Decoder::new(value), 0, &mut unknown);
@@ -81,11 +128,14 @@ impl Outline {
     /// The object `written`, with what its writer could not see of `stored`. Gives nothing if the writer has changed a
     /// member that has an unknown one inside it.
     pub fn complete(&self, written: &[u8], stored: &[u8]) -> Option<Vec<u8>> {
-        let Part::Object { named, others: None } = &self.parts[0] else { return None };
-        let mut whole = members(written)?;
+        let Part::Object { named, others: None, .. } = &self.parts[0] else { return None };
+        let mut whole = Vec::from_iter(members(written)?.into_iter().map(|it| it.map(Vec::from)));
         for [key, value] in members(stored)? {
             let Some(&part) = name_in(key).and_then(|name| named.get(name)) else {
-                whole.iter().all(|it| it[0] != key).then(|| whole.push([key, value]))?;
+                whole
+                    .iter()
+                    .all(|it| it[0] != key)
+                    .then(|| whole.push([key, value].map(Vec::from)))?;
                 continue;
             };
             let mut unknown = Vec::new();
@@ -94,15 +144,35 @@ impl Outline {
                 let [_, own] = whole.iter_mut().find(|it| it[0] == key)?;
                 let is_unchanged =
                     self.digest(part, &mut Decoder::new(own), 0, &mut unknown)? == seen;
-                *own = is_unchanged.then_some(value)?;
+                is_unchanged.then_some(())?;
+                *own = if self.grafts { self.graft(Some(part), own, value)? } else { value.into() };
             }
         }
-        let mut head = minicbor::Encoder::new(minicbor::encode::write::Cursor::new([0; 9]));
-        let head = head.map(whole.len() as u64).ok()?.writer();
-        Some([&head.get_ref()[..head.position()], &whole.as_flattened().concat()].concat())
+        join(Type::Map, &Vec::from_iter(whole.iter().map(|it| it.concat())))
     }
 
-    /// Goes through the next value, and notes its unknown members. Two values that the schema's code cannot tell apart give the same bytes.
+    /// Whether a member says no more than if it were left out. `value` may go on beyond it.
+    fn is_unset(&self, key: &[u8], value: &[u8]) -> bool {
+        let is_null = matches!(Decoder::new(value).datatype(), Ok(Type::Null));
+        is_nothing(value)
+            && !(is_null && name_in(key).is_some_and(|it| self.own_nulls.contains(it)))
+    }
+
+    fn digest_of_key<'v>(
+        &self,
+        part: Option<usize>,
+        key: &'v [u8],
+        depth: usize,
+        unknown: &mut Vec<Member<'v>>,
+    ) -> Option<Vec<u8>> {
+        part.map_or_else(
+            || Some(key.into()),
+            |it| self.digest(it, &mut Decoder::new(key), depth, unknown),
+        )
+    }
+
+    /// Goes through the next value, and notes its unknown members. Two values give the same bytes if they differ only in
+    /// those, in the order of members, and in named members that are null.
     fn digest<'v>(
         &self,
         part: usize,
@@ -113,16 +183,18 @@ impl Outline {
         (depth < DEPTH_MAX).then_some(())?;
         let mut seen = Vec::new();
         match (&self.parts[part], from.datatype().ok()?) {
-            (Part::Object { named, others }, Type::Map | Type::MapIndef) => {
+            (Part::Object { named, others, keys }, Type::Map | Type::MapIndef) => {
                 let mut left = from.map().ok()?;
                 while has_next(from, &mut left)? {
                     let key = take(from)?;
-                    let is_null = matches!(from.datatype().ok()?, Type::Null | Type::Undefined);
+                    let rest = from.input().get(from.position()..)?;
                     let own = name_in(key).and_then(|name| named.get(name).copied());
                     match own.or(*others) {
-                        _ if is_null && (own.is_some() || others.is_none()) => from.skip().ok()?,
+                        _ if own.is_some() && is_nothing(rest) => from.skip().ok()?,
+                        None if self.is_unset(key, rest) => from.skip().ok()?,
                         Some(part) => {
-                            seen.push([key, &self.digest(part, from, depth + 1, unknown)?].concat())
+                            let key = self.digest_of_key(*keys, key, depth + 1, unknown)?;
+                            seen.push([key, self.digest(part, from, depth + 1, unknown)?].concat())
                         }
                         None => unknown.push([key, take(from)?]),
                     }
@@ -156,37 +228,4 @@ pub(super) fn only_container<'a>(cases: &[Case<'a>]) -> Option<Case<'a>> {
 pub(super) fn other_members(schema: &Value) -> impl Iterator<Item = &Value> {
     let patterned = schema["patternProperties"].as_object().into_iter().flat_map(|it| it.values());
     patterned.chain(schema.get("additionalProperties"))
-}
-
-fn members(object: &[u8]) -> Option<Vec<Member<'_>>> {
-    let (mut from, mut members) = (Decoder::new(object), Vec::new());
-    let mut left = from.map().ok()?;
-    while has_next(&mut from, &mut left)? {
-        members.push([take(&mut from)?, take(&mut from)?]);
-    }
-    Some(members)
-}
-
-fn name_in(key: &[u8]) -> Option<&str> {
-    Decoder::new(key).str().ok()
-}
-
-/// Whether a map or an array goes on. One that does not say how much is `left` ends with a mark.
-fn has_next(from: &mut Decoder<'_>, left: &mut Option<u64>) -> Option<bool> {
-    match left {
-        Some(0) => return Some(false),
-        Some(left) => *left -= 1,
-        None if from.datatype().ok()? == Type::Break => {
-            from.set_position(from.position() + 1);
-            return Some(false);
-        }
-        None => {}
-    }
-    Some(true)
-}
-
-fn take<'v>(from: &mut Decoder<'v>) -> Option<&'v [u8]> {
-    let start = from.position();
-    from.skip().ok()?;
-    from.input().get(start..from.position())
 }

@@ -245,7 +245,13 @@ fn state_may_gain_an_optional_field_wherever_an_outline_of_the_old_schema_finds_
         assert_eq!(found(&old, &new, SameOrMoreFields), [""; 0]);
         assert!(!found(&new, &old, SameOrMoreFields).is_empty(), "{old}");
         let unknown = |schema: &Value, b: Value| {
-            let outline = super::Outline::of(&schema.to_string(), 2 * old.to_string().len());
+            let rules = crate::api::rules::Rules::of(crate::RULES).unwrap();
+            let outline = super::Outline::of(
+                &schema.to_string(),
+                2 * old.to_string().len(),
+                [].into(),
+                rules,
+            );
             outline.unknown_in(&cbor(value(&json!({"a": "", "b": b})))).len()
         };
         assert_eq!(

@@ -15,6 +15,7 @@ mod pages;
 mod savings;
 mod second;
 mod third;
+mod trials;
 
 use crankworks::__private::abi::ActorType;
 use crankworks::__private::{Registered, describe, run};
@@ -88,6 +89,9 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'm' => ("shadowed", version_of::<hidden::Shadowed>()),
         b'p' => ("booking", version_of::<booking::open::Purse>()),
         b'q' => ("closed_booking", version_of::<booking::closed::Purse>()),
+        b'r' => ("old_trials", version_of::<trials::old::Purse>()),
+        b's' => ("new_trials", version_of::<trials::new::Purse>()),
+        b't' => ("noted_trials", version_of::<trials::noted::Purse>()),
         b'v' => ("word", version_of::<fees::word::Purse>()),
         b'w' => ("pooled", version_of::<fees::pooled::Purse>()),
         b'x' => ("short", version_of::<pages::short::Purse>()),

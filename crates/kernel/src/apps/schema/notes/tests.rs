@@ -1,0 +1,105 @@
+//! What the Rust SDK notes is what the check needs.
+
+#![allow(dead_code, reason = "only the schemas matter")]
+
+use std::collections::BTreeMap;
+
+use crankworks::__private::schema;
+use crankworks::{Data, data};
+
+use crate::apps::schema::{Demand, compare};
+
+/// Whether state may go from one type to the other: as the earlier rules see it, and with the notes.
+fn fits<Old: Data, New: Data>() -> [bool; 2] {
+    let (old, new) = (schema::<Old>(), schema::<New>());
+    [false, true].map(|notes| compare(&old, &new, Demand::SameOrMoreFields, notes).count() == 0)
+}
+
+macro_rules! keys {
+    ($($item:item)*) => {$(#[data] #[derive(PartialEq, Eq, PartialOrd, Ord)] $item)*};
+}
+
+macro_rules! lots {
+    ($($module:ident { $($fields:tt)* })*) => {$(
+        mod $module {
+            use super::*;
+
+            keys! {
+                pub struct Lot { symbol: String, $($fields)* }
+                pub enum Asset { Cash, Share { symbol: String, $($fields)* } }
+            }
+        }
+    )*};
+}
+
+lots! { first { year: u32 } same { year: u32 } more { year: u32, venue: Option<String> } less {} narrow { year: u8 } }
+
+#[data]
+#[serde(tag = "kind")]
+enum Tagged<T> {
+    Only { inner: T },
+}
+
+#[test]
+fn a_change_inside_a_key_is_seen() {
+    macro_rules! check {
+        ($key:ident in $($of:ty),*) => {$({
+            type Of<K> = $of;
+            let why = schema::<Of<more::$key>>();
+            assert_eq!(fits::<Of<first::$key>, Of<same::$key>>(), [true, true], "{why}");
+            assert_eq!(fits::<Of<first::$key>, Of<less::$key>>(), [true, false], "{why}");
+            assert_eq!(fits::<Of<first::$key>, Of<narrow::$key>>(), [true, false], "{why}");
+            assert_eq!(fits::<Of<more::$key>, Of<first::$key>>(), [true, false], "{why}");
+        })*};
+    }
+    check!(Lot in BTreeMap<K, u64>, Vec<BTreeMap<(bool, K, K), u8>>, BTreeMap<Option<K>, u8>, BTreeMap<Vec<K>, u8>, Tagged<BTreeMap<K, u8>>);
+    check!(Asset in BTreeMap<K, u64>, BTreeMap<(first::Asset, K), u8>, Tagged<BTreeMap<K, u8>>);
+    assert_eq!(fits::<BTreeMap<(String, u64), u8>, BTreeMap<(String, u16), u8>>(), [true, false]);
+    assert_eq!(fits::<BTreeMap<first::Lot, u8>, BTreeMap<more::Lot, u8>>(), [true, true]);
+}
+
+macro_rules! cards {
+    ($($module:ident: $type:ty = $first:expr, $(#[$skip:meta])?;)*) => {$(
+        mod $module {
+            #[crankworks::data]
+            #[serde(default)]
+            pub struct Card {
+                $(#[$skip])?
+                limit: $type,
+            }
+
+            impl Default for Card {
+                fn default() -> Self {
+                    Self { limit: $first }
+                }
+            }
+
+            fn is_usual(limit: &$type) -> bool {
+                *limit == Card::default().limit
+            }
+        }
+    )*};
+}
+
+cards! {
+    unlimited: Option<u64> = None, #[serde(skip_serializing_if = "Option::is_none")];
+    limited: Option<u64> = Some(100), #[serde(skip_serializing_if = "Option::is_none")];
+    five: u64 = 5, #[serde(skip_serializing_if = "is_usual")];
+    six: u64 = 6, #[serde(skip_serializing_if = "is_usual")];
+    written_five: u64 = 5,;
+    written_six: u64 = 6,;
+}
+
+#[test]
+fn a_default_may_change_only_if_no_stored_value_relies_on_it() {
+    assert_eq!(fits::<unlimited::Card, limited::Card>(), [true, false]);
+    assert_eq!(fits::<five::Card, six::Card>(), [true, false]);
+    assert_eq!(fits::<five::Card, written_six::Card>(), [true, false]);
+    assert_eq!(
+        fits::<written_five::Card, six::Card>(),
+        [true, false],
+        "a rollback would change it"
+    );
+    assert_eq!(fits::<five::Card, written_five::Card>(), [true, true]);
+    assert_eq!(fits::<written_five::Card, written_six::Card>(), [true, true]);
+}

@@ -1,0 +1,68 @@
+//! Where a run meets the rule for old writes.
+
+use crank_abi::{Ask, Rows};
+
+use super::copies::note_row;
+use super::{check_old_writes, has_newer_root, outline_of};
+use crate::api::fault::decode_own;
+use crate::crank::lens::Lens;
+use crate::crank::writer::Writer;
+use crate::guest::Halt;
+use crate::tasks::shown::Shown;
+
+impl Writer<'_, '_> {
+    pub fn shown(&mut self) -> &mut Shown {
+        self.crank.work.effects.shown.get_or_insert_default()
+    }
+
+    /// An SDK also stores fields that its handler has not changed. That must not overwrite what a newer version has stored.
+    #[inline]
+    pub fn keeps_newer_root(&mut self) -> Result<bool, Halt> {
+        let is_kept = self.crank.state.apps.has_migrations()
+            && self.crank.work.effects.undos.is_bookkeeping()
+            && has_newer_root(self.lens())?;
+        if is_kept {
+            self.shown().is_root_given_back = true;
+        }
+        Ok(is_kept)
+    }
+
+    /// Notes the rows in the answer to an ask, if this is old code for their map. Returns the fuel for that.
+    pub fn note_rows(&mut self, ask: &Ask<'_>, answer: &[u8]) -> Result<u64, Halt> {
+        let Self { program, actor, name, .. } = *self;
+        let state = &*self.crank.state;
+        let (Ask::Get { map, .. } | Ask::Range { map, .. }) = *ask else { return Ok(0) };
+        if !state.apps.has_old_writes() || !state.head.rules()?.keeps_old_writes_exact {
+            return Ok(0);
+        }
+        let lens = Lens { state, program, actor, name };
+        if state.apps.latest_shape(actor.actor_type, map) <= Some(lens.own_shape(Some(map)))
+            && outline_of(lens, Some(map)).is_none()
+        {
+            return Ok(0);
+        }
+        let rows = match *ask {
+            Ask::Get { key, .. } => {
+                Vec::from_iter(decode_own::<Option<&[u8]>>(answer)?.map(|value| (key, value)))
+            }
+            _ => decode_own::<Rows<'_>>(answer)?.rows,
+        };
+        let read = &mut self.crank.work.effects.shown.get_or_insert_default().rows;
+        rows.into_iter().map(|(key, shown)| note_row(read, lens, (map, key), shown)).sum()
+    }
+
+    /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
+    #[cold]
+    pub fn check_old_writes(&mut self) -> Result<(), Halt> {
+        let Self { program, actor, name, .. } = *self;
+        let (lens, mut fuel) = (Lens { state: self.crank.state, program, actor, name }, 0);
+        let effects = &self.crank.work.effects;
+        let merged = check_old_writes(lens, effects.shown.as_deref(), &effects.messages, &mut fuel);
+        self.crank.fuel += fuel;
+        // A merge only completes a write of the handler's, so it is no effect of its own.
+        for (place, value) in merged? {
+            self.crank.state.actors.write(name, place, Some(&value));
+        }
+        Ok(())
+    }
+}

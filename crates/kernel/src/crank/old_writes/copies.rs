@@ -1,0 +1,102 @@
+//! Rows that old code puts in another place.
+//!
+//! A copy lacks what its writer could not see, and a `merge` at its new key would give it another row's. So old code may copy a
+//! row only if it might also remove it. The kernel cannot follow a value through a guest, and knows a copy by its looks: an object
+//! or array that equals a row which this crank has read, in a message, or in a place that had fewer such before.
+
+use std::collections::BTreeMap;
+
+use super::{Check, OUTLINE_BYTE_FUEL, map_of, outline_of};
+use crate::Hash;
+use crate::actors::shape::unmark;
+use crate::actors::{Place, RowName};
+use crate::apps::fingerprints;
+use crate::crank::lens::Lens;
+use crate::guest::Halt;
+use crate::messages::message::{Body, Message};
+use crate::tasks::shown::ReadRows;
+
+/// Notes a row that the code has just been shown, and returns the fuel for that.
+pub(super) fn note_row(
+    read: &mut ReadRows,
+    lens: Lens<'_>,
+    (map, key): (&str, &[u8]),
+    shown: &[u8],
+) -> Result<u64, Halt> {
+    let Some(stored) = lens.state.actors.row(lens.name, map, key)? else { return Ok(0) };
+    let (is_newer, outline) =
+        (unmark(stored).0 > lens.own_shape(Some(map)), outline_of(lens, Some(map)));
+    if !is_newer && outline.is_none() {
+        return Ok(0);
+    }
+    if (is_newer || outline.is_some_and(|it| !it.unknown_in(shown).is_empty()))
+        && let Some(own) = seen_parts(lens, Some(map), shown).pop()
+    {
+        read.entry(own).or_default().insert(Place::Row(RowName::new(map, key)), stored.into());
+    }
+    Ok(OUTLINE_BYTE_FUEL * stored.len() as u64)
+}
+
+impl<'a> Check<'a, '_> {
+    /// Fails if the crank has copied a row, and would so leave behind what a newer version has stored in it.
+    pub(super) fn copies(&mut self, read: &'a ReadRows, messages: &[Message]) -> Result<(), Halt> {
+        if read.is_empty() {
+            return Ok(());
+        }
+        for (fingerprint, targets) in self.targets(read, messages)? {
+            let sources = read[&fingerprint].iter();
+            for (place, stored) in
+                sources.filter(|(it, _)| targets.iter().any(|to| to.as_ref() != Some(it)))
+            {
+                let map = map_of(place);
+                self.remove(map, outline_of(self.lens, map), unmark(stored), "copies or moves")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For each row's fingerprint, the places that have gained it. A message is no place.
+    fn targets(
+        &mut self,
+        read: &ReadRows,
+        messages: &[Message],
+    ) -> Result<BTreeMap<Hash, Vec<Option<Place>>>, Halt> {
+        let (lens, mut changes, mut targets) =
+            (self.lens, BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let count = |all: Vec<Hash>| {
+            let mut counts = BTreeMap::<_, usize>::new();
+            let known = all.into_iter().filter(|it| read.contains_key(it));
+            known.for_each(|it| *counts.entry(it).or_default() += 1);
+            counts
+        };
+        for write in lens.state.actors.written().filter(|it| !matches!(it.place, Place::Timer(_))) {
+            changes.entry(write.place).or_insert((write.before, None)).1 = write.after;
+        }
+        for (place, (before, after)) in changes {
+            let Some(after) = after.map(|it| it.read()).transpose()? else { continue };
+            *self.fuel += OUTLINE_BYTE_FUEL * after.len() as u64;
+            let (has, map) = (count(fingerprints(unmark(after).1)), map_of(&place));
+            let had = match before.filter(|_| !has.is_empty()) {
+                Some(it) => count(seen_parts(lens, map, &self.as_given(map, unmark(it.read()?))?)),
+                None => BTreeMap::new(),
+            };
+            for (fingerprint, _) in has.iter().filter(|(it, count)| had.get(it) < Some(count)) {
+                targets.entry(*fingerprint).or_default().push(Some(place.clone()));
+            }
+        }
+        for message in messages {
+            let Body::Start(start) = message.open()?.body else { continue };
+            *self.fuel += OUTLINE_BYTE_FUEL * start.envelope.argument.len() as u64;
+            for fingerprint in count(fingerprints(start.envelope.argument)).into_keys() {
+                targets.entry(fingerprint).or_default().push(None);
+            }
+        }
+        Ok(targets)
+    }
+}
+
+/// The fingerprints of a value that the code was given, without the members that it passes over.
+fn seen_parts(lens: Lens<'_>, map: Option<&str>, given: &[u8]) -> Vec<Hash> {
+    let known = outline_of(lens, map).and_then(|it| it.without_unknown(given));
+    fingerprints(known.as_deref().unwrap_or(given))
+}

@@ -1,0 +1,118 @@
+//! What old code writes is stored as it was written, or refused. Each test also shows what the earlier rules do.
+//! The versions are in `purses/src/trials.rs`, `purses/src/cards.rs` and the TypeScript project `trials`.
+
+use crank_kernel::{Code, RULES};
+
+use crate::cluster::Cluster;
+use crate::fate::Fate;
+use crate::in_flight::build;
+use crate::replaced_code::after;
+use crate::typescript::build_project;
+
+const PURSE: &str = "purse/p";
+const QUEUE: &str = "queue/q";
+
+/// Runs `prepare` on the new version and `act` after a rollback, and then rolls forward.
+fn across_a_rollback<T>(
+    (rules, [old, new]): (u8, &[Vec<u8>; 2]),
+    prepare: impl FnOnce(&mut Cluster) -> Fate,
+    act: impl FnOnce(&mut Cluster) -> T,
+) -> (Cluster, T) {
+    let mut cluster = after(rules, &[]);
+    [old, new].into_iter().for_each(|module| cluster.deploy(module).unwrap());
+    prepare(&mut cluster).bytes();
+    cluster.deploy(old).unwrap();
+    let outcome = act(&mut cluster);
+    cluster.deploy(new).unwrap();
+    cluster.assert_replays(5);
+    (cluster, outcome)
+}
+
+fn is_refused(fate: Fate) -> bool {
+    match fate {
+        Fate::Refused(problem) => problem.code == Code::MigrationFailed,
+        fate => {
+            fate.bytes();
+            false
+        }
+    }
+}
+
+#[test]
+fn an_assignment_of_the_value_that_was_shown_is_merged_or_refused() {
+    let (rust, typescript) =
+        (b"rs".map(|it| build(it, 0)), ["trials/old", "trials/new"].map(build_project));
+    for (stage, expected) in [
+        ((2, &rust), (false, "trial")),
+        ((2, &typescript), (false, "trial")),
+        ((RULES, &rust), (true, "trial")),
+        ((RULES, &typescript), (false, "none")),
+    ] {
+        let (cluster, is_refused) = across_a_rollback(
+            stage,
+            |it| it.call(PURSE, "allow", &"trial"),
+            |it| {
+                assert!(!it.call(PURSE, "check", &()).result::<bool>(), "it may still be read");
+                is_refused(it.call(PURSE, "disable", &()))
+            },
+        );
+        assert_eq!((is_refused, &*cluster.view::<String>(PURSE, "shown", &())), expected);
+    }
+}
+
+#[test]
+fn old_code_keeps_its_own_order_and_nulls_and_the_nulls_of_new_fields() {
+    let modules = ["trials/old", "trials/new"].map(build_project);
+    for (rules, method, expected) in [
+        (2, "fill", r#"{"ada":{},"bob":{"note":"aisle"}}"#),
+        (RULES, "fill", r#"{"bob":{"note":"aisle"},"ada":{"seats":null}}"#),
+        (2, "lift", r#"{"ada":{"seats":null}}"#),
+        (RULES, "lift", r#"{"ada":{"seats":null},"limit":null}"#),
+    ] {
+        let (cluster, _) = across_a_rollback(
+            (rules, &modules),
+            |it| it.call(QUEUE, method, &()),
+            |it| it.call(QUEUE, "demote", &"ada"),
+        );
+        assert_eq!(cluster.view::<String>(QUEUE, "shown", &()), expected);
+    }
+    for rules in [2, RULES] {
+        let resell = |it: &mut Cluster| {
+            ["ada", "bob"].map(|name| is_refused(it.call(QUEUE, "resell", &name)))
+        };
+        let (_, refused) =
+            across_a_rollback((rules, &modules), |it| it.call(QUEUE, "lift", &()), resell);
+        assert_eq!(refused, [rules == RULES, false]);
+    }
+}
+
+#[test]
+fn an_optional_field_that_is_set_nowhere_holds_back_no_old_task() {
+    for rules in [2, RULES] {
+        let mut cluster = after(rules, b"r");
+        let task = cluster.start(PURSE, "expire", &());
+        cluster.drain();
+        cluster.deploy(&build(b's', 0)).unwrap();
+        cluster.call(PURSE, "allow", &"full").bytes();
+        cluster.deploy(&build(b't', 0)).unwrap();
+        cluster.pass_time(100_000);
+        assert_eq!(cluster.fate(task).is_open(), rules == 2);
+    }
+}
+
+#[test]
+fn old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use() {
+    let copies = ["swap", "move and blank", "archive and blank", "call and remove"];
+    for (way, rules) in copies.into_iter().chain(["transfer"]).flat_map(|it| [(it, 2), (it, RULES)])
+    {
+        let mut cluster = after(rules, b"C");
+        cluster.call(PURSE, "issue", &2).bytes();
+        cluster.start(PURSE, "handle", &way);
+        cluster.drain();
+        cluster.deploy(&build(b'F', 0)).unwrap();
+        cluster.call(PURSE, "freeze", &(1, true)).bytes();
+        cluster.pass_time(100_000);
+        let is_held = cluster.standing(0).paused.iter().any(|(it, _)| it.note.contains("copies"));
+        assert_eq!(is_held, rules == RULES && copies.contains(&way), "{way}");
+    }
+}
