@@ -13,7 +13,7 @@ Only the last option was built, so the others are arguments.
 | Read all accounts at the cut | Traders wait for that, and the first close has nothing to compare with |
 | **Keep a checksum of all changes on each kernel** | Eight bytes a kernel. It begins at zero, and each close notes it in the cluster map for the next |
 
-That last was rejected before, because one withdrawal spoils it for ever. Three things mend that. A request of one crank, and an opening balance, are no legs and are left out. A difference matters only while work is unfinished.
+That last was rejected before, because one withdrawal spoils it for ever. Three things mend that. A request of one crank is no leg and is left out. So was an opening balance, until [that hid a half trade](bugs/close-takes-first-credit-for-opening.md). A difference matters only while work is unfinished.
 And each close becomes the measure of the next, with an operator's consent if need be.
 
 The bit stays for tasks, calls, holds and incidents. Under load many trades are half made at once, and their errors could cancel.

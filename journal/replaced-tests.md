@@ -629,3 +629,40 @@ So the ordinary clusters may see fewer late messages from a dead node. The links
 The proxy now takes a reset for an end, and the same script shows all six. After a close with bytes held both ways it still gives three. Nobody else has read that last change.
 
 On Python 3.11 the new proxy also prints a harmless traceback if it ends with a connection open.
+
+## The first fixes under rules 3
+
+An independent check read the changes to tests in 35c6e451..b2875323, 35c6e451..4204cfd6 and 25b64be3, and ran none. Model-labelled.
+
+- cli outbound `a_call_that_the_lost_cluster_has_made_is_not_unsent_after_a_restore`: stricter. Same last assertion, and the call must first be listed as withheld.
+- backlogs `the_messages_that_requests_send_at_a_reply_are_bounded`: rightly changed. No longer expected to fail; same bound of 550, counted from the real messages; each other request must fail for that reason, with no incident. (No lower bound: it would pass if all failed.)
+- cuts, helper `open_trades`: rightly changed. It is the server's new rule for a first close; its users' expected lists are unchanged, but for the next.
+- cuts `a_timer_or_a_failed_call_from_before_any_change_opens_no_trade`, now `.._is_only_suspect`: rightly changed. The old assertion stays (no open trade). That such a cut may close was bug K20.
+- cuts, helpers `cut`, `at`, `advance_to`: as strict; the assertions only moved.
+- fetches `a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore`: rightly changed. All four assertions stay, and one is added. The two "is no repeat" now hold only once the withholding is ended (K14, K16).
+- fetches `a_call_may_be_a_repeat_if_its_key_was_made_between_the_cut_and_the_restore`: it lost cover. Same assertion, but it runs with withholding on, where any UUIDv7 up to 15 minutes after the restore is marked. It no longer reaches `Withholding::Off => made < restored` in door.rs with such a key. It now ends the withholding first.
+- fetches `a_call_may_be_a_repeat_if_its_own_kernel_and_its_callers_have_both_lost_batches`: as strict; consent added.
+- fetches `a_call_may_be_a_repeat_if_lost_batches_may_have_gone_on_with_its_request`: as strict; consent added.
+- format_5 `an_old_task_that_fails_lists_its_undos_and_sends_none`: rightly changed, as its story ("relics") had a loss. Same amounts.
+- format_5 `incidents_can_be_mended_and_decisions_and_settings_stand`: likewise. Neither asserts the refusal without consent.
+- lost_nothing `a_task_that_waits_for_the_outside_goes_on_and_is_listed_whatever_lost_batches..`: rightly changed; consent added, same results and listing.
+- lost_nothing `a_task_that_calls_the_outside_after_an_overdue_sleep_is_listed_and_one_that_s..`: as strict. Consent comes at 60 s, before the 90 s sleep ends, so that call must still go out by itself.
+- lost_tasks, helper `mend` (all its users): rightly changed (K17); same counts, so the repeat must still be recognised under consent.
+- lost_tasks `nor_does_one_whose_first_attempt_fails_at_once`: rightly changed; same counts.
+- lost_tasks `nor_does_one_whose_first_attempt_has_only_asked_another_actor`: rightly changed; only the first attempt consents.
+- lost_tasks `a_lost_call_is_made_again_in_its_senders_name`: rightly changed; same assertion.
+- lost_traces `a_message_that_is_delivered_again_is_listed_if_it_calls_the_outside_and_a_lat..`: stricter; one call is open before consent, two after.
+- lost_traces `a_message_is_listed_if_both_of_its_ends_may_have_lost_it`: as strict; consent added.
+- withheld_calls `reads_and_new_requests_go_out_..`, now `reads_go_out_..`: rightly changed. A POST under a text key going out was K14. That a later new request goes out is still checked, in the fast clock test and in lost_repeats.
+- withheld_calls `a_cluster_that_lost_nothing_in_format_5_withholds_nothing`, now `a_cluster_that_lost_nothing_withholds_nothing`: rightly changed, since every restore now withholds.
+- sim, operator after a reopening: rightly changed. No demand or limit changed. It always consents.
+- lost_work `flood`, bank `ledger.rs`, memory.rs: visibility or additions only.
+- members `of_two_copies_of_one_disk_the_one_that_ran_first_stops`: rightly changed. Same assertions; the old set-up (a copy of an earlier start) must now be refused, which the new test of a left-behind folder comes close to.
+- stale_maps `a_replaced_disk_takes_its_place_back_..`: as strict; `take_place` goes straight to `come_back`.
+- audit replay.rs, helper `restore`: as strict; one more argument.
+- format_upgrade `an_export_that_was_cut_under_load_can_be_restored`: stricter; additions only.
+- absences `wait_until_forgotten`: visibility only.
+- clients `the_python_wheel_is_typed_and_outlasts_killed_nodes`: stricter; additions only.
+- clients `the_npm_package_is_typed_and_outlasts_killed_nodes`: stricter; additions only.
+- server http/key.rs, unit test: stricter; one more assertion.
+- node beat.rs, unit test: one line added, no assertion changed.

@@ -12,7 +12,8 @@ An idle kernel adds no batch, so the store could not tell it from one that canno
 
 ## Fix
 
-A replica that has a leader, and has just seen that the store holds all its batches, renews `kernels/N/current`. An export is short if a kernel's mark and last batch are both 30 s older than another's.
+Every upload renews the time in the store's file `current`. A replica that has a leader, and has just seen that the store holds all its batches, copies that to `kernels/N/current`.
+A first version renewed the mark by the clock, which broke the promise that an idle node writes nothing. An export is short if a kernel's mark and last batch are both 30 s older than another's.
 A store without any mark was written by an earlier build, and is judged as before. If all kernels stop at once, the store cannot tell that from the cluster's end.
 
 ## Test
@@ -21,4 +22,4 @@ A store without any mark was written by an earlier build, and is judged as befor
 
 ## Cost
 
-One small write for each kernel every 10 s. Clocks that differ by more than about 20 s make an export short that is not.
+One small write for each kernel every 5 s, while any kernel is busy. Clocks that differ by more than about 20 s make an export short that is not.

@@ -39,8 +39,14 @@ impl Options {
             return side_by_side([lint_rust, lint_scripts]);
         }
         thread::scope(|scope| {
-            let steps =
-                [build_apps, build_old_release, check_format, check_dependencies, install_programs];
+            let steps = [
+                build_apps,
+                build_old_release,
+                build_second_rules,
+                check_format,
+                check_dependencies,
+                install_programs,
+            ];
             let others = scope.spawn(move || side_by_side(steps));
             crate::console::build()?;
             // It has the lowest priority, so it ends last, and no test needs it.
@@ -128,6 +134,12 @@ fn build_apps() -> Result<()> {
 fn build_old_release() -> Result<()> {
     OldRelease::find_or_build()?;
     eprintln!("==> built the program of format 5");
+    Ok(())
+}
+
+fn build_second_rules() -> Result<()> {
+    OldRelease::of_second_rules()?;
+    eprintln!("==> built the program of rules 2");
     Ok(())
 }
 

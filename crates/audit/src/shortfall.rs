@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use crank_kernel::{Batch, BatchIndex, KernelId, Time};
-use crank_storage::{MARK_EVERY_MS, Summary};
+use crank_storage::{MARK_LAG_MAX_MS, Summary};
 
 use crate::source::Source;
 use crate::{ExportError, Origin};
@@ -60,7 +60,7 @@ pub(crate) fn stale_kernels(
     let Some(lag_max_ms) = origin.lag_max_ms().filter(|_| marks.iter().any(Option::is_some)) else {
         return Ok(Vec::new());
     };
-    let allowed_ms = lag_max_ms + MARK_EVERY_MS + began.elapsed().as_millis() as u64;
+    let allowed_ms = lag_max_ms + MARK_LAG_MAX_MS + began.elapsed().as_millis() as u64;
     let latest = |(source, mark): (&Source<'_>, &Option<Time>)| {
         let last = (source.end().0 > 0).then(|| time_near(source, source.end())).transpose()?;
         Ok(last.max(*mark).unwrap_or_default().0)

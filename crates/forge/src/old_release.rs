@@ -1,4 +1,4 @@
-//! The last build of format 5, made from this repository's history. Releases carry its `crank`, and tests upgrade its data.
+//! Earlier builds, made from this repository's history. Tests upgrade their data, and releases carry the `crank` of format 5.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,7 +8,8 @@ use crate::error::{At, Error};
 use crate::process::{cache_folder, lock_folder, run};
 use crate::repository::workspace;
 
-const COMMIT: &str = "c45a34cd0fdafd0acbdcc654ec1c8507da3aa562";
+const FORMAT_5: &str = "c45a34cd0fdafd0acbdcc654ec1c8507da3aa562";
+const RULES_2: &str = "96095e44ee9b4984d28feb466709b8e0483f59ff";
 
 /// The apps that tests run on it, with their folders in that commit.
 const APPS: [(&str, &str); 2] =
@@ -18,14 +19,23 @@ const APPS: [(&str, &str); 2] =
 pub struct OldRelease(PathBuf);
 
 impl OldRelease {
-    /// Builds it, unless that has been done on this machine. The build takes minutes, at a low priority.
+    /// The last build of format 5. The first call on a machine builds it, which takes minutes, at a low priority.
     pub fn find_or_build() -> Result<Self, Error> {
-        let release = Self::in_cache();
+        Self::of(FORMAT_5, "3")
+    }
+
+    /// Likewise, the last build that knew only rules 1 and 2. Only tests run it, so it is optimised less.
+    pub fn of_second_rules() -> Result<Self, Error> {
+        Self::of(RULES_2, "1")
+    }
+
+    fn of(commit: &str, opt_level: &str) -> Result<Self, Error> {
+        let release = Self(cache_folder().join("releases").join(commit));
         let _turn = lock_folder(&release.0)?;
         if !release.crank().exists() {
-            find_or_fetch(workspace(), COMMIT)?;
+            find_or_fetch(workspace(), commit)?;
             let source = release.0.join("source");
-            release.build(&source)?;
+            release.build(commit, opt_level, &source)?;
             fs::remove_dir_all(&source).at(&source)?;
         }
         Ok(release)
@@ -41,21 +51,18 @@ impl OldRelease {
         self.0.join(name).with_extension("wasm")
     }
 
-    fn in_cache() -> Self {
-        Self(cache_folder().join("releases").join(COMMIT))
-    }
-
     /// The program is moved into place last, since it stands for all.
-    fn build(&self, source: &Path) -> Result<(), Error> {
+    fn build(&self, commit: &str, opt_level: &str, source: &Path) -> Result<(), Error> {
         fs::create_dir_all(source).at(source)?;
         let (archive, target) = (source.join("source.tar"), source.join("target"));
-        run(git(workspace()).args(["archive", COMMIT, "--output"]).arg(&archive))?;
+        run(git(workspace()).args(["archive", commit, "--output"]).arg(&archive))?;
         let in_source = |command: &mut Command| {
             run(command.current_dir(source).env("CARGO_TARGET_DIR", &target))
         };
         in_source(Command::new("tar").arg("-xf").arg(&archive))?;
         let build = "-n 10 cargo build --release --locked --package crank";
-        in_source(Command::new("nice").args(build.split(' ')))?;
+        let mut cargo = Command::new("nice");
+        in_source(cargo.args(build.split(' ')).env("CARGO_PROFILE_RELEASE_OPT_LEVEL", opt_level))?;
         let crank = target.join("release/crank");
         for (name, folder) in APPS {
             in_source(Command::new(&crank).args(["build", folder]))?;

@@ -44,6 +44,11 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
     Ok(map)
 }
 
+/// Whether the cluster was founded on an export.
+pub fn is_restored(map: &Map) -> bool {
+    map.note(NOTE).is_some()
+}
+
 /// Restores the replicas here whose groups are yet to be founded, and that have saved nothing.
 pub fn restore(
     (settings, map, own): (&Settings, &Map, &Incarnation),

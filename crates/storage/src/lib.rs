@@ -46,7 +46,7 @@ pub use envelope::{Damage, OtherFormat};
 pub use folder::{Claim, Folder, FolderError, Identity};
 pub use key_file::KEY_FILE;
 pub use log::{Log, LogError, LogSizes, OnDamage, catches_panics};
-pub use mark::MARK_EVERY_MS;
+pub use mark::MARK_LAG_MAX_MS;
 pub use memo::Memo;
 pub use pace::with_pauses;
 pub use places::former_places;

@@ -7,7 +7,7 @@
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
 //! kernels/7/tail, tails/N         the batches since the last segment, if that was a while ago
-//! kernels/7/current               when it last had all of that kernel's batches
+//! current, kernels/7/current      when any kernel last uploaded, and how far this one has kept up
 //! ```
 //!
 //! A path or a URL may lead elsewhere at any moment. So the cluster agrees once on the store's id, and every
@@ -163,6 +163,11 @@ impl SharedStore {
             last.flatten().and_then(|file| crate::segment::Segment::decode(kernel, &file).ok());
         let ends = tail.iter().chain(&last).filter_map(|it| it.summary(it.span().last).ok());
         Ok(ends.map(|end| end.moment()).max().unwrap_or_default())
+    }
+
+    /// Its top folder.
+    pub(crate) fn root(&self) -> impl Store {
+        KernelFolder { shared: self.clone(), prefix: String::new() }
     }
 
     /// All that it can give to an export.

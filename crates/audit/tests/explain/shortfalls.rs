@@ -7,7 +7,8 @@ use bytes::Bytes;
 use crank_audit::{
     AuditError, Auditor, History, Live, Origin, Progress, SharedStore, Subject, export,
 };
-use crank_kernel::{KernelId, NodeId, Settings, Time};
+use crank_kernel::{Batch, BatchIndex, Hash, KernelId, NodeId, Settings, Time};
+use crank_node::archive::Recorded;
 use crank_storage::segment::{Segment, Span};
 use crank_storage::{Inventory, MemoryStore, Reader, Store, Uploader};
 
@@ -86,14 +87,22 @@ fn an_export_ends_before_a_gap_in_the_store_and_goes_on_once_that_is_filled() {
 #[test]
 fn an_export_tells_a_kernel_that_could_not_upload_from_an_idle_one() {
     let (store, _) = store(1, 100);
-    let mark = |kernel, after_ms: u64| {
+    let turn = |kernel, after_ms: u32, batches: &[Recorded]| {
         let disk = Arc::new(MemoryStore::default());
         let reader = Reader::new(KernelId(kernel), store.settings().clone(), disk);
         let mut uploader = Uploader::new(&reader, store.clone(), 1);
-        for _ in 0..5 {
-            uploader.round(true, Vec::new).unwrap();
-            uploader.mark_current(Time(1_900_000_000_000 + after_ms)).unwrap();
-        }
+        (0..5).for_each(|_| uploader.round(true, || batches.to_vec()).unwrap());
+        uploader.mark_current(Time(1_900_000_000_000 + u64::from(after_ms))).unwrap();
+    };
+    let mark = |kernel, after_ms| {
+        // A kernel that is not exported uploads, and so moves the store's own mark.
+        let batch = Batch::default().encode();
+        turn(
+            3 + after_ms,
+            after_ms,
+            &[Recorded { index: BatchIndex(1), batch, hash: Hash::default() }],
+        );
+        turn(kernel, after_ms, &[]);
     };
     (0..3).for_each(|kernel| mark(kernel, 0));
     assert_eq!(shortfalls(&store), "");

@@ -12,7 +12,7 @@ use crank_storage::envelope;
 use serde_json::{Value, json};
 
 use crate::archive::{offline, passes, path};
-use crate::stage::{CALM, Trading, body, crank, problem, setup};
+use crate::stage::{CALM, Trading, body, crank, post, problem, setup};
 
 fn duckdb() -> PathBuf {
     crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb")
@@ -228,4 +228,18 @@ fn the_history_of_all_days_is_private_and_gives_an_earlier_one_without_the_clust
     let described: Value = serde_json::from_slice(&file).unwrap();
     assert_eq!(passes(&cluster, &order)["kernels"][0]["batch"], described["kernels"][0]["batch"]);
     passes(&cluster, &["snapshot", &monday, "--check", "--history", &export]);
+}
+
+#[test]
+fn the_first_close_after_a_restore_does_not_take_the_books_for_known() {
+    let lone = || setup(1, 1).shape(1, 1, 1).flags(CALM).without_app();
+    let old = lone().app(crank_forge::app_path("probe")).start().unwrap();
+    body(&post(&old, 1, "puppet/a/perform", &[], r#"[{"After": [36000000, []]}]"#), 200);
+    let day = path(&old, "day");
+    crank(&old, &["snapshot", &day, "--close"]);
+    let new = lone().flags(["--restore", &day]).start().unwrap();
+    let close = |order| new.http(1, (Method::POST, "/v1/snapshots"), &[], order).unwrap();
+    assert_eq!(problem(&close(r#"{"close": true}"#), 409, Refused).code, "trades_open");
+    body(&close(r#"{"close": true, "accept_difference": true}"#), 200);
+    body(&close(r#"{"close": true}"#), 200);
 }

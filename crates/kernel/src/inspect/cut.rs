@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::api::in_flight::CutEnd;
+use crate::api::in_flight::{CutEnd, InFlightKind};
 use crate::api::rules::Rules;
 use crate::inspect::in_flight::{NAMED_MAX, Wanted};
 use crate::state::State;
@@ -51,13 +51,15 @@ impl State {
         Ok(())
     }
 
-    /// A trade that is open as the counting begins has changes that were not counted. The books must not seem to add up meanwhile.
+    /// Work that is unfinished as the counting begins may have made changes that were not counted. The books must not seem to add up meanwhile.
     pub fn prepare_imbalance_for(&mut self, rules: u8) -> Result<(), Fault> {
         let mut is_open = false;
         if !self.head.rules()?.counts_imbalance
             && Rules::of(rules).is_some_and(|it| it.counts_imbalance)
         {
-            self.visit_in_flight(Wanted::All, &mut |work| is_open |= work.is_open_trade)?;
+            self.visit_in_flight(Wanted::All, &mut |work| {
+                is_open |= work.kind != InFlightKind::Request
+            })?;
         }
         self.imbalance.add(b"", is_open.into());
         Ok(())

@@ -1,7 +1,7 @@
 //! A cut is a close only if the books add up, however a trade's legs are arranged, and a reminder does not stand in its way.
 
 use bank_actors::{End, Op, Target};
-use crank_kernel::{CutEnd, Imbalance, Remedy};
+use crank_kernel::{Command, CutEnd, Imbalance, Remedy, Settings};
 use rand::RngExt;
 
 use crate::cluster::Cluster;
@@ -12,10 +12,13 @@ const MONTH_MS: u64 = 30 * 86_400_000;
 impl Cluster {
     /// Has a ledger with 100 on each kernel.
     pub fn of_ledgers(weather: Weather, seed: u64) -> (Self, [String; 3]) {
-        let mut cluster = Self::new(3, &["bank"], weather, seed);
-        let ids = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
-        ids.iter().for_each(|id| _ = cluster.call(&format!("ledger/{id}"), "fund", &100).bytes());
-        (cluster, ids)
+        Self::new(3, &["bank"], weather, seed).with_ledgers()
+    }
+
+    fn with_ledgers(mut self) -> (Self, [String; 3]) {
+        let ids = [0, 1, 2].map(|kernel| self.id_on(kernel, "ledger", "l"));
+        ids.iter().for_each(|id| _ = self.call(&format!("ledger/{id}"), "fund", &100).bytes());
+        (self, ids)
     }
 
     pub fn cash(&self, id: &str) -> i64 {
@@ -79,6 +82,26 @@ fn a_credit_that_is_arranged_before_its_debit_keeps_the_day_open() {
 }
 
 #[test]
+fn a_credit_that_creates_its_actor_keeps_the_day_open_until_its_debit() {
+    let (mut cluster, [a, ..]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops("new", &[Op::Field(1, false), Op::Apply(7, false), leg(2, &a, -7)]);
+    assert!(!cluster.can_close());
+    cluster.pass_time(1000);
+    assert!(cluster.can_close());
+}
+
+#[test]
+fn half_a_trade_from_before_the_switch_of_the_rules_keeps_the_day_open() {
+    let (mut cluster, [a, b, _]) =
+        Cluster::under_rules(2, &Settings::new(3), &["bank"], Calm, 0).with_ledgers();
+    cluster.run_ops(&a, &[leg(2, &b, 10), Op::Apply(-10, false)]);
+    (0..3).for_each(|kernel| _ = cluster.direct(kernel, Command::AdoptRules { rules: 3 }));
+    assert!(!cluster.can_close());
+    cluster.pass_time(1000);
+    assert!(cluster.can_close());
+}
+
+#[test]
 fn a_credit_that_is_a_dead_letter_from_before_its_debit_keeps_the_day_open() {
     let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
     cluster.run_ops(&a, &[Op::Send(to(&b), vec![Op::Refuse]), Op::Apply(-10, false)]);
@@ -95,11 +118,10 @@ fn the_amounts_of_a_destroyed_actor_keep_the_day_open_until_its_heir_has_them() 
 }
 
 #[test]
-fn a_reminder_after_a_whole_trade_or_an_opening_lets_the_day_close() {
+fn a_reminder_after_a_whole_trade_lets_the_day_close() {
     let (mut cluster, [a, b, c]) = Cluster::of_ledgers(Calm, 0);
     cluster.run_ops(&c, &[Op::Transfer(a.clone(), b.clone(), 10, None), reminder()]);
     cluster.run_ops(&a, &[Op::Apply(-10, true), reminder(), leg(5, &b, 10)]);
-    cluster.run_ops("new", &[Op::Field(1, false), Op::Apply(7, false), reminder()]);
     cluster.pass_time(1000);
     // These are paid out and in.
     cluster.run_ops(&b, &[Op::Apply(-3, false)]);

@@ -224,6 +224,16 @@ fn a_call_may_be_a_repeat_if_its_key_was_made_between_the_cut_and_the_restore() 
     member.log.push((election, outputs));
     let made_ms = cluster.time.0 + 1000;
     cluster.time.0 += 2000;
+    cluster.begin("a", &[post()]);
+    cluster.drain();
+    let notice = cluster.incidents(0).remove(0);
+    cluster.resolve_accepting_repeat(&notice, crank_kernel::Remedy::Retry);
+    cluster.send_withheld();
+    cluster.run_until(|cluster| !open(cluster).is_empty());
+    let first = open(&cluster).remove(0);
+    answer(&mut cluster, &first, "");
+    cluster.drain();
+    // The withholding has ended, so only the key's time can tell.
     let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
     let request = cluster.request("puppet/a", "perform", encode(&[post()]));
     cluster.submit(Request { key, ..request });

@@ -71,6 +71,8 @@ pub struct Uploader {
     tail: TailWriter,
     /// Whether the last round left the store with every batch that this replica had.
     is_current: bool,
+    /// Whether it has sent a segment since it last saw to the marks.
+    has_sent: bool,
 }
 
 /// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
@@ -122,6 +124,7 @@ impl Uploader {
             shared,
             former: Vec::new(),
             is_current: false,
+            has_sent: false,
             stored: None,
             is_identified: false,
             local_batches,
@@ -191,8 +194,11 @@ impl Uploader {
     /// Tells the store that it was up to date when the last round began, if that round found it so. Only a
     /// replica that had a leader then may call this.
     pub fn mark_current(&mut self, began: Time) -> Result<()> {
+        if std::mem::take(&mut self.has_sent) | self.tail.take_has_sent() {
+            mark::renew(&self.shared.root(), began)?;
+        }
         if std::mem::take(&mut self.is_current) {
-            mark::renew(&*self.store, began)?;
+            mark::follow(&self.shared.root(), &*self.store, began)?;
         }
         Ok(())
     }
@@ -341,6 +347,7 @@ impl Uploader {
             self.check_unforked(span)?;
             self.deliver_landmark(span.last)?;
             self.is_carrying = self.store.put_new(&span.name(), segment.encode())?;
+            self.has_sent = true;
             if !self.holds(span, segment.digest())? {
                 return Ok(false);
             }

@@ -25,6 +25,8 @@ pub(super) struct TailWriter {
     kernel: KernelId,
     store: Arc<dyn Store>,
     turns: u64,
+    /// Whether it has written a part since that was last asked.
+    has_sent: bool,
     layout: Option<Layout>,
     /// For each slot, the last part of our own history that was seen there: its digest, and its last chain hash.
     seen: BTreeMap<usize, (Hash, Hash)>,
@@ -48,7 +50,7 @@ struct Layout {
 
 impl TailWriter {
     pub fn new(kernel: KernelId, store: Arc<dyn Store>) -> Self {
-        Self { kernel, store, turns: 0, layout: None, seen: BTreeMap::new() }
+        Self { kernel, store, turns: 0, has_sent: false, layout: None, seen: BTreeMap::new() }
     }
 
     /// Sends what the store lacks of the batches after `kept`, up to which it has the segments. Says whether
@@ -81,6 +83,10 @@ impl TailWriter {
             }
         }
         Ok(self.layout.insert(layout).held(batches) == batches.len())
+    }
+
+    pub fn take_has_sent(&mut self) -> bool {
+        std::mem::take(&mut self.has_sent)
     }
 
     /// Follows the slots for as long as each adds some of our batches.
@@ -145,6 +151,7 @@ impl TailWriter {
         let earlier = self.seen.get(&slot).map(|&(digest, _)| digest);
         tail::advance(&*self.store, (self.kernel, slot), &part, earlier)?;
         self.seen.insert(slot, (part.digest(), last.hash));
+        self.has_sent = true;
         layout.starts.splice(slot.., [start]);
         (layout.last, layout.end) = (Some((last.index, last.hash)), Some(end));
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crank_kernel::{Batch, Command, Era, Hash, Input};
+use crank_kernel::{Batch, Command, Era, Hash, Input, KernelId, Time};
 use crank_node::archive::Recorded;
 use crank_storage::segment::Segment;
 use crank_storage::{MemoryStore, Reader, SharedStore, Store, Summary, Uploader};
@@ -142,4 +142,21 @@ fn the_parts_from_before_a_segment_mean_nothing_after_it() {
         }
         assert_eq!(stored(&depot.shared), SCRIPT[kept..until]);
     }
+}
+
+#[test]
+fn an_idle_kernel_keeps_its_mark_up_with_a_busy_one_and_an_idle_cluster_writes_nothing() {
+    let (mut tails, other) = (Tails::new(), KernelId(1));
+    let reader = Reader::new(other, settings(1), Arc::new(MemoryStore::default()));
+    tails.uploaders[1] = Uploader::new(&reader, tails.shared.clone(), 1);
+    let mut marks_after = |now, batches: usize| {
+        for (who, batches) in [(0, batches), (1, 0)] {
+            tails.turn(who, true, &SCRIPT[..batches]);
+            tails.uploaders[who].mark_current(Time(now)).unwrap();
+        }
+        [KERNEL, other].map(|kernel| tails.shared.current_at(kernel).unwrap().unwrap().0)
+    };
+    assert_eq!(marks_after(100_000, 1), [100_000; 2]);
+    assert_eq!(marks_after(200_000, 1), [100_000; 2]);
+    assert_eq!(marks_after(300_000, 2), [300_000; 2]);
 }

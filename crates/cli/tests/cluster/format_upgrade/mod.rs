@@ -3,6 +3,7 @@
 mod feeds;
 mod lost_calls;
 mod market;
+mod second_rules;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

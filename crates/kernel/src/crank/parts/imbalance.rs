@@ -17,14 +17,10 @@ impl Crank<'_> {
         if !self.state.head.rules()?.counts_imbalance || !self.may_be_a_leg(task, runs_on)? {
             return Ok(());
         }
-        let actors = &self.state.actors;
-        let is_opening = is_admission(task)
-            && actors.written().any(|it| it.place == Place::Root && it.before.is_none());
-        for written in actors.written() {
+        for written in self.state.actors.written() {
             let Place::Row(row) = &written.place else { continue };
             let (map, asset) = row.map_and_key();
-            // What an actor starts with, as a client creates it, is paid in.
-            if map == ACCOUNTS.as_bytes() && !(is_opening && written.before.is_none()) {
+            if map == ACCOUNTS.as_bytes() {
                 let change = owned(written.after)?.wrapping_sub(owned(written.before)?);
                 self.state.imbalance.add(asset, change);
             }

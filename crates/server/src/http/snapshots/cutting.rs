@@ -24,8 +24,8 @@ const LOST_CUTS_MAX: u32 = 3;
 /// What a cut must be like to be a close.
 #[derive(Clone, Copy)]
 pub struct Terms {
-    /// That of the last close.
-    pub imbalance: Imbalance,
+    /// That of the last close, if it is known.
+    pub imbalance: Option<Imbalance>,
     /// Whether an operator has said that any difference from that was paid in or out.
     pub accepts_difference: bool,
 }
@@ -40,7 +40,8 @@ pub struct Cut {
 
 impl Cut {
     pub fn is_in_doubt(&self, terms: Terms) -> bool {
-        CutEnd::are_in_doubt(&self.ends, self.imbalance, terms.imbalance)
+        let comparable = terms.imbalance.and(self.imbalance);
+        CutEnd::are_in_doubt(&self.ends, comparable, terms.imbalance.unwrap_or_default())
     }
 }
 
@@ -140,8 +141,8 @@ fn accept(cut: Cut, terms: Terms) -> Result<Cut, ApiError> {
     }
     let named = Vec::from_iter(CutEnd::suspects(&cut.ends).take(NAMED_MAX).map(describe));
     let detail = format!(
-        "the changes since the last close do not add up, and unfinished work may hold their other half, \
-         so nothing was closed: {}. Take a snapshot without `close`, and compare its balances with the last \
+        "the changes since the last close are not known to add up, and unfinished work may hold their \
+         other half, so nothing was closed: {}. Take a snapshot without `close`, and compare its balances with the last \
          close's. If the difference was paid in or out, close with `accept_difference` (`--accept-difference`)",
         named.join("; ")
     );

@@ -19,6 +19,7 @@ use super::directives::Answered;
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Shared};
+use crate::restoring::is_restored;
 
 const NOTES: &str = "snapshot/";
 /// The note with the imbalance of the last close. It outlasts that snapshot's own.
@@ -79,14 +80,15 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
     }
 
     let imbalance = map.note(IMBALANCE).and_then(|note| postcard::from_bytes(note).ok());
-    let terms =
-        Terms { imbalance: imbalance.unwrap_or_default(), accepts_difference: accept_difference };
+    // No export says how the books stood at the last close.
+    let imbalance = imbalance.or((!is_restored(&map)).then(Default::default));
+    let terms = Terms { imbalance, accepts_difference: accept_difference };
     let cut = cutting::cut(&api, close.then_some(terms)).await?;
     let mut snapshot = SnapshotCut::new(String::new(), close, &cut.ends);
     snapshot.id = snapshot.id_start() + &tag;
     let note = postcard::to_allocvec(&snapshot).expect("it encodes");
     let mut facts = vec![Fact::Note(format!("{NOTES}{}", snapshot.id), Some(note.into()))];
-    if let Some(imbalance) = cut.imbalance.filter(|it| close && *it != terms.imbalance) {
+    if let Some(imbalance) = cut.imbalance.filter(|it| close && Some(*it) != terms.imbalance) {
         let note = postcard::to_allocvec(&imbalance).expect("it encodes");
         facts.push(Fact::Note(IMBALANCE.into(), Some(note.into())));
     }
