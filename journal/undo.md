@@ -20,7 +20,7 @@ The options below were weighed by reasoning. Only the chosen design was built.
 | Keep the names `ctx.undo` and `Fetch::undo_with` | Both would now also be sent when a *caller* fails, and such a caller may already refund by hand. New names make the build fail |
 | An undo may go to any actor | Renaming `ctx.undo(wallet.refund(..))` would then build, and refund a declined charge. An undo to itself also needs no sender, and gives a caller no new rights |
 | Send no undo once the task is marked | It would leave a half-undone transfer whole. But a row that is written back, or one event, would then decide whether a customer is refunded |
-| Send undos one at a time | One kernel that is down would hold back all the others. Undos to one vat still arrive newest first |
+| Send undos one at a time | One kernel that is down would hold back all the others. Undos to one vat still arrive newest first. [That was wrong](order-of-undos.md) |
 | Move the escrow into the kernel first | The library's part became smaller without that. The home registers an undo like any callee, and one ask drops it when the branch hears the reply |
 
 **What it costs.**

@@ -1,6 +1,6 @@
 # Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money
 
-**Open.** An independent check of the rules for money found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/money/joined-undos-in-wrong-order.py) is expected to fail.
+**Fixed.** An independent check of the rules for money found it.
 
 Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money.
 
@@ -13,3 +13,7 @@ Takes: plain use. Joined transfers or calls of which one spends what the other b
 here a is on another kernel than b, c and the deal.
 Cause: crates/kernel/src/tasks/undo.rs, `Undos::commit` and `receive_undos`. The list is in the order in which the task heard of the changes,
 and `send_undos` in crank/unwind.rs never tries a refused undo again after the others.
+
+**Fix.** Under rules 3 an undo that an escrow refuses is tried again after the others, for as long as any succeeds. An actor's own undos are sorted by the cranks that registered them. See [the design](../order-of-undos.md).
+
+**Tests.** `joined_transfers_are_taken_back_though_the_newer_was_heard_of_first` and `an_actors_undos_go_by_when_it_made_its_changes_and_not_by_when_it_answered`.

@@ -1,6 +1,6 @@
 # A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had
 
-**Open.** An independent check of the rules for money found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/money/undo-overtaken-at-split-actor.py) is expected to fail.
+**Fixed.** An independent check of the rules for money found it.
 
 A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had.
 
@@ -12,3 +12,7 @@ Promise: D115 ("Splitting changes nothing that a client sees"), D22 and rule 3 o
 Takes: plain use. A split actor, and a request that spends what an earlier step of it has brought.
 Cause: crates/kernel/src/crank/unwind.rs, `before_last_wave`. Only a transfer's undo goes out alone. But a `Revert` can wait too
 (`Part::revert` and `decide` in crank/parts/delivery.rs), and the next one of its wave is then decided before it. f791e81e mended this only for transfers.
+
+**Fix.** Under rules 3 every undo goes out alone, once the one before it has answered. An app's undo that waits could be overtaken in the same way. See [the design](../order-of-undos.md).
+
+**Test.** `an_undo_that_waits_is_not_overtaken`.

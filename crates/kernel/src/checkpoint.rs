@@ -74,6 +74,7 @@ pub(crate) enum Section {
     WriteCounters = 31,
     Lives = 120,
     FailedUndoPremises = 121,
+    Retries = 122,
     Recent = 35,
     RecentMarks = 36,
     Registry = 40,

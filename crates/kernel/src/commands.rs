@@ -3,3 +3,4 @@
 pub mod obey;
 pub mod pauses;
 pub mod remedy;
+mod repair;

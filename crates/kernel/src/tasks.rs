@@ -15,6 +15,7 @@ pub mod shown;
 pub mod step;
 pub mod task;
 pub mod undo;
+pub mod undo_order;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -22,6 +22,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Stamp, Waiter};
+use crate::tasks::undo_order::UndoQueue;
 use crate::{
     ActorId, Attempt, DeliveryId, Fault, Hash, Invocation, KernelId, Outcome, RequestId, Source,
     Time,
@@ -190,6 +191,15 @@ pub struct Repair {
     pub(crate) command: Hash,
 }
 
+/// An operator's retry of a stalled task's undos, which [take turns](crate::tasks::undo_order).
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Retry {
+    /// By their [names](Incident::name_of).
+    pub queue: UndoQueue<u64>,
+    /// Stands for the losses that were known when it began.
+    pub losses: u32,
+}
+
 /// Which kind of incident one is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -204,6 +214,8 @@ pub(crate) struct Incidents {
     dead_letters: DeadLetters,
     /// Each marks books that do not balance, so only an operator removes one.
     stalled: Table<u64, Arc<Incident>>,
+    /// By incident, while they are under way.
+    retries: Table<u64, Retry>,
     /// Of the stalled tasks.
     usage: Usage,
     /// It follows from them too.
@@ -216,7 +228,8 @@ impl Incidents {
         let mut usage = Usage::new();
         stalled.range(..).for_each(|(_, task)| usage.add(task.origin, task.weight()));
         let first_runs = stalled.range(..).filter_map(|(_, task)| task.first_run_key()).collect();
-        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, usage, first_runs })
+        let retries = Table::restore(Section::Retries, saved)?;
+        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, retries, usage, first_runs })
     }
 
     pub fn usage(&self) -> &Usage {
@@ -291,6 +304,14 @@ impl Incidents {
         })
     }
 
+    pub fn take_retry(&mut self, number: u64) -> Option<Retry> {
+        self.retries.remove(&number)
+    }
+
+    pub fn put_retry(&mut self, number: u64, retry: Retry) {
+        self.retries.insert(number, retry);
+    }
+
     /// Replaces an incident or, with nothing, closes it.
     pub fn set(&mut self, kind: Kind, number: u64, incident: Option<Incident>) {
         if kind == Kind::DeadLetter {
@@ -342,14 +363,16 @@ impl Part for Incidents {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.dead_letters.checkpoint(delta);
         self.stalled.checkpoint(delta);
+        self.retries.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { dead_letters, stalled, usage, first_runs } = self;
+        let Self { dead_letters, stalled, retries, usage, first_runs } = self;
         listing.unsaved("Incidents::first_runs", || first_runs);
         listing.unsaved("Incidents::usage", || usage.describe());
         dead_letters.list(listing);
         stalled.list(listing);
+        retries.list(listing);
     }
 }
 

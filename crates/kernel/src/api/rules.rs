@@ -30,6 +30,8 @@ pub(crate) struct Rules {
     pub undoes_exactly: bool,
     /// Isolation holds across a forward to the same actor.
     pub isolates_forwards: bool,
+    /// Undos go out one at a time, and those that an escrow refuses are tried again after the others.
+    pub undoes_in_turn: bool,
 
     /// Replaced code runs only a message that was written for it, and that no later release can take.
     pub routes_each_message: bool,
@@ -60,6 +62,7 @@ impl Rules {
             tells_successors_apart: version >= 3,
             undoes_exactly: version >= 3,
             isolates_forwards: version >= 3,
+            undoes_in_turn: version >= 3,
 
             routes_each_message: version >= 3,
             keeps_old_writes_exact: version >= 3,

@@ -7,20 +7,18 @@
 
 use crank_abi::{Caller, FailureKind};
 
-use crate::admin::incident::Kind;
+use crate::admin::incident::{Kind, Retry};
 use crate::admin::logbook::Decision;
 use crate::api::objection::{Objection, require};
 use crate::collections::encoding::encode;
+use crate::commands::repair::Mandate;
 use crate::crank::work::Work;
-use crate::messages::message::{
-    Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Verdict, Waiter,
-};
+use crate::messages::message::{Handle, Manner, Start, Waiter};
 use crate::parts::ESCROW;
 use crate::recovery::doubt::GOES_ON;
-use crate::recovery::lost_work::NEVER_LEFT;
 use crate::state::State;
 use crate::streams::era::Mark;
-use crate::streams::evidence::Sign;
+use crate::tasks::undo_order::UndoQueue;
 use crate::{
     ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
     REMEDY_BYTES_MAX, Remedy, Repair,
@@ -63,6 +61,7 @@ impl State {
             let commits = matches!(remedy, Remedy::Decide(Outcome::Returned(_)));
             self.end_holds(&incident, commits, attempt, work);
             self.incidents.set(kind, number, None);
+            self.incidents.take_retry(number);
             self.tasks.lives_mut().set_failed_undos(number, Vec::new());
             return Ok(decision);
         }
@@ -80,7 +79,7 @@ impl State {
             true => incident.is_notice(GOES_ON),
             false => incident.failure.message.starts_with(GOES_ON),
         };
-        let (sender, calls) = calls_for((kind, goes_on), &incident, remedy)?;
+        let (sender, mut calls) = calls_for((kind, goes_on), &incident, remedy)?;
         // An undo is a call from an actor to itself, whoever has sent it.
         let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.is_receivers_undo(call);
         let senders = calls.iter().map(|it| if is_undo(it) { &it.actor } else { &sender });
@@ -105,53 +104,20 @@ impl State {
             "this repair may do a second time what lost batches have done, such as a payment";
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
 
-        let stamp = Stamp::of_batch(work.seed);
-        for ((to, mut invocation), sender) in vats.into_iter().zip(calls).zip(senders) {
-            let waiter = Waiter::Repair(number, incident.repairs.len() as u32, stamp);
-            let manner = Manner::Call(Handle { vat: incident.vat, waiter });
-            let argument = &invocation.sent_argument();
-            let envelope = crank_abi::Envelope { argument, ..invocation.envelope() };
-            let mut start = Start::new(Caller::Actor(sender.address()), envelope, manner);
-            start.handover.has_changed_escrow = incident.has_changed_escrow;
-            let written_for = incident.module_for(kind, &invocation);
-            let name = incident.name_of(kind, &invocation);
-            // A call that the operator has written is for whoever has the name now.
-            if *remedy == Remedy::Retry {
-                start.premise = self.tasks.lives().of_failed_undo(number, name);
-            }
-            let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
-            let lineage = incident.lineage_of(name, nth);
-            let mut origin = incident.origin.undoing();
-            if incident.lost_run.is_some()
-                || self.eras.recoveries.last().is_some_and(|it| it.time >= incident.time)
-            {
-                // Lost batches may have made this call, and its calls to the outside.
-                origin.mark = !self.eras.mark;
-            }
-            if is_cautious && may_repeat {
-                let is_retraced = incident.lost_run == Some(lineage);
-                origin.mark =
-                    self.eras.mark_for(if is_retraced { Mark::Retraced } else { Mark::Accepted });
-            }
-            if is_cautious && name == 0 && incident.is_notice(NEVER_LEFT) {
-                self.traces.note([Sign::of_message(incident.lineage)], self.head.time);
-            }
-            let body = Body::Start(Start { lineage, origin, written_for, ..start });
-            let letter = Letter { source: incident.source(attempt), body };
-            let lane = Lane { to, from: Sender::Vat(incident.vat) };
-            let message = Message::new(lane, &letter, &mut work.scratch);
+        let (is_retry, source) = (*remedy == Remedy::Retry, incident.source(attempt));
+        if calls.len() > 1 && self.head.rules()?.undoes_in_turn {
+            let names = calls.iter().rev().map(|it| incident.name_of(kind, it));
+            let (queue, losses) =
+                (UndoQueue::new(names.collect()), self.eras.mark_for(Mark::Accepted));
+            self.incidents.put_retry(number, Retry { queue, losses });
+            calls.truncate(1);
+        }
+        let mandate = Mandate { principal, command, source, is_retry, may_repeat };
+        for ((to, call), sender) in vats.into_iter().zip(calls).zip(senders) {
+            let message =
+                self.open_repair((kind, &mut incident), (&sender, to, call), mandate, work);
             work.remedies.push((number, message.clone()));
             self.mail.post(message);
-            if kind == Kind::DeadLetter && invocation.argument.len() > REMEDY_BYTES_MAX {
-                invocation.argument = Default::default();
-            }
-            incident.repairs.push(Repair {
-                principal: principal.into(),
-                invocation,
-                outcome: None,
-                stamp,
-                command,
-            });
         }
         self.incidents.set(kind, number, Some(incident));
         Ok(None)
@@ -190,38 +156,6 @@ impl State {
             manner => manner.is_timer(),
         };
         (!is_timer).then_some(start.caller)
-    }
-
-    /// Notes how a repair has ended, unless its incident was closed meanwhile.
-    pub fn end_repair(&mut self, number: u64, (place, stamp): (u32, Stamp), verdict: Verdict<'_>) {
-        let Some((kind, mut incident)) = self.incidents.find(number) else { return };
-        let repair = incident.repairs.get(place as usize).filter(|it| it.stamp == stamp);
-        let Some(name) = repair.map(|it| incident.name_of(kind, &it.invocation)) else { return };
-        if let Verdict::FailedAtOnce(_, lineage) = verdict
-            && let Some(&nth) = incident.attempts.get(&name)
-            && nth > 0
-            && incident.lineage_of(name, nth) == lineage
-        {
-            incident.attempts.insert(name, nth - 1);
-        }
-        let (repair, mut outcome) = (&mut incident.repairs[place as usize], verdict.into());
-        if let Outcome::Returned(result) = &mut outcome {
-            if kind == Kind::DeadLetter {
-                return self.incidents.set(kind, number, None);
-            }
-            if result.len() > REMEDY_BYTES_MAX {
-                *result = Default::default();
-            }
-        }
-        // Only a call that left no effect may be made again.
-        if !matches!(outcome, Outcome::Failed(_))
-            && let Some(place) =
-                incident.failed_undos.iter().position(|it| *it == repair.invocation)
-        {
-            incident.failed_undos.remove(place);
-        }
-        repair.outcome = Some(outcome);
-        self.incidents.set(kind, number, Some(incident));
     }
 
     fn decide(&self, incident: &Incident, remedy: &Remedy) -> Result<Option<Decision>, Problem> {

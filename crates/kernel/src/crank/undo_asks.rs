@@ -65,7 +65,7 @@ impl Writer<'_, '_> {
             if envelope.method == ESCROW { None } else { self.premise_of_undo(lineage, status)? };
         let bytes = &mut self.crank.work.scratch;
         encode(bytes, &envelope);
-        premise.inspect(|premise| append(bytes, premise));
+        premise.inspect(|premise| append(bytes, &(premise, self.crank.id)));
         let message = Stored::new(&bytes[..]);
         let undos = &mut self.crank.work.effects.undos;
         undos.register(Undo { message, written_for, lineage, status });

@@ -1,25 +1,25 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
 //! The task first waits for its open calls, timed-out ones too, since their replies may bring
-//! [undos](crate::tasks::undo). All its undos then go out, newest first. That of a transfer takes two round trips, so
-//! it goes out alone: another could overtake it, or be overtaken, and find an amount missing that is on its way back.
+//! [undos](crate::tasks::undo). Its undos then go out [in turn](crate::tasks::undo_order).
 //! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
 //! meanwhile. A handler that fails in its first crank passes through all of this at once.
 
 use std::mem;
-use std::ops::Range;
 
 use crank_abi::{CallId, Caller, Failure, FailureKind};
 
 use crate::admin::incident::Kind;
-use crate::api::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
+use crate::api::rules::EFFECT_FUEL;
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter};
+use crate::parts::ESCROW;
 use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::tasks::undo::{Status, Undo};
+use crate::tasks::undo::Status;
+use crate::tasks::undo_order::Unwinding;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
 const UNDOS_UNSENT: &str =
@@ -56,23 +56,15 @@ impl Crank<'_> {
         call: CallId,
         verdict: &Verdict<'_>,
     ) -> Result<(), Fault> {
-        if let Phase::Undoing(failure, failed) = &mut task.phase
-            && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
-        {
-            task.undos.mark();
-            // One that stalled has partly happened, so it must not be made again. It has its own incident.
-            if let Verdict::Failed(_) = verdict {
-                // The last call that the task made is its first undo.
-                failed.push(task.next_call - 1 - call.0);
+        match &mut task.phase {
+            Phase::Undoing(..) => self.hear_of_wave(task, call, verdict)?,
+            Phase::Unwinding(unwinding) => {
+                if let Some(place) = unwinding.current() {
+                    let undo = task.undos.list()[place as usize].envelope()?;
+                    unwinding.hear(verdict, undo.method == ESCROW);
+                }
             }
-            if failure.message.len() <= FAILURE_BYTES_MAX {
-                failure.message += &format!("; then an undo call failed: {undo}");
-            }
-        }
-        if task.calls.is_empty() && matches!(task.phase, Phase::Undoing(..)) {
-            let end = (task.next_call - call.0) as usize;
-            let up_to_it = task.undos.list().get(..end).unwrap_or_default();
-            self.send_undos(task, before_last_wave(up_to_it)?)?;
+            _ => {}
         }
         self.unwind(task)
     }
@@ -81,54 +73,54 @@ impl Crank<'_> {
         if task.calls.is_empty()
             && let Phase::Draining(failure) = &task.phase
         {
-            task.phase = Phase::Undoing(failure.clone(), Vec::new());
-            if self.state.head.rules()?.undoes_exactly {
+            let (failure, rules) = (failure.clone(), self.state.head.rules()?);
+            if rules.undoes_exactly {
                 task.undos.drop_final(self.has_succeeded(task))?;
             }
-            // One that is not sent takes an id too, so that an id gives an undo's place.
-            let count = task.undos.list().len();
-            task.next_call += count as u32;
-            self.send_undos(task, count)?;
+            match rules.undoes_in_turn {
+                true => task.phase = Phase::Unwinding(Unwinding::new(failure, &task.undos)?.into()),
+                false => self.begin_waves(task, failure)?,
+            }
         }
         match &task.phase {
-            Phase::Undoing(failure, _) if task.calls.is_empty() => {
-                self.report(task, failure.clone())
+            _ if !task.calls.is_empty() => Ok(()),
+            Phase::Undoing(failure, _) => self.report(task, failure.clone()),
+            Phase::Unwinding(unwinding) => {
+                if let Some(place) = unwinding.current() {
+                    let id = CallId(task.next_call);
+                    // No other call is open, so an id may come round again.
+                    task.next_call = task.next_call.wrapping_add(1);
+                    return self.send_undo(task, place as usize, id);
+                }
+                if unwinding.leaves_effects() {
+                    task.undos.mark();
+                }
+                self.report(task, unwinding.failure())
             }
             _ => Ok(()),
         }
     }
 
-    /// Sends the next wave of a task's undos, of which so many are left.
-    fn send_undos(&mut self, task: &mut Task, mut left: usize) -> Result<(), Fault> {
-        while left > 0 && task.calls.is_empty() {
-            let wave = before_last_wave(&task.undos.list()[..left])?..left;
-            left = wave.start;
-            self.send_wave(task, wave)?;
-        }
-        Ok(())
-    }
-
-    fn send_wave(&mut self, task: &mut Task, places: Range<usize>) -> Result<(), Fault> {
-        for place in places.rev() {
-            let (undo, id) = (&task.undos.list()[place], CallId(task.next_call - 1 - place as u32));
-            if matches!(undo.status, Status::AwaitsFetch(_)) || task.undos.is_list_only() {
-                continue;
-            }
-            let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
-            task.calls.push(OpenCall::plain(name, Wait::LateReply));
-            let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
-            // It is made in the name of the actor that wrote it, so a caller needs no right to its method.
-            let envelope = undo.envelope()?;
-            let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
-            start.handover.has_changed_escrow = task.undos.has_changed_escrow();
-            let (written_for, lineage) = (undo.written_for, undo.lineage);
-            let origin = task.origin.undoing();
-            let premise = undo.premise()?;
-            let message = self.address(Start { lineage, written_for, origin, premise, ..start });
-            self.fuel += EFFECT_FUEL;
-            self.post(message)?;
-        }
-        Ok(())
+    pub(super) fn send_undo(
+        &mut self,
+        task: &mut Task,
+        place: usize,
+        id: CallId,
+    ) -> Result<(), Fault> {
+        let undo = &task.undos.list()[place];
+        let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
+        task.calls.push(OpenCall::plain(name, Wait::LateReply));
+        let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
+        // It is made in the name of the actor that wrote it, so a caller needs no right to its method.
+        let envelope = undo.envelope()?;
+        let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
+        start.handover.has_changed_escrow = task.undos.has_changed_escrow();
+        let (written_for, lineage) = (undo.written_for, undo.lineage);
+        let origin = task.origin.undoing();
+        let premise = undo.premise()?;
+        let message = self.address(Start { lineage, written_for, origin, premise, ..start });
+        self.fuel += EFFECT_FUEL;
+        self.post(message)
     }
 
     /// Ends a task that has failed.
@@ -168,13 +160,9 @@ impl Crank<'_> {
         let undos = task.iter().flat_map(|task| task.undos.list());
         let undos = undos.map(|undo| Ok(undo.envelope()?.into()));
         let undos: Vec<Invocation> = undos.collect::<Result<_, Fault>>()?;
-        let failed = match task.map(|task| &task.phase) {
-            Some(Phase::Undoing(_, failed)) => &failed[..],
-            _ => &[],
-        };
-        let sent = (0..).zip(&undos).filter(|(place, _)| failed.contains(place));
-        let mut failed_undos: Vec<_> = sent.map(|(_, undo)| undo.clone()).collect();
-        failed_undos.reverse();
+        let failed = task.map(|task| task.phase.failed_undos()).unwrap_or_default();
+        let failed_undos =
+            failed.iter().filter_map(|it| undos.get(*it as usize)).cloned().collect();
         let told = match task.and_then(|task| task.handle) {
             Some(Handle { waiter: Waiter::Client(key), .. }) => {
                 let known = self.state.keys.find(key, self.state.head.time)?;
@@ -234,25 +222,13 @@ fn premises_of_failed_undos(
     task: &Task,
     incident: &Incident,
 ) -> Result<Vec<(u64, Premise)>, Fault> {
-    let (Phase::Undoing(_, failed), mut premises) = (&task.phase, Vec::new()) else {
-        return Ok(Vec::new());
-    };
+    let (failed, mut premises) = (task.phase.failed_undos(), Vec::new());
     for ((place, undo), call) in (0..).zip(task.undos.list()).zip(&incident.undos) {
         if let Some(premise) = undo.premise()?.filter(|_| failed.contains(&place)) {
             premises.push((incident.name_of(Kind::Stalled, call), premise));
         }
     }
     Ok(premises)
-}
-
-/// How many of these undos do not go out together with the newest.
-fn before_last_wave(undos: &[Undo]) -> Result<usize, Fault> {
-    for (place, undo) in undos.iter().enumerate().rev() {
-        if undo.is_transfer()? {
-            return Ok((place + 1).min(undos.len() - 1));
-        }
-    }
-    Ok(0)
 }
 
 pub(crate) fn written_off() -> Failure {

@@ -136,7 +136,7 @@ impl State {
             request: self.request_answered_by(task),
             began: task.began,
             last_ran: task.last_ran,
-            is_failing: matches!(task.phase, Phase::Draining(_) | Phase::Undoing(..)),
+            is_failing: task.phase.has_failed(),
             is_cancelling: self.cancels.of_task(task.name()).is_some(),
             waits: waits.take(WAITS_MAX).collect::<Result<_, Fault>>()?,
             wait_count: task.calls.len() as u64,

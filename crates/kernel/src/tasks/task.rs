@@ -1,5 +1,7 @@
 //! A handler between its cranks, and what must be known should it fail.
 
+use std::collections::BTreeSet;
+
 use crank_abi::{CallId, Failure, VatId};
 use crank_sandbox::Image;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -18,6 +20,7 @@ use crate::tasks::coordination::Coordination;
 use crate::tasks::effects::Effects;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::undo::{Status, Undos};
+use crate::tasks::undo_order::Unwinding;
 use crate::{Fault, Hash, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -71,6 +74,29 @@ pub(crate) enum Phase {
     Done,
     /// It has no guest, and [coordinates a transfer](crate::crank::transfers).
     Coordinating(Box<Coordination>),
+    /// It waits for one of its undo calls, which [take turns](crate::tasks::undo_order). Under earlier rules it would be `Undoing`.
+    Unwinding(Box<Unwinding>),
+}
+
+impl Phase {
+    pub fn is_undoing(&self) -> bool {
+        matches!(self, Self::Undoing(..) | Self::Unwinding(_))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self, Self::Draining(_)) || self.is_undoing()
+    }
+
+    /// The places of the undos that have failed and left no effect, in the order for a retry.
+    pub fn failed_undos(&self) -> Vec<u32> {
+        match self {
+            Self::Undoing(_, failed) => {
+                BTreeSet::from_iter(failed).into_iter().rev().copied().collect()
+            }
+            Self::Unwinding(unwinding) => unwinding.failed().to_vec(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -192,7 +218,7 @@ impl Task {
             | Phase::Deciding { .. }
             | Phase::Coordinating(_)
             | Phase::Draining(_) => true,
-            Phase::Undoing(..) => !self.calls.is_empty(),
+            Phase::Undoing(..) | Phase::Unwinding(_) => !self.calls.is_empty(),
             Phase::New | Phase::Done => false,
         }
     }

@@ -28,12 +28,12 @@ use crate::messages::message::{Handover, Premise, Verdict};
 use crate::parts::{ESCROW, wire};
 use crate::tasks::step::StepWrites;
 use crate::tasks::task::{OpenCall, Purpose};
-use crate::{Fault, VALUE_BYTES_MAX, escrow};
+use crate::{DeliveryId, Fault, VALUE_BYTES_MAX, escrow};
 
 /// A call that an actor has written to itself, to take one of its changes back.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Undo {
-    /// The encoded [`Envelope`], and after that its [`Premise`] if it has one.
+    /// The encoded [`Envelope`], and after that its [`Premise`] and the crank that registered it, if it has those.
     pub message: Stored,
     pub written_for: ModuleTag,
     /// It is fixed when the undo is registered, since the order of replies may differ after a restore.
@@ -63,6 +63,14 @@ impl Undo {
     }
 
     pub fn premise(&self) -> Result<Option<Premise>, Fault> {
+        Ok(self.trailer()?.map(|it| it.0))
+    }
+
+    pub fn registered_in(&self) -> Result<Option<DeliveryId>, Fault> {
+        Ok(self.trailer()?.map(|it| it.1))
+    }
+
+    fn trailer(&self) -> Result<Option<(Premise, DeliveryId)>, Fault> {
         Some(self.open()?.1).filter(|rest| !rest.is_empty()).map(decode_own).transpose()
     }
 

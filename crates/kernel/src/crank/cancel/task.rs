@@ -246,7 +246,7 @@ fn takes_part(task: &Task) -> Result<bool, Fault> {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),
         Phase::Coordinating(ref coordination) => coordination.is_at_rest(),
-        Phase::New | Phase::Undoing(..) | Phase::Done => false,
+        Phase::New | Phase::Undoing(..) | Phase::Unwinding(_) | Phase::Done => false,
     })
 }
 
