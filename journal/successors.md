@@ -14,4 +14,7 @@ Handlers wait on their actor's kernel, so the `destroy` marks them itself. The o
 | Take the number from the kernel's counter | After a restore it may differ from the one that another kernel's task holds. The first undo's lineage does not |
 | Drop an undo whose actor is gone | That is how [100 became 200](bugs/undo-dropped-after-destroy.md) behind a `failed` |
 
+An independent check found three gaps, which are closed. The handler that destroyed its own actor was not marked. A second undo of one `destroy` took the actor that the first had brought back for a successor.
+And handlers stayed marked after their actor's `destroy` had been undone.
+
 **What it costs.** One record for each living actor that has registered an undo. Time was not measured. Plain messages still go by name, as do undos from before rules 3.

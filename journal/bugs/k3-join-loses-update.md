@@ -1,14 +1,23 @@
 # Two arms of a join lose an update in an isolated method
 
-**Fixed.** An independent check of the rules for money found it.
+**Fixed in part.** An independent check of the rules for money found it.
 
 K3. Two arms of one `join` in an isolated method each add 100. The call gets 200, and the wallet has gained 100.
 
 Promise: D122. Takes: plain use. Each arm reads, waits and writes. docs/guide/sdk.md has a sentence that admits it.
 Cause: crates/kernel/src/tasks/isolation.rs. The watch is for a task, whose own writes never overtake it.
 
-**Fix.** The SDKs tell the arms of an isolated method apart by their waits (`arms.rs` and `arms.ts`). An arm that read the actor before its wait fails with `write_conflict` if it writes after another such arm has. Apps must be built again.
+**Fix.** In an isolated method, an arm of `join`, `join_all`, `Promise.all` or `Promise.allSettled` fails with `write_conflict` if it overwrites a field or a row that it had read
+and that another arm has written since (`arms.rs` and `arms.ts`). A change in place, such as `+=`, is no conflict. Apps must be built again.
 
-**Tests.** `two_arms_that_each_read_wait_and_write_conflict_and_others_do_not` and `both_hold_in_typescript`.
+A first fix took any write after a read and a wait for a lost update. An independent check showed that this stalled sound joins, and that it missed an arm which read twice or whose rival had not read.
 
-**Cost.** In Rust the whole actor is one place, so two such arms conflict even if they use different fields. A value that was read once, before the join, is the method's own to use twice, as it is without a join.
+**Tests.** `lost_updates`, in both languages.
+
+**Cost.** Rust's `#[actor]` reads the closures of an isolated method to see which fields they assign to. One that it cannot see, or that uses the state as a whole, counts as overwriting every field.
+
+**What remains.**
+
+- An arm that reads a place again after its wait, and then writes the older value all the same. It makes the same reads and writes as a sound arm, and the promise that a method's own writes are no conflict holds too.
+- Futures that run side by side in any other way, and in Rust a field that is overwritten through one of its own methods.
+- Reads and writes beyond the bounds in those two files.

@@ -20,6 +20,7 @@ pub mod undo_order;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use crank_abi::VatId;
@@ -34,7 +35,7 @@ use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::message::{Body, Handle, Message, Waiter};
 use crate::tasks::holders::Holders;
-use crate::tasks::isolation::WriteCounters;
+use crate::tasks::isolation::{Isolation, WriteCounters};
 use crate::tasks::lives::{CrankLife, Lives};
 use crate::tasks::residents::Residents;
 use crate::tasks::task::{Phase, Task};
@@ -149,6 +150,29 @@ impl Tasks {
                 self.insert(task);
             }
         }
+    }
+
+    /// The first and the last of the handlers that wait at an actor, and are not a predecessor's.
+    pub fn present_handlers(&mut self, actor: &ActorName) -> Option<(TaskId, TaskId)> {
+        let all = self.residents.at(actor, self.table.values().map(|task| &**task));
+        let first =
+            all.iter().rev().take_while(|id| !self.is_outlived(InVat(**id, actor.vat()))).last();
+        Some((*first?, *all.last()?))
+    }
+
+    /// Lets those go on with their actor, whose `destroy` has been undone.
+    pub fn revive_handlers(&mut self, actor: &ActorName, ids: RangeInclusive<TaskId>) {
+        for id in self.residents.at(actor, self.table.values().map(|task| &**task)) {
+            if ids.contains(&id) && self.is_outlived(InVat(id, actor.vat())) {
+                let mut task = self.remove(&InVat(id, actor.vat())).expect("it was just listed");
+                Arc::make_mut(&mut task).isolation = Isolation::Unwatched;
+                self.insert(task);
+            }
+        }
+    }
+
+    fn is_outlived(&self, id: InVat<TaskId>) -> bool {
+        self.get(&id).is_some_and(|task| task.isolation == Isolation::Outlived)
     }
 
     /// Saves what a [live](crate::tasks::live) task waits in.

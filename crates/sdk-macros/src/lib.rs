@@ -2,6 +2,7 @@
 
 mod actor;
 mod data;
+mod field_uses;
 mod layout;
 mod method;
 mod notes;

@@ -66,7 +66,6 @@ pub fn begin(scene: &Scene<'static>, caller: Option<&'static [u8]>) {
 /// Lets go of every reference into the entry.
 pub fn end() {
     crate::undo::end_crank();
-    crate::arms::end_crank();
     with(|crank| {
         let caller = match mem::take(&mut crank.caller) {
             Cow::Borrowed(stamped) => bytes::to_vec(stamped),

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use crank_abi::Ask;
 
 use crate::call::Message;
-use crate::{arms, crank, host};
+use crate::{crank, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -39,8 +39,8 @@ pub fn isolate() {
 /// The handler is about to read its actor.
 #[inline(always)]
 pub fn note_read() {
-    if STAGE.get() != Stage::Overlapping {
-        note_isolated_read();
+    if STAGE.get() == Stage::Unread {
+        watch();
     }
 }
 
@@ -66,7 +66,6 @@ pub fn check_conflict() {
     if IS_OVERTAKEN.get() {
         ask_for_check();
     }
-    arms::check_write();
 }
 
 #[cold]
@@ -76,13 +75,9 @@ fn is_for_own_actor(message: &Message) -> bool {
     crank::with(|crank| crank.is_running(to))
 }
 
-#[cold]
-#[inline(never)]
-fn note_isolated_read() {
-    if STAGE.get() == Stage::Unread {
-        watch();
-    }
-    arms::note_read();
+#[inline(always)]
+pub(crate) fn is_isolated() -> bool {
+    STAGE.get() != Stage::Overlapping
 }
 
 #[cold]

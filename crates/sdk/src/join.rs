@@ -7,12 +7,13 @@
 //! told so, and keeps the others for it, which saves restoring and storing the task for each.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::future::{FusedFuture, maybe_done};
 
+use crate::arms::ArmState;
 use crate::question::{Question, Tag};
 use crate::{Call, Data};
 
@@ -34,11 +35,19 @@ const FEW: usize = 64;
 
 /// Waits for two calls or futures, and gives both results.
 pub async fn join<A: Branch, B: Branch>(first: A, second: B) -> (A::Output, B::Output) {
-    let both = futures_util::future::join(first.into_future(), second.into_future());
+    let mut first = pin!(maybe_done(first.into_future()));
+    let mut second = pin!(maybe_done(second.into_future()));
     if A::IS_CALL && B::IS_CALL {
         await_together(2);
     }
-    both.await
+    let mut arms = <[ArmState; 2]>::default();
+    poll_fn(|context| {
+        let one = arms[0].run(|| first.as_mut().poll(context));
+        let other = arms[1].run(|| second.as_mut().poll(context));
+        if one.is_ready() { other } else { Poll::Pending }
+    })
+    .await;
+    first.take_output().zip(second.take_output()).expect("both have ended")
 }
 
 /// Waits for any number of calls or futures, and gives their results in the same order.
@@ -50,11 +59,15 @@ pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B
     if B::IS_CALL && branches.len() > 1 {
         await_together(branches.len());
     }
+    // A bare call reads nothing, so all of them can share one state.
+    let mut arms = Vec::new();
+    arms.resize_with(if B::IS_CALL { 1 } else { branches.len() }, ArmState::default);
+    let arm_of = |place: usize| if B::IS_CALL { 0 } else { place };
     if branches.len() <= FEW {
         poll_fn(|context| {
             let mut finished = true;
-            for branch in &mut branches {
-                finished &= Pin::new(branch).poll(context).is_ready();
+            for (place, branch) in branches.iter_mut().enumerate() {
+                finished &= arms[arm_of(place)].run(|| Pin::new(branch).poll(context)).is_ready();
             }
             if finished { Poll::Ready(()) } else { Poll::Pending }
         })
@@ -64,7 +77,9 @@ pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B
         poll_fn(|context| {
             woken.poll_each(context, |place, context| {
                 let branch = &mut branches[place];
-                if !branch.is_terminated() && branch.as_mut().poll(context).is_ready() {
+                if !branch.is_terminated()
+                    && arms[arm_of(place)].run(|| branch.as_mut().poll(context)).is_ready()
+                {
                     open -= 1;
                 }
             });

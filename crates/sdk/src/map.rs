@@ -10,7 +10,7 @@ use crate::codec::Codec;
 use crate::draft::{Draft, FirstRows};
 use crate::question::{Question, Tag};
 use crate::schema::{plain_schema, schema};
-use crate::{Data, Key, Scan, WriteKey, key, root};
+use crate::{Data, Key, Scan, WriteKey, arms, key, root};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
 ///
@@ -53,6 +53,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         if let Some(draft) = &self.draft {
             return draft.get(key).map(Self::decode);
         }
+        arms::read_row(N::NAME, key);
         Question::of_row(Tag::Get, N::NAME, key).ask(|answer| answer.optional().map(Self::decode))
     }
 
@@ -71,6 +72,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         let mut question = Question::of_row(Tag::Put, N::NAME, key);
         question.flag(true);
         question.measured(|bytes| N::codec().store_onto(bytes, value, "row"));
+        arms::write_row(N::NAME, key);
         crate::undo::note_write();
         question.tell();
     }
@@ -89,6 +91,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         }
         let mut question = Question::of_row(Tag::Put, N::NAME, key);
         question.flag(false);
+        arms::write_row(N::NAME, key);
         crate::undo::note_write();
         question.tell();
     }
@@ -122,6 +125,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     }
 
     fn scan(&self, from: Option<Vec<u8>>, until: Option<Vec<u8>>) -> Scan<'_, K, V> {
+        arms::read_rows(N::NAME);
         Scan::new(N::NAME, self.draft.as_ref(), from, until, Self::decode)
     }
 

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker};
 use crank_abi::{Ask, CallId, Failure};
 
 use crate::told::Told;
-use crate::{Error, Result, arms, bytes, host};
+use crate::{Error, Result, bytes, host};
 
 type Handler = Pin<Box<dyn Future<Output = ()>>>;
 
@@ -116,8 +116,8 @@ pub fn deliver(call: CallId, reply: Result<&[u8], Failure>) {
     }
 }
 
-/// The end of one call or sleep, and the read that came before it. Once that end has been given out, it holds nothing.
-pub struct Reply(Option<CallId>, arms::Moment);
+/// The end of one call or sleep. Once that has been given out, it holds nothing.
+pub struct Reply(Option<CallId>);
 
 impl Reply {
     /// Asks for a sleep or a request to the outside.
@@ -136,7 +136,7 @@ impl Reply {
             }
             slots.all.push((call, Slot::Waiting(None)));
         });
-        Self(Some(call), arms::begin_wait())
+        Self(Some(call))
     }
 }
 
@@ -151,7 +151,6 @@ impl Future for Reply {
             return Poll::Pending;
         };
         self.0 = None;
-        arms::end_wait(self.1);
         Poll::Ready(reply)
     }
 }

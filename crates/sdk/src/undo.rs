@@ -32,7 +32,6 @@ pub trait RemovedUndo {}
 #[inline(always)]
 pub fn note_write() {
     IS_STEP_USED.set(true);
-    crate::arms::note_write();
 }
 
 #[inline(always)]

@@ -1,6 +1,6 @@
 // Ordered maps that live on the host, so that a crank costs only the rows that it touches.
 
-import { arms, spell } from "./runtime/arms.ts";
+import { arms } from "./runtime/arms.ts";
 import type { Codec } from "./runtime/codec.ts";
 import type { Draft } from "./runtime/draft.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
@@ -120,7 +120,7 @@ export class Table<K extends Key, V> {
       let last: number[] = [];
       for (const [key, value] of rows) {
         last = keyBytes(codec, key);
-        if (this.draft === undefined) arms?.read(`${this.name}[${spell(key)}]`);
+        if (this.draft === undefined) arms?.readRow(this.name!, key);
         yield [key, value];
         if (changes !== readAt || this.draft?.changes !== draftAt) {
           [more, limit] = [true, 1];
@@ -168,7 +168,7 @@ export class Table<K extends Key, V> {
 
   private begin(ask: wire.Ask, key: K): number {
     if (this.name === undefined) throw new TypeError("a table works only as a field of an actor's class");
-    if (this.draft === undefined) arms?.[ask === wire.Ask.Get ? "read" : "write"](`${this.name}[${spell(key)}]`);
+    if (this.draft === undefined) arms?.[ask === wire.Ask.Get ? "readRow" : "writeRow"](this.name, key);
     const start = wire.begin(ask);
     wire.writeString(this.name);
     keyAt = wire.at;

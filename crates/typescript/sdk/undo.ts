@@ -4,11 +4,18 @@
 // The fields are stored once, as the crank ends, so `runtime/state.ts` is told where each callback begins and ends.
 
 import { Call, registerUndo } from "./call.ts";
-import { changes, isAsIn, noteBare, noteCovered, snapshot } from "./runtime/state.ts";
+import { changes, isAsIn, noteBare, noteCovered, type Snapshot, snapshot } from "./runtime/state.ts";
 import { Ask, begin, tell, waive } from "./runtime/wire.ts";
 
-/** In a step: the fields as it found them or `keepOnFailure` left them, and whether it had changed them before that. */
-let step: { fields: ArrayBuffer | undefined; hasChangedFields: boolean } | undefined;
+interface Step {
+  /** The fields as it found them, or as a `keepOnFailure` that changed them left them. */
+  fields: Snapshot | undefined;
+  /** Whether it had changed them before that, and whether it has since. */
+  hadChanged: boolean;
+  hasChanged: boolean;
+}
+
+let step: Step | undefined;
 let isKeeping = false;
 
 export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
@@ -16,18 +23,18 @@ export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
   if (isKeeping) noteCovered();
   else noteBare();
   tell(begin(Ask.Step));
-  const own = (step = { fields: snapshot(), hasChangedFields: false });
+  const own = (step = { fields: snapshot(), hadChanged: false, hasChanged: false });
   try {
     const before = changes;
     const result = checkEnded(change());
     // Only now, so that a callback which throws half way, or changes nothing, leaves no undo.
     noteCovered(result, (isTouched) => {
-      if (own.hasChangedFields || (isTouched && !isAsIn(own.fields))) registerUndo(Ask.Undo, undo);
+      if (own.hadChanged || (isTouched ? !isAsIn(own.fields) : own.hasChanged)) registerUndo(Ask.Undo, undo);
       else if (changes !== before) registerUndo(Ask.UndoIfChanged, undo);
     });
     return result;
   } catch (error) {
-    if (own.hasChangedFields) noteBare(true);
+    if (own.hadChanged || own.hasChanged) noteBare(true);
     throw error;
   } finally {
     step = undefined;
@@ -39,15 +46,17 @@ export function keepOnFailure<R>(change: () => R): R {
   if (isKeeping) return checkEnded(waive(change));
   const around = step;
   if (around === undefined) noteBare();
-  else noteCovered(undefined, (isTouched) => (around.hasChangedFields ||= isTouched && !isAsIn(around.fields)));
+  else noteCovered(undefined, (isTouched) => isTouched && (around.hasChanged = !isAsIn(around.fields)));
   isKeeping = true;
   let result: R | undefined;
   try {
     return (result = checkEnded(waive(change)));
   } finally {
     isKeeping = false;
-    noteCovered(result);
-    if (around !== undefined) around.fields = snapshot();
+    noteCovered(result, (isTouched) => {
+      if (around === undefined || !isTouched) return;
+      Object.assign(around, { fields: snapshot(), hadChanged: around.hadChanged || around.hasChanged, hasChanged: false });
+    });
   }
 }
 

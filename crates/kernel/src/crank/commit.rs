@@ -176,6 +176,9 @@ impl Crank<'_> {
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
         self.state.tasks.commit_life(run.name, &self.work.effects.life);
+        if self.work.effects.life.has_destroyed() && image.is_some() {
+            self.outlive_own_destroy(task, run.name)?;
+        }
         if !self.work.effects.alarms.is_empty() {
             self.set_alarms()?;
         }

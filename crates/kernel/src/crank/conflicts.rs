@@ -24,7 +24,7 @@ pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Ha
         }
     } else if writer.task.isolation == Isolation::Outlived {
         if reaches_successor(writer, ask) {
-            return Err(outlived(writer.actor));
+            return Err(outlived());
         }
     } else if matches!(ask, Ask::Watch) {
         writer.crank.work.effects.access.begin_watch();
@@ -97,8 +97,6 @@ fn reaches_successor(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
 }
 
 #[cold]
-pub(crate) fn outlived(Address { actor_type, id }: Address<'_>) -> Halt {
-    let message =
-        format!("{actor_type}/{}: the actor was destroyed after this work began", home_id(id));
-    Halt::Failure(Failure::new(FailureKind::Error, message))
+pub(crate) fn outlived() -> Halt {
+    Halt::Failure(Failure::new(FailureKind::Error, "the actor was destroyed"))
 }

@@ -4,10 +4,12 @@ use crank_abi::{Address, Failure, FailureKind, home_id};
 
 use crate::Fault;
 use crate::actors::ActorName;
+use crate::api::id::TaskId;
 use crate::crank::Crank;
+use crate::crank::commit::Run;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{Premise, Start};
+use crate::messages::message::{Body, Life, Premise, Start};
 use crate::parts::rows::Rows;
 use crate::tasks::isolation::{self, Isolation};
 use crate::tasks::task::Task;
@@ -25,11 +27,14 @@ impl Crank<'_> {
         let tasks = &self.state.tasks;
         let holds = match start.premise {
             None => return isolation::inherit(tasks, task, start.envelope.to),
-            Some(Premise::IsUnwritten(watch)) => {
-                return Ok(tasks.write_counters().check(name, watch));
+            Some(Premise::IsUnwritten(writes)) => {
+                return Ok(tasks.write_counters().check(name, Isolation::Watching { writes }));
             }
             Some(Premise::Lives(life)) => tasks.lives().of(name) == Some(life),
-            Some(Premise::IsVacant(_)) => !Rows::new(&self.state.actors, name).is_in_use(),
+            Some(Premise::Revives(life, _)) if tasks.lives().of(name) == Some(life) => true,
+            Some(Premise::IsVacant | Premise::Revives(..)) => {
+                !Rows::new(&self.state.actors, name).is_in_use()
+            }
         };
         Ok(if holds { Isolation::Unwatched } else { Isolation::Outlived })
     }
@@ -45,16 +50,52 @@ impl Crank<'_> {
             && from == to
             && self.state.head.rules()?.isolates_forwards;
         let (counters, vat) = (self.state.tasks.write_counters_mut(), self.vat);
-        Ok(goes_on.then(|| Premise::IsUnwritten(counters.begin_wait(&ActorName::new(vat, to)))))
+        Ok(match goes_on.then(|| counters.begin_wait(&ActorName::new(vat, to))) {
+            Some(Isolation::Watching { writes }) => Some(Premise::IsUnwritten(writes)),
+            _ => None,
+        })
     }
 
     /// Ends that watch, as its message leaves the queue for good.
     #[inline]
     pub fn end_forwarded_watch(&mut self, start: &Start<'_>) {
-        if let Some(Premise::IsUnwritten(watch)) = start.premise {
+        if let Some(Premise::IsUnwritten(writes)) = start.premise {
             let name = ActorName::new(self.vat, start.envelope.to);
-            self.state.tasks.write_counters_mut().end_wait(&name, watch);
+            self.state.tasks.write_counters_mut().end_wait(&name, Isolation::Watching { writes });
         }
+    }
+
+    /// Concludes the first run of a `destroy`'s undo.
+    #[cold]
+    pub fn revive(
+        &mut self,
+        task: &mut Task,
+        (name, run): (&ActorName, Run<'_>),
+        life: Life,
+        handlers: Option<(TaskId, TaskId)>,
+    ) -> Result<(), Fault> {
+        self.work.effects.life.give_back(life);
+        self.conclude(task, run)?;
+        let tasks = &mut self.state.tasks;
+        if let Some((first, last)) = handlers.filter(|_| tasks.lives().of(name) == Some(life)) {
+            tasks.revive_handlers(name, first..=last);
+        }
+        Ok(())
+    }
+
+    /// Marks a handler that has destroyed its actor like any other, unless it has made the next one or has called it.
+    #[cold]
+    pub fn outlive_own_destroy(&self, task: &mut Task, name: &ActorName) -> Result<(), Fault> {
+        for message in &self.work.effects.messages {
+            if matches!(message.open()?.body, Body::Start(it) if Some(it.envelope.to) == name.address() && !it.is_escrows())
+            {
+                return Ok(());
+            }
+        }
+        if !Rows::new(&self.state.actors, name).is_in_use() && !task.isolation.is_watching() {
+            task.isolation.outlive();
+        }
+        Ok(())
     }
 }
 
@@ -73,15 +114,15 @@ impl Writer<'_, '_> {
         undo: Lineage,
         status: Status,
     ) -> Result<Option<Premise>, Fault> {
-        let (state, life) = (&*self.crank.state, &mut self.crank.work.effects.life);
+        let (state, life) = (&mut *self.crank.state, &mut self.crank.work.effects.life);
         if !state.head.rules()?.tells_successors_apart || matches!(status, Status::Old(_)) {
             return Ok(None);
         }
         let is_gone = life.has_destroyed() && state.actors.root(self.name)?.is_none();
         Ok(Some(if is_gone && status == Status::Due {
-            life.premise_of_destroy()
+            Premise::Revives(life.life_to_revive(undo), state.tasks.present_handlers(self.name))
         } else if is_gone || self.task.isolation == Isolation::Outlived {
-            Premise::IsVacant(None)
+            Premise::IsVacant
         } else {
             life.premise_of_change(state.tasks.lives().of(self.name), undo)
         }))

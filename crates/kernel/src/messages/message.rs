@@ -14,8 +14,6 @@ use crate::checkpoint::stored::Stored;
 use crate::messages::cancel::Cancel;
 use crate::messages::lineage::Lineage;
 use crate::parts::{ESCROW, wire};
-use crate::tasks::isolation::Isolation;
-use crate::tasks::lives::Life;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
 
 /// Names the FIFO from one sender to one vat.
@@ -125,11 +123,18 @@ pub(crate) struct Start<'a> {
 pub(crate) enum Premise {
     /// For an undo: it is the actor that made the change.
     Lives(Life),
-    /// For the undo of a `destroy`: nobody has taken the name. The actor then gets back the life that it had.
-    IsVacant(Option<Life>),
-    /// For the forward of an isolated method: nobody has written it since this watch began.
-    IsUnwritten(Isolation),
+    /// For an undo that was registered after a `destroy`: nobody has taken the name.
+    IsVacant,
+    /// For the forward of an isolated method: its count of writes still stands here.
+    IsUnwritten(u64),
+    /// For an undo of the `destroy` itself: nobody else has taken the name. The actor gets back this life, and the waiting
+    /// handlers from the first of these numbers to the second.
+    Revives(Life, Option<(TaskId, TaskId)>),
 }
+
+/// Tells an actor from all others that have had its name. It is the lineage of its first undo, which a restore does not change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Life(pub Lineage);
 
 impl<'a> Start<'a> {
     /// A message for the active module, which comes after no effects and from no request.

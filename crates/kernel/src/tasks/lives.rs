@@ -7,20 +7,14 @@
 //! - An undo may be on any kernel by then. So it names the *life* of its actor, which is compared when it is delivered.
 //!
 //! An actor gets a life when it first gives an undo, and loses it when it is destroyed, so nothing stays behind. The undo of a
-//! `destroy` gives it back. The escrow's own undos go by [the numbers of its splits](crate::escrow), which branches know too.
-
-use serde::{Deserialize, Serialize};
+//! `destroy` gives it back, and takes the marks off its tasks. The escrow's own undos go by [the numbers of its splits](crate::escrow), which branches know too.
 
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::lineage::Lineage;
-use crate::messages::message::Premise;
-
-/// Tells an actor from all others that have had its name. It is the lineage of its first undo, which a restore does not change.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Life(Lineage);
+use crate::messages::message::{Life, Premise};
 
 pub(crate) struct Lives {
     of_actors: Table<ActorName, Life>,
@@ -55,9 +49,9 @@ impl CrankLife {
         Premise::Lives(self.now(before).unwrap_or_else(|| *self.begun.insert(Life(undo))))
     }
 
-    /// The premise of an undo for this crank's `destroy`.
-    pub fn premise_of_destroy(&self) -> Premise {
-        Premise::IsVacant(self.ended)
+    /// The life that an undo with this lineage is to give back, for this crank's `destroy`.
+    pub fn life_to_revive(&mut self, undo: Lineage) -> Life {
+        *self.ended.get_or_insert(Life(undo))
     }
 
     fn now(&self, before: Option<Life>) -> Option<Life> {

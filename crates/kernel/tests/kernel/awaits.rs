@@ -138,15 +138,15 @@ fn such_a_call_meets_no_conflict_if_it_only_reads_or_nobody_else_writes() {
 }
 
 #[test]
-fn a_send_or_a_forward_to_its_own_actor_arrives_whatever_has_been_written() {
+fn a_send_to_its_own_actor_arrives_whatever_has_been_written_but_a_forward_conflicts() {
     let (mut cluster, [a, ..]) = stage(Calm, 0);
     let add = || vec![Sleep(NAP_MS), Add(1)];
     let script = [Count, Send(a.clone(), add()), Forward(a.clone(), add())];
     let ticket = cluster.begin_solo(&a, &script);
     cluster.tell(&a, &[Add(1)]);
     cluster.pass_time(NAP_MS);
-    cluster.wait(ticket).bytes();
-    assert_eq!(cluster.count(&a), 3);
+    assert_eq!(cluster.wait(ticket).stall().kind, FailureKind::Conflict);
+    assert_eq!(cluster.count(&a), 2);
 }
 
 #[test]

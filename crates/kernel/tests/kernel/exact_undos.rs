@@ -33,7 +33,17 @@ fn a_step_that_leaves_its_rows_as_they_were_or_only_keeps_some_has_no_undo() {
 fn nor_has_a_typescript_step_that_changes_nothing() {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&build_project("probe")).unwrap();
-    for how in ["absent", "same", "unset", "back", "keptRow", "keptField", "overtaken"] {
+    for how in [
+        "absent",
+        "same",
+        "unset",
+        "back",
+        "keptRow",
+        "keptField",
+        "reordered",
+        "around",
+        "overtaken",
+    ] {
         let pot = &format!("pot/{how}");
         cluster.call(pot, "fill", &()).bytes();
         let request = cluster.start(pot, "regret", &how);
@@ -68,4 +78,12 @@ fn a_transfer_after_the_point_of_no_return_stands_though_the_crank_that_hears_of
     let ops = [Op::NoReturn, Op::Transfer("a".into(), "b".into(), 100, None), Op::Refuse];
     cluster.call("ledger/a", "run", &ops).stall();
     assert_eq!(["a", "b"].map(|id| books(&cluster, id)[2]), [0, 100]);
+}
+
+#[test]
+fn a_typescript_step_does_not_pay_for_fields_that_it_leaves_alone() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    cluster.call("pot/a", "mark", &1000).bytes();
+    cluster.call("pot/a", "takeSteps", &1000).bytes();
 }

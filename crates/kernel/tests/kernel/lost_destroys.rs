@@ -120,10 +120,11 @@ fn a_change_that_is_taken_back_after_a_destroy_leaves_a_successor_alone() {
             assert_eq!(seats(&cluster), 100 + change);
             replace_the_shop(&mut cluster);
             cluster.network.cut_off = None;
-            cluster.wait(regret).failure();
+            cluster.wait(regret).stall();
             cluster.drain();
             assert_free(&mut cluster, 10);
-            cluster.assert_no_incidents();
+            let [incident] = cluster.all_incidents().try_into().unwrap();
+            assert_eq!(incident.failed_undos.len(), 1);
         }
     }
 }

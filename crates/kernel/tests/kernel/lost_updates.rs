@@ -24,8 +24,10 @@ fn a_forward_to_its_own_actor_stays_isolated_in_the_queue_and_after_it() {
 #[test]
 fn two_arms_that_each_read_wait_and_write_conflict_and_others_do_not() {
     let (mut cluster, _) = stage(Calm, 0);
-    let both = Arms(vec![vec![AddSlowly(10)], vec![AddSlowly(20)]]);
-    assert_eq!(cluster.call("puppet/a", "solo", &[both]).stall().kind, FailureKind::Conflict);
+    for other in [vec![AddSlowly(10)], vec![Sleep(10), Add(100)], vec![Add(100)]] {
+        let both = Arms(vec![vec![AddSlowly(50)], other]);
+        assert_eq!(cluster.call("puppet/a", "solo", &[both]).stall().kind, FailureKind::Conflict);
+    }
 
     let blind = |ms| vec![Sleep(ms), Add(100)];
     let script =
@@ -48,4 +50,31 @@ fn both_hold_in_typescript() {
     }
     cluster.call("pot/b", "addToEach", &["field", "lid", "row", "another row"]).bytes();
     assert_eq!(cluster.view::<f64>("pot/b", "total", &()), 400.0);
+}
+
+#[test]
+fn an_arm_conflicts_only_if_it_overwrites_what_another_has_written() {
+    for (module, actor_type, method) in [
+        (crank_forge::app("bank").to_vec(), "jug", "add_after"),
+        (build_project("probe"), "pot", "addAfter"),
+    ] {
+        let mut cluster = Cluster::new(1, &[], Calm, 0);
+        cluster.deploy(&module).unwrap();
+        for in_place @ [first, last] in [[true, true], [false, true], [true, false], [false, false]]
+        {
+            let name = &format!("{actor_type}/{first}-{last}");
+            let fate = cluster.call(name, method, &[(last, [300, 1]), (first, [10, 1])]);
+            if last {
+                fate.bytes();
+                assert_eq!(cluster.view::<f64>(name, "total", &()), 200.0, "{in_place:?}");
+            } else {
+                assert_eq!(fate.stall().kind, FailureKind::Conflict, "{in_place:?}");
+            }
+        }
+    }
+    cluster.call("jug/rows", "add_to_rows", &[1, 2]).bytes();
+    assert_eq!(
+        cluster.call("jug/rows", "add_to_rows", &[1, 1]).stall().kind,
+        FailureKind::Conflict
+    );
 }

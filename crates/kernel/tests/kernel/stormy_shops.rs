@@ -156,7 +156,7 @@ fn an_undo_leaves_alone_the_successor_of_an_actor_that_never_split() {
             run(&mut cluster, "close");
             cluster.call(SHOP, "open", &[("seats", 10)]).bytes();
             cluster.pass_time(60_000);
-            cluster.wait(regret).failure();
+            cluster.wait(regret).stall();
             assert_eq!(seats(&cluster), 10, "the successor was given seats");
         }
     }

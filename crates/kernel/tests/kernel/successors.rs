@@ -86,3 +86,25 @@ fn an_actor_whose_constructor_has_not_run_takes_no_amounts() {
         assert_eq!(cluster.combined::<u64>(vault, "cash"), 100);
     }
 }
+
+#[test]
+fn nor_does_a_handler_reach_the_successor_of_the_actor_that_it_has_destroyed() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let request = cluster.begin(&a, &[Destroy, Sleep(5000), Add(-100)]);
+    cluster.drain();
+    cluster.tell(&a, &[Add(500)]);
+    cluster.pass_time(5000);
+    assert!(!cluster.fate(request).is_open());
+    assert_eq!(cluster.count(&a), 500);
+}
+
+#[test]
+fn a_destroy_that_is_undone_in_several_calls_leaves_the_actor_and_its_handlers_as_they_were() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let waiting = cluster.begin(&a, &[Add(7), Put(1, "kept".into()), Sleep(5000), Add(1)]);
+    cluster.drain();
+    cluster.perform(&a, &[Retire, Sleep(1), Refuse]).failure();
+    cluster.pass_time(5000);
+    cluster.wait(waiting).bytes();
+    assert_eq!(cluster.peek(&a, &[Count, Get(1)]), ["8", "kept"]);
+}

@@ -1,94 +1,169 @@
-// Isolates the arms of a `Promise.all` from each other, in an `@isolated` method.
+// Keeps the arms of a `Promise.all` from losing each other's updates, in an `@isolated` method.
 //
-// The kernel sees one task, whose own writes are no conflict. But two of its arms can each read a field or a row, wait and write it,
-// and the second would then overwrite the first. An arm has no name, so they are told apart by their waits: a read belongs to the
-// next wait that begins, and to the code that runs when that wait ends. Such code may not write if code with another read of the same
-// place has written that since.
+// The kernel sees one task, whose own writes are no conflict. So the SDK has a rule of its own. An arm may not *overwrite* a place
+// that it has read, and that another arm has written since. To overwrite is to write without having looked since the last wait, as
+// `cash = old + 100` does and `cash += 100` does not. A place is a row, a field, or a member of a field.
+//
+// An arm has no name, so it is known by its waits. What is written while one of them lasts is another arm's doing.
 
 import { fail } from "./blame.ts";
 
-/** When an arm last read each place, counted in the task's reads and writes. A place is a field, or a row of a table. */
-type Reads = Map<string, number>;
+/** The code between two waits. */
+interface Stretch {
+  reads: Set<string> | undefined;
+  /** The count of writes as the wait after it began, and as that ended. */
+  began: number;
+  ended: number;
+  earlier: Stretch | undefined;
+}
 
-/** An arm remembers only its latest reads, so that a long handler does not grow with every row that it passes. */
+// What is remembered has bounds, so that a long handler does not grow with every row that it passes.
 const READS_MAX = 64;
+const STRETCHES_MAX = 16;
+const WRITES_MAX = 1024;
+const MEMBERS_MAX = 256;
 
 class Arms {
-  private now = 0;
-  /** The reads that no wait has taken yet. */
-  private fresh: Reads = new Map();
-  /** What the running arm had read before its wait. */
-  private running: Reads = new Map();
-  /** Those of them that it has not read again. All its further waits take these. */
-  private inherited: Reads = new Map();
+  private openJoins = 0;
+  private writes = 0;
+  /** What the running arm has read since its last wait, and what came before that. */
+  private reads: Set<string> | undefined;
+  private earlier: Stretch | undefined;
   /** By the id of the call or sleep. */
-  private readonly waiting = new Map<number, Reads>();
-  private lastWait: Reads | undefined;
-  /** For each place, the last write by an arm that had read it before its wait, and that read. */
-  private readonly written = new Map<string, { at: number; by: number }>();
-  /** The object fields that the running arm could write unseen, each with a test of whether it has. */
-  private readonly lent = new Map<string, () => boolean>();
+  private readonly waiting = new Map<number, Stretch>();
+  /** The count at each place's last write. */
+  private readonly written = new Map<string, number>();
+  /** For each object that the running arm could write unseen, what notes its changes. */
+  private readonly lent = new Map<string, () => void>();
 
   read(place: string): void {
-    this.fresh.set(place, ++this.now);
+    (this.reads ??= new Set()).add(place);
   }
 
-  readField(fields: any, name: string): void {
-    this.read(name);
-    const hasRival = this.waiting.size > 0 || this.written.size > 0;
-    if (!hasRival || !this.running.has(name) || typeof fields[name] !== "object" || this.lent.has(name)) return;
-    const before = spell(fields[name]);
-    this.lent.set(name, () => spell(fields[name]) !== before);
-  }
-
-  /** A place that the running arm had read before its wait, and that another arm has written since. */
-  stalePlace(): string | undefined {
-    for (const [seen, read] of this.running) {
-      const last = this.written.get(seen);
-      if (last !== undefined && last.at > read && last.by !== read) return seen;
-    }
-    return undefined;
-  }
-
-  /** Ends the crank if the running arm may not write. */
-  checkWrite(): void {
-    const stale = this.stalePlace();
-    if (stale === undefined) return;
-    fail("conflict", `conflict: two arms of this isolated method each read \`${stale}\`, waited and wrote; await them in turn`);
+  readRow(table: string, key: unknown): void {
+    if (this.reads === undefined || this.reads.size < READS_MAX) this.read(`${table}[${key}]`);
   }
 
   write(place: string): void {
-    this.checkWrite();
-    this.read(place);
-    const by = this.running.get(place);
-    if (by !== undefined && this.waiting.size > 0) this.written.set(place, { at: this.now, by });
+    if (this.openJoins > 0) this.checkOverwrite(place, place);
+    this.note(place);
+  }
+
+  writeRow(table: string, key: unknown): void {
+    if (this.openJoins === 0 && this.written.size >= READS_MAX) return;
+    // Beyond the bound, it may have looked without that being noted.
+    if ((this.reads?.size ?? 0) < READS_MAX) this.write(`${table}[${key}]`);
+    else this.note(`${table}[${key}]`);
+  }
+
+  /** A field's value, as the running arm is to have it. */
+  lend(field: string, value: unknown): unknown {
+    this.read(field);
+    if (this.openJoins === 0 || !isObject(value)) return value;
+    if (!this.lent.has(field)) {
+      const before = membersOf(field, value);
+      this.lent.set(field, () => membersOf(field, value).forEach((now, path) => Object.is(now, before.get(path)) || this.notePath(path)));
+    }
+    return this.guard(field, field, value);
   }
 
   beginWait(call: number): void {
-    this.findHiddenWrites();
-    for (const place of this.fresh.keys()) this.inherited.delete(place);
-    this.waiting.set(call, (this.lastWait = new Map([...this.inherited, ...this.fresh].slice(-READS_MAX))));
-    this.fresh.clear();
+    this.endLoans();
+    const { reads, earlier, writes } = this;
+    if (reads === undefined && earlier === undefined) return;
+    // Many calls that are made at once share what is kept.
+    const last = this.waiting.get(call - 1);
+    const isSame = reads === undefined && last?.reads === undefined && last?.earlier === earlier && last?.began === writes;
+    this.waiting.set(call, isSame ? last! : { reads, began: writes, ended: writes, earlier });
+    this.reads = undefined;
   }
 
   endWait(call: number): void {
-    this.running = this.waiting.get(call) ?? new Map();
-    this.inherited = new Map(this.running);
+    const stretch = this.waiting.get(call);
     this.waiting.delete(call);
+    if (this.openJoins === 0) return this.forget();
+    let oldest = (this.earlier = stretch && { ...stretch, ended: this.writes });
+    for (let count = 1; count < STRETCHES_MAX; count++) oldest = oldest?.earlier;
+    if (oldest !== undefined) oldest.earlier = undefined;
   }
 
   endCrank(): void {
-    this.findHiddenWrites();
-    // A sleep begins where it is written, which may be before the read.
-    this.fresh.forEach((read, place) => this.lastWait?.set(place, read));
-    this.fresh.clear();
-    this.lastWait = undefined;
+    this.endLoans();
+    this.reads = undefined;
   }
 
-  private findHiddenWrites(): void {
-    this.lent.forEach((isWritten, name) => isWritten() && this.write(name));
+  watchJoin(join: Promise<unknown>): Promise<unknown> {
+    this.openJoins++;
+    return join.finally(() => --this.openJoins === 0 && this.forget());
+  }
+
+  /** Outside a join, all writes are the handler's own. */
+  private forget(): void {
+    this.earlier = undefined;
+    this.written.clear();
+  }
+
+  private note(place: string): void {
+    if (this.written.size < WRITES_MAX || this.written.has(place)) this.written.set(place, ++this.writes);
+  }
+
+  private notePath(path: string): void {
+    for (let end = path.length; end > 0; end = path.lastIndexOf(".", end - 1)) this.note(path.slice(0, end));
+  }
+
+  private endLoans(): void {
+    if (this.lent.size === 0) return;
+    this.lent.forEach((noteChanges) => noteChanges());
     this.lent.clear();
   }
+
+  /** Whether another arm has written a place since the running one read it, or the field that it is in. */
+  private isStale(place: string, read: string): boolean {
+    const at = this.written.get(place) ?? 0;
+    let isOthers = false;
+    for (let stretch = this.earlier; stretch !== undefined; stretch = stretch.earlier) {
+      isOthers ||= stretch.began < at && at <= stretch.ended;
+      if (isOthers && stretch.reads?.has(read)) return true;
+    }
+    return false;
+  }
+
+  private checkOverwrite(place: string, read: string): void {
+    if (this.reads?.has(place) || !this.isStale(place, read)) return;
+    const advice = "await them in turn, or change the value in place, as with `+=`";
+    fail("conflict", `conflict: an arm of this isolated method read \`${place}\`, and would overwrite what another has written since; ${advice}`);
+  }
+
+  /** An update is lost even by writing the value that is there, which no comparison would show. */
+  private guard(field: string, path: string, value: unknown): unknown {
+    if (!isObject(value) || Object.isFrozen(value) || !this.isStale(path, field)) return value;
+    return new Proxy(value, {
+      get: (target, name) => {
+        if (typeof name === "symbol") return Reflect.get(target, name);
+        this.read(`${path}.${name}`);
+        return this.guard(field, `${path}.${name}`, target[name]);
+      },
+      set: (target, name, member) => {
+        this.checkOverwrite(`${path}.${String(name)}`, field);
+        return Reflect.set(target, name, member);
+      },
+    });
+  }
+}
+
+function isObject(value: unknown): value is Record<string, unknown> {
+  return typeof value === "object" && value !== null && !ArrayBuffer.isView(value);
+}
+
+/** The first of an object's plain values, at any depth, by their paths. */
+function membersOf(path: string, object: Record<string, unknown>, members = new Map<string, unknown>()): Map<string, unknown> {
+  for (const name in object) {
+    if (members.size >= MEMBERS_MAX) break;
+    const member = object[name];
+    if (isObject(member)) membersOf(`${path}.${name}`, member, members);
+    else members.set(`${path}.${name}`, member);
+  }
+  return members;
 }
 
 /** Nothing unless the task is marked as isolated. */
@@ -98,7 +173,10 @@ export function isolateArms(): void {
   arms ??= new Arms();
 }
 
-/** A text that differs for any two values of one type. */
-export function spell(value: unknown): string {
-  return JSON.stringify(value, (_name, it) => (typeof it === "bigint" ? `${it}` : it instanceof Map || it instanceof Set ? [...it] : it));
+for (const name of ["all", "allSettled"] as const) {
+  const join: (items: Iterable<unknown>) => Promise<unknown> = Promise[name];
+  Promise[name] = function (this: PromiseConstructor, items: Iterable<unknown>): any {
+    const joined = join.call(this, items);
+    return arms === undefined ? joined : arms.watchJoin(joined);
+  };
 }

@@ -60,10 +60,10 @@ export function checkConflict(): void {
   if (isOvertaken) tell(begin(Ask.CheckConflict));
 }
 
-const refuse = () => (checkConflict(), arms?.checkWrite(), false);
+const refuse = () => (checkConflict(), false);
 const GUARD: ProxyHandler<object> = { set: refuse, defineProperty: refuse, deleteProperty: refuse };
 
-/** A field's value, for a handler or an arm that is overtaken. Any write into it is a conflict, even of the value that is there. */
+/** A field's value, for a handler that is overtaken. Any write into it is a conflict, even of the value that is there. */
 export function guarded(value: unknown): unknown {
   if (typeof value !== "object" || value === null) return value;
   const copy: any = Array.isArray(value) ? [] : {};

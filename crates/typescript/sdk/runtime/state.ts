@@ -162,18 +162,41 @@ function destroyBare(): void {
   destroy();
 }
 
-/** The fields as they would be stored now. Nothing if there are none, or if they do not fit their types just now. */
-export function snapshot(): ArrayBuffer | undefined {
-  const start = begin();
-  return tryWrite() ? cut(start) : undefined;
+/** What the fields were at some moment of this crank. Their objects are encoded only if the handler gets one in hand. */
+export interface Snapshot {
+  values: any;
+  bytes?: ArrayBuffer;
 }
 
-/** Whether they would still be stored so. */
-export function isAsIn(before: ArrayBuffer | undefined): boolean {
+/** Encoding is costly. Beyond so many bytes in a crank, objects are compared only by the engine, which may see a needless change. */
+const SNAPSHOT_BYTES_MAX = 32 << 10;
+let snapshotBytes = 0;
+let unencoded: Snapshot | undefined;
+
+/** Nothing if there are no fields. Only the latest snapshot can be compared. */
+export function snapshot(): Snapshot | undefined {
+  if (standing !== Standing.Live || isOvertaken) return undefined;
+  const taken = (unencoded = { values: Object.assign(Object.create(Object.getPrototypeOf(fields)), fields) });
+  if (isShared) encodeSnapshot();
+  return taken;
+}
+
+function encodeSnapshot(): void {
+  if (unencoded !== undefined && (snapshotBytes += Math.max(beforeLength, 64)) <= SNAPSHOT_BYTES_MAX) {
+    const start = begin();
+    if (tryWrite(unencoded.values)) unencoded.bytes = cut(start);
+  }
+  unencoded = undefined;
+}
+
+/** Whether the fields are certain to have the same values as then. */
+export function isAsIn(before: Snapshot | undefined): boolean {
+  if (before === undefined || standing !== Standing.Live || (isAmbiguous && isAssigned)) return false;
+  if (!isShared) return scene.type.fields.every((name) => Object.is(fields[name], before.values[name]));
   const start = begin();
-  if (before === undefined || (isAmbiguous && isAssigned) || !tryWrite()) return false;
+  if (before.bytes === undefined || !tryWrite(fields)) return false;
   const end = at;
-  const isSame = end - start === before.byteLength && (paste(before), same(start, end, end - start));
+  const isSame = end - start === before.bytes.byteLength && (paste(before.bytes), same(start, end, end - start) || isReordered(start, end));
   seek(start);
   return isSame;
 }
@@ -181,16 +204,27 @@ export function isAsIn(before: ArrayBuffer | undefined): boolean {
 /** Whether the handler has the fields otherwise than the kernel does. */
 export function hasUnstoredChange(): boolean {
   if (!isAssigned && !isShared) return false;
-  const start = begin(), isSame = tryWrite() && isAsStored(start + 3);
+  const start = begin(), isSame = standing === Standing.Live && !isOvertaken && tryWrite(fields) && isAsStored(start + 3);
   seek(start);
   return !isSame;
 }
 
-function tryWrite(): boolean {
-  if (standing !== Standing.Live || isOvertaken) return false;
+/** Whether the two values at these places in the wire differ only in the order of their members. */
+function isReordered(...starts: number[]): boolean {
+  const [one, other] = starts.map((start) => (seek(start), readStored(scene.type.state, "state", {})));
+  const isEqual = (a: any, b: any): boolean => {
+    if (typeof a !== "object" || typeof b !== "object" || a === null || b === null) return Object.is(a, b);
+    const names = Object.keys(a);
+    const isAlike = Array.isArray(a) === Array.isArray(b) && names.length === Object.keys(b).length;
+    return isAlike && names.every((name) => isEqual(a[name], b[name]));
+  };
+  return isEqual(one, other);
+}
+
+function tryWrite(values: object): boolean {
   const start = begin();
   try {
-    writeValue(scene.type.state, fields, "state");
+    writeValue(scene.type.state, values, "state");
     return true;
   } catch {
     seek(start);
@@ -235,6 +269,8 @@ function takeChange(): boolean {
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
   if (isShared) hasChanged(undefined);
+  unencoded = undefined;
+  snapshotBytes = 0;
   isSet = isAssigned = isShared = hasCoveredChange = hasBareChange = false;
   if (self !== undefined) scene.type.fields.forEach(letGo);
 }
@@ -261,7 +297,7 @@ export function checkAlive(): void {
 
 /** Stands between a handler and its fields. */
 const WATCH: ProxyHandler<any> = {
-  get: (target, name: string, receiver) => (use(name) ? lend(target[name]) : Reflect.get(target, name, receiver)),
+  get: (target, name: string, receiver) => (use(name) ? (arms === undefined ? target[name] : arms.lend(name, target[name])) : Reflect.get(target, name, receiver)),
   has: (target, name: string) => (use(name), name in target),
   getOwnPropertyDescriptor: (target, name: string) => (use(name), Reflect.getOwnPropertyDescriptor(target, name)),
   set(target, name: string, value, receiver) {
@@ -277,11 +313,6 @@ const WATCH: ProxyHandler<any> = {
   deleteProperty: (target, name: string) => (use(name) && assumeWrite(), Reflect.deleteProperty(target, name)),
 };
 
-/** An arm that another has overtaken loses an update even by writing the value that is there, which no comparison would show. */
-function lend(value: unknown): unknown {
-  return arms?.stalePlace() === undefined ? value : guarded(value);
-}
-
 function assumeWrite(): void {
   checkConflict();
   share(fields);
@@ -290,6 +321,7 @@ function assumeWrite(): void {
 function share(value: unknown): void {
   if (isShared || typeof value !== "object" || value === null) return;
   isShared = true;
+  encodeSnapshot();
   hasChanged(fields);
 }
 
@@ -302,7 +334,6 @@ function use(name: string): boolean {
   if (isField === undefined) return false;
   noteRead();
   if (standing === Standing.Absent) beginIfAbsent();
-  if (isField) arms?.readField(fields, name);
   if (isField && !isShared && typeof fields[name] === "object") share(fields[name]);
   return isField;
 }

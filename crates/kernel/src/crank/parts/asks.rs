@@ -251,10 +251,10 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
             return Ok(());
         };
         let list = changes.read()?;
-        let Writer { task, actor, .. } = *self.store.writer();
+        let task = self.store.writer().task;
         let progress = match &stage {
             Stage::Waiting { .. } if task.isolation == Isolation::Outlived => {
-                return Err(outlived(actor));
+                return Err(outlived());
             }
             Stage::Waiting { kind, since, .. } => self.change(*kind, list, Some(since.0))?,
             Stage::Merging { generation, .. } => self.await_merge(*generation)?,

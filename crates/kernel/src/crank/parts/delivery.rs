@@ -180,9 +180,8 @@ impl Part<'_, '_, '_> {
         this: Try<'_>,
     ) -> Result<Option<Ruling>, Halt> {
         if is_predecessors(recovery, self.store().status().unwrap_or_default().ended()) {
-            let Writer { crank, actor, .. } = self.store().writer();
-            let fails = crank.state.head.rules()?.tells_successors_apart;
-            return if fails { Err(outlived(*actor)) } else { Ok(Some(Ruling::Done)) };
+            let fails = self.store().writer().crank.state.head.rules()?.tells_successors_apart;
+            return if fails { Err(outlived()) } else { Ok(Some(Ruling::Done)) };
         }
         match self.decide(request, this)? {
             Some(Ruling::Refused(refusal)) => return Err(error(refusal.to_string())),

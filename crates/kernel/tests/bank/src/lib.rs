@@ -1,15 +1,17 @@
 //! Actors that move money and then fail, for the kernel's tests of undo.
 
 mod gate;
+mod jug;
 mod ledger;
 mod shop;
 mod vault;
 mod wallet;
 
 use gate::Gate;
+use jug::Jug;
 pub use ledger::{End, Ledger, Op, Target};
 use shop::Shop;
 use vault::Vault;
 use wallet::Wallet;
 
-crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault);
+crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug);

@@ -121,7 +121,7 @@ pub enum Step {
     Remind,
     /// In one step whose undo adds 100: write or remove these rows, and note the attempt in row 99 if so asked.
     Edit(Vec<(u64, Option<String>)>, bool),
-    /// Remove the actor, with an undo that brings its count back.
+    /// Remove the actor, with undos that bring its count and its rows back.
     Retire,
     /// Follow these scripts side by side.
     Arms(Vec<Script>),
@@ -290,6 +290,9 @@ impl Puppet {
             }
             Step::Remove(key) => ctx.with(|me| me.rows.remove(&key))?,
             Step::Retire => ctx.with(|me| {
+                for (key, value) in me.rows.iter() {
+                    ctx.undo_by(ctx.me().perform(vec![Step::Put(key, value)]));
+                }
                 ctx.undo_by(ctx.me().perform(vec![Step::Add(me.count)]));
                 ctx.destroy();
             })?,

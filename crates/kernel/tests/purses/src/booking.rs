@@ -48,7 +48,7 @@ macro_rules! version {
                 #[overlapping]
                 async fn regret(ctx: Context<Self>) -> Result<()> {
                     ctx.with(|purse| {
-                        purse.$map.remove(&0);
+                        purse.$map.insert(&0, &Default::default());
                         ($cancelled == 0).then(|| ctx.undo_by(ctx.me().linger(0)));
                     })?;
                     ctx.yield_now().await;

@@ -76,6 +76,7 @@ export class Pot {
   tries = 0;
   lid = { coins: 0 };
   label?: string;
+  marks: Record<string, number> = { a: 0, b: 0 };
   rows = new Table<string, number>();
 
   @method fill(): void {
@@ -96,6 +97,12 @@ export class Pot {
       if (how === "same") this.rows.set("row", none);
       if (how === "unset") this.label = undefined;
       if (how === "back") this.rows.set("row", this.rows.take("row")!);
+      if (how === "reordered") this.marks = { b: 0, a: 0 };
+      if (how === "around") {
+        this.coins++;
+        ctx.keepOnFailure(() => this.rows.set("note", none));
+        this.coins--;
+      }
       if (how === "keptRow") ctx.keepOnFailure(() => this.rows.set("note", none));
       if (how === "keptField") ctx.keepOnFailure(() => this.tries++);
     });
@@ -109,6 +116,29 @@ export class Pot {
   @internal @overlapping async addLater(): Promise<void> {
     await ctx.sleep(100);
     this.coins += 100;
+  }
+
+  /** Each arm reads, and sleeps for each of its times. It then adds 100, to what it has read or in place. */
+  @method @isolated async addAfter(plans: [boolean, number[]][]): Promise<void> {
+    const add = async ([isInPlace, times]: [boolean, number[]]) => {
+      const old = this.coins;
+      this.lid.coins++;
+      for (const ms of times) await ctx.sleep(ms + Math.sign(this.coins));
+      this.lid.coins--;
+      this.coins = 100 + (isInPlace ? this.coins : old);
+    };
+    await Promise.all(plans.map(add));
+    const sum = this.coins;
+    await ctx.sleep(0);
+    this.coins = sum;
+  }
+
+  @method mark(count: number): void {
+    for (let nth = 0; nth < count; nth++) this.marks[`symbol${nth}`] = nth;
+  }
+
+  @method takeSteps(count: number): void {
+    for (let nth = 0; nth < count; nth++) ctx.undoBy(ctx.me(Pot).fill(), () => this.rows.set(`${nth}`, this.tries++));
   }
 
   @method @isolated async addToEach(places: string[]): Promise<void> {
