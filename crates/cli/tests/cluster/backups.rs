@@ -99,3 +99,22 @@ fn a_copy_that_advertises_its_original_s_address_is_refused() {
     is_refused(&cluster, &clone, "node 3 still runs at");
     cluster.wait_until_serving().unwrap();
 }
+
+#[test]
+fn a_move_that_was_given_up_displaces_nobody() {
+    let mut cluster = start(3, 1);
+    cluster.kill(&cluster.all()).unwrap();
+    let copy = cluster.folder().join("copy");
+    let copied = Command::new("cp").arg("-R").args([&cluster.node(3).data_dir, &copy]).status();
+    assert!(copied.unwrap().success());
+    let tried = cluster.add_node(&[("--data-dir", copy.to_str().unwrap())]).unwrap();
+    cluster.wait_for("the copy to run", |cluster| cluster.get(tried, "/healthz").ok()).unwrap();
+    cluster.pause(&[tried]).and_then(|()| cluster.restart(&[1, 2, 3])).unwrap();
+    let is_ready = |cluster: &Cluster| cluster.get(3, "/readyz").ok().filter(|it| it.status == 200);
+    cluster.wait_for("the original to serve", is_ready).unwrap();
+
+    let line = cluster.node(tried).command.clone();
+    cluster.kill(&[tried, 3]).unwrap();
+    let line = [vec!["timeout".to_owned(), PATIENCE.as_secs().to_string()], line].concat();
+    is_refused(&cluster, &line, "was copied or left behind");
+}

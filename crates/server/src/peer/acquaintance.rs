@@ -133,7 +133,7 @@ impl Peers {
         let Hello { node, incarnation, to, knows, .. } = theirs;
         let incarnations = &self.desk.control.incarnations;
         self.hear_news(*node, knows.iter().map(|it| (*to, it.clone())).collect());
-        incarnations.learn([(*node, incarnation.clone())]);
+        incarnations.meet(*node, incarnation);
         if !incarnations.may_hear(*node, incarnation) {
             return Err(PeerError::Superseded);
         }

@@ -78,6 +78,11 @@ impl Incarnation {
         Self { disk, start, boot: rand::random(), address, ..*self }
     }
 
+    /// Whether the node has run at another address since this start. Even a move is then a folder that was left behind.
+    pub fn was_left_for(&self, other: &Self) -> bool {
+        other.address != self.address && other.start > self.start
+    }
+
     /// The first start of a disk that takes this one's place.
     pub fn replaced(&self, address: &str) -> Self {
         Self {
@@ -117,6 +122,13 @@ impl Incarnations {
             }
             self.edition() != before
         });
+    }
+
+    /// Takes in what a process says of itself, unless it is a move that was given up before anyone had heard of it.
+    pub fn meet(&self, node: NodeId, theirs: &Incarnation) {
+        if !self.of(node).is_some_and(|known| theirs.was_left_for(&known)) {
+            self.learn([(node, theirs.clone())]);
+        }
     }
 
     /// Takes in rumours. Returns whether they are the teller's first, and so have yet to be [settled](Self::settle).

@@ -138,7 +138,7 @@ pub async fn receive(control: &Control, Knock { shape, profile, member, .. }: &K
             {
                 return Reception::Noted(Latest::new());
             }
-            incarnations.learn([(*node, incarnation.clone())]);
+            incarnations.meet(*node, incarnation);
             return Reception::Noted(incarnations.since(0).1);
         }
         None => {}

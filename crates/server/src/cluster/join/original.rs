@@ -73,7 +73,10 @@ impl Membership {
                          move the node, stop it there first, and then copy its folder"
                     );
                 }
-                Original::LastSeen(latest) if latest.address != *here && latest > self.previous => {
+                Original::LastSeen(latest)
+                    if latest.address != *here
+                        && (latest > self.previous || self.previous.was_left_for(&latest)) =>
+                {
                     break format!(
                         "another disk has taken the place of node {me}, at {}, since {folder} was \
                          copied or left behind; to move the node, copy the folder that it has \
