@@ -1,8 +1,26 @@
 # After a restore, the old cluster can run on beside the new one
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/k6-old-cluster-runs-on.py) is expected to fail.
+**Fixed in part.** Found by an independent check of the operator's tools.
 
-K6. A cluster seems dead, since its machines are frozen, and is restored from its shared store. It then wakes. Both clusters confirm a sale of the same 100 shares.
-So whatever the old one confirms is not in the cluster that goes on. In the control the old nodes are killed.
-Promise: B2 and B4. Takes: a restore while the old nodes are only paused or cut off. docs/operations/backups.md warns of it.
-Cause: crates/server/src/restoring.rs leaves no fence, such as a mark in the old store, which the old nodes read at every upload.
+## How it showed
+
+A frozen cluster was restored from its store, and then woke. Both clusters confirmed the sale of the same shares.
+
+## Cause
+
+A restore left no mark that the old cluster could see.
+
+## Fix
+
+An export notes the store that it was taken from, and a restore writes `superseded` there. Nodes look for that every second, and before a restarted group goes on. They then exit with 2. `crank dev` and `--rehearsal` write no such file.
+
+An old cluster that cannot reach its store runs on, as does one whose export was taken from its nodes. One that wakes may confirm requests until it has looked.
+Only a lease would end that, and then a store that is down would stop a healthy cluster, which the manual promises it does not.
+
+## Test
+
+`a_restore_from_its_store_stops_the_old_cluster_but_a_rehearsal_does_not`.
+
+## Cost
+
+Each node reads the store once a second. A drill with `crank node --restore` needs `--rehearsal`.

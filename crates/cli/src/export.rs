@@ -66,6 +66,9 @@ impl Options {
         let exported = showing_progress("exporting", |progress| {
             crank_audit::export_until(&*origin, &store, snapshot.as_ref(), progress)
         })?;
+        if let Some(from) = &self.from {
+            crank_server::note_source(&store, from)?;
+        }
         let batches: u64 = exported.kernels.iter().map(|end| end.batch.0).sum();
         let mut words = format!(
             "exported {batches} batches of {} kernels to {} ({} files, {} bytes written)",

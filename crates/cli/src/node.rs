@@ -88,6 +88,9 @@ pub struct Options {
     /// Let operators inject faults
     #[arg(long, env = "CRANK_ALLOW_FAULTS")]
     allow_faults: bool,
+    /// With --restore, let the cluster run on from whose shared store the export was taken
+    #[arg(long, env = "CRANK_REHEARSAL")]
+    rehearsal: bool,
     #[command(flatten)]
     logging: Logging,
     #[command(flatten)]
@@ -149,7 +152,10 @@ impl Options {
             feed_retention: self.tuning.feed_retention(),
             explaining: self.tuning.explaining(),
             threads: self.tuning.threads(),
-            archiving: self.tuning.archiving(self.signing_key),
+            archiving: crank_server::Archiving {
+                is_rehearsal: self.rehearsal,
+                ..self.tuning.archiving(self.signing_key)
+            },
             give_up_results_of: self.give_up_results_of,
             allow_faults: self.allow_faults,
             outbound: self.limits.outbound()?,

@@ -39,6 +39,8 @@ pub struct Archiving {
     pub signing_key: Option<PathBuf>,
     /// An export that a new cluster is to go on from.
     pub restore: Option<String>,
+    /// The cluster that the export is of is meant to run on.
+    pub is_rehearsal: bool,
     /// Sizes and paces.
     pub tuning: Tuning,
 }

@@ -27,6 +27,7 @@ mod cluster;
 mod compiler;
 mod crash;
 mod custody;
+mod fence;
 mod http;
 mod indexer;
 mod listen;
@@ -50,6 +51,7 @@ mod upgrading;
 
 pub use cluster::trust::Security;
 pub use custody::Archiving;
+pub use fence::note_source;
 pub use http::Offline;
 pub use outbound::Allowed;
 pub use past_reads::{PAST_READS_SUBCOMMAND, serve_past_reads};

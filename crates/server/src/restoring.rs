@@ -81,6 +81,15 @@ pub fn restore(
         return Err(StartError::Settings(words));
     }
     let _until_done = exit_on_signals()?;
+    if !settings.archiving.is_rehearsal {
+        match crate::fence::raise(location, &map.charter().to_string()) {
+            Ok(true) => {
+                tracing::info!("has told the old cluster to stop, through its shared store")
+            }
+            Ok(false) => {}
+            Err(error) => tracing::warn!("cannot tell the old cluster to stop: {error}"),
+        }
+    }
     tracing::info!("restoring {} kernels from {location}", due.len());
     let (custody, progress) = (custody.with_certain_store(settings), Progress::default());
     let sequel = Auditor::new(&export, sandbox, &progress).sequel(map.charter().id as u32);

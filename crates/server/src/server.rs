@@ -159,6 +159,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let ended = tokio::select! {
         () = stop => Ok(()),
         why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
+        why = crate::fence::until_raised(api.custody.store().cloned()) => Err(StartError::Dismissed(why)),
         successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
     };
     tracing::info!("stopping: handing over");

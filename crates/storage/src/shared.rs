@@ -3,6 +3,7 @@
 //! ```text
 //! archive.json                    its format, whose it is, and the kernels' settings
 //! store-id                        what tells it from any other place, such as its empty mount point
+//! superseded                      if it is there, another cluster was restored from it, and its own must stop
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
@@ -25,6 +26,7 @@ use crate::tail::Tail;
 use crate::{Inventory, Store, StoreError, envelope, mark, reader};
 
 const OWNER: &str = "archive.json";
+const FENCE: &str = "superseded";
 const ID: &str = "store-id";
 
 /// A cluster's shared store.
@@ -141,6 +143,26 @@ impl SharedStore {
 
     fn found_id(&self) -> Result<Option<String>, StoreError> {
         Ok(self.store.get(ID)?.map(|file| String::from_utf8_lossy(&file).trim().into()))
+    }
+
+    /// Its cluster's name.
+    pub fn cluster(&self) -> &str {
+        &self.owner.cluster
+    }
+
+    /// Tells its cluster that another has taken its place.
+    pub fn fence(&self, successor: &str) -> Result<(), StoreError> {
+        self.store.put_new(FENCE, format!("{successor}\n").into()).map(drop)
+    }
+
+    /// Why its cluster must stop, if it was [fenced](Self::fence).
+    pub fn why_fenced(&self) -> Option<String> {
+        let file = self.store.get(FENCE).ok()?.filter(|_| self.check_owner().is_ok())?;
+        Some(format!(
+            "cluster {} was restored from this one's shared store, and has taken its place; if that \
+             was a mistake, stop that cluster and delete the file `{FENCE}` in the store",
+            String::from_utf8_lossy(&file).trim()
+        ))
     }
 
     /// What its kernels were born with.

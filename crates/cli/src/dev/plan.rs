@@ -131,6 +131,7 @@ impl Plan {
             }
             command.push("--auto-init".to_owned());
             command.extend(options.allow_faults.then(|| "--allow-faults".to_owned()));
+            command.extend(tuning.restore.as_ref().map(|_| "--rehearsal".to_owned()));
             if self.secure {
                 let secret = super::keys::join_secret(dir, id <= ISSUERS);
                 command.extend(["--join-secret".to_owned(), secret.display().to_string()]);

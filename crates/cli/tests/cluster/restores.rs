@@ -151,3 +151,30 @@ fn a_rehearsal_in_a_folder_that_holds_another_cluster_is_refused() {
     let said = String::from_utf8_lossy(&ran.stderr);
     assert!(!ran.status.success() && said.contains("was not founded on"), "{said}");
 }
+
+#[test]
+fn a_restore_from_its_store_stops_the_old_cluster_but_a_rehearsal_does_not() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let place = store.path().to_str().unwrap();
+    let mut old = setup(1, 1).shape(1, 1, 1).flags(["--archive", place]).start().unwrap();
+    let export = path(&old, "export");
+    let is_exported = |old: &Cluster| {
+        let (status, report) =
+            crate::archive::offline(old, &["history", "export", &export, "--from", place]);
+        (status == 0 && report["kernels"][0]["batch"] != 0).then_some(())
+    };
+    old.wait_for("an export from the store", is_exported).unwrap();
+    let new = setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export]);
+    let mut new = new.start().unwrap();
+    old.kill(&[1])
+        .and_then(|()| old.restart(&[1]))
+        .and_then(|()| old.wait_until_serving())
+        .unwrap();
+
+    old.expect_to_end(&[1]);
+    new.kill(&[1]).and_then(|()| new.wipe(1)).unwrap();
+    new.remove_switch(1, "--rehearsal").and_then(|()| new.restart(&[1])).unwrap();
+    new.wait_until_serving().unwrap();
+    old.wait_until_ended(1).unwrap();
+    assert!(old.log(1).unwrap().contains("has taken its place"));
+}

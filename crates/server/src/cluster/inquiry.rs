@@ -116,6 +116,11 @@ impl Inquirer {
 
     async fn ask_store(&self, kernel: KernelId) -> Option<Moment> {
         let store = self.store.clone().filter(|it| kernel.0 < it.settings().kernels)?;
-        timeout(STORE_PATIENCE, spawn_blocking(move || store.reach(kernel))).await.ok()?.ok()?.ok()
+        let look = spawn_blocking(move || (store.why_fenced(), store.reach(kernel)));
+        match timeout(STORE_PATIENCE, look).await.ok()?.ok()? {
+            // The node is about to stop, and must confirm nothing meanwhile.
+            (Some(_), _) => std::future::pending().await,
+            (None, reach) => reach.ok(),
+        }
     }
 }

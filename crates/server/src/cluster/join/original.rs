@@ -99,7 +99,9 @@ impl Membership {
                 Original::LastSeen(_) | Original::Unknown => return Ok(()),
             }
         };
-        Err(StartError::Dismissed(format!("{why}; to try a backup, give an export to --restore")))
+        Err(StartError::Dismissed(format!(
+            "{why}; to try a backup, give an export to `crank dev --restore`"
+        )))
     }
 
     async fn find_original(&self, dialler: Dialler<'_>) -> Original {
