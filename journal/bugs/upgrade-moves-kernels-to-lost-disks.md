@@ -17,7 +17,7 @@ Turning balancing off in the copies was rejected on paper, since that order woul
 
 ## Test
 
-Only the reproduction, which takes nine nodes and a machine that is 25 s late. No test in the suite forces it yet.
+`a_stand_in_runs_only_if_the_map_gives_it_a_replica` forces the first rule. The whole story is only in the reproduction, which takes nine nodes and a machine that is 25 s late.
 
 ## Cost
 

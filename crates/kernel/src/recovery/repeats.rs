@@ -95,6 +95,14 @@ impl State {
             && [Mark::Retraced, Mark::Accepted].iter().any(|it| self.eras.mark_for(*it) == mark)
     }
 
+    /// Whether this kernel's lost batches sent something for a request. Only the receivers list that, so a branch here must not stand in for one.
+    pub fn may_repeat_lost_sends(&self, Origin { account, mark, .. }: Origin) -> bool {
+        !self.eras.recoveries.is_empty()
+            && self.repeats_need_consent()
+            && mark != self.eras.mark_for(Mark::Accepted)
+            && self.traces.of_request(account).is_some()
+    }
+
     /// The open incident of the lost message that this one repeats, or else of any that its kernel has lost of its request.
     pub fn lost_message_like(&self, message: &Message, start: &Start<'_>) -> Option<Incident> {
         let from = message.lane.from.kernel(self.mail.slots)?;

@@ -250,3 +250,18 @@ fn an_apps_failure_does_not_pass_for_the_kernels_by_its_words() {
     let refusal = cluster.resolve(&incident, Remedy::Retry);
     assert!(refusal.refusal().detail.contains("make the calls that it owes"));
 }
+
+#[test]
+fn a_repair_does_not_pay_again_at_a_branch_that_has_opened_since() {
+    let (mut cluster, [a, b, c]) = Cluster::of_ledgers(Calm, 0);
+    let (payer, survives) = (Target { id: c.clone(), is_nearest: true }, cluster.batch(1));
+    let debit = Op::Call(payer, MINUTE_MS, vec![Op::Apply(-5, true)]);
+    cluster.call(&format!("ledger/{a}"), "run", &[call(&b, vec![debit])]).bytes();
+    cluster.drain();
+    cluster.lose(1, survives);
+    cluster.drain();
+    cluster.call(&format!("ledger/{c}"), "split", &()).bytes();
+    cluster.drain();
+    cluster.send_again("what it did there is gone");
+    assert_eq!(cluster.cash(&c), 95);
+}

@@ -15,6 +15,7 @@ use crank_abi::{Address, Caller, Envelope, Location, Standing, VatId, branch_id,
 use serde::{Deserialize, Serialize};
 
 use crate::actors::ActorName;
+use crate::api::origin::Origin;
 use crate::api::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
 use crate::apps::Program;
 use crate::crank::parts::books::Books;
@@ -129,8 +130,12 @@ impl<'a> Branches<'a> {
 
 impl State {
     /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status, until it is to recover.
-    /// It is not there for a sender whose messages are written for code without an escrow.
-    pub fn nearest(&self, sender: &Program, actor: Address<'_>) -> (Location, Option<VatId>) {
+    /// It is not there for a sender whose messages are written for code without an escrow, or that may repeat lost work.
+    pub fn nearest(
+        &self,
+        (sender, origin): (&Program, Origin),
+        actor: Address<'_>,
+    ) -> (Location, Option<VatId>) {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
         };
@@ -142,6 +147,7 @@ impl State {
             let vat = rule.vat_of(&branch);
             if Rows::new(&self.actors, &name(vat, &branch)).has_status()
                 && !self.is_to_recover(Address { id: &branch, ..actor })
+                && !self.may_repeat_lost_sends(origin)
             {
                 return (Location::Branch(self.id.0), Some(vat));
             }
