@@ -169,3 +169,24 @@ impl Exchange {
         written.with_context(|| format!("cannot write {}/{name}", self.location))
     }
 }
+
+#[test]
+fn a_stand_in_runs_only_if_the_map_gives_it_a_replica() {
+    use crank_control::{Charter, Profile};
+    let text = String::new;
+    let profile = |it: u64| Profile {
+        peer: it.to_string(),
+        url: text(),
+        zone: text(),
+        release: text(),
+        rules: 1,
+    };
+    let charter = Charter { name: text(), id: 1, kernel: crank_kernel::Settings::new(1) };
+    let map = Map::found(charter, (1..=9).map(profile).collect(), 3);
+    let seat =
+        Seat { address: text(), listeners: Listeners { url: text(), peer: text() }, is_lost: true };
+    let roster = Roster { nodes: map.nodes().map(|(node, _)| (node, seat.clone())).collect(), map };
+    let (running, idle): (Vec<_>, Vec<_>) = roster.nodes.keys().partition(|&&it| roster.runs(it));
+    let holds = |&node: &NodeId| roster.map.held_by(node).next().is_some();
+    assert!(!idle.is_empty() && !idle.iter().any(holds) && running.iter().all(holds));
+}
