@@ -52,6 +52,8 @@ pub struct Group {
     /// What each node runs from its next start, if not build 0.
     pub builds: BTreeMap<NodeId, Build>,
     down: Vec<NodeId>,
+    /// If there is this list, it gets the messages for nodes that are down.
+    pub backlog: Option<Vec<Event>>,
     /// Every load on this node panics.
     pub unloadable: Option<NodeId>,
     /// One message of each kind and size that was sent, encoded.
@@ -102,6 +104,7 @@ impl Group {
             checkpoints: None,
             builds: BTreeMap::new(),
             down: Vec::new(),
+            backlog: None,
             unloadable: None,
             samples: BTreeMap::new(),
             is_control: false,
@@ -147,6 +150,11 @@ impl Group {
     /// The node does nothing until it is started again.
     pub fn kill(&mut self, node: NodeId) {
         self.down.push(node);
+    }
+
+    /// Lets a node that was [killed](Self::kill) go on, as after a pause.
+    pub fn resume(&mut self, node: NodeId) {
+        self.down.retain(|&it| it != node);
     }
 
     pub fn has_done(&self, node: NodeId, step: Stop) -> bool {
@@ -241,6 +249,9 @@ impl Group {
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Send(to, _) if self.cut == Some([node, to]) || self.cut == Some([to, node]) => {
+            }
+            Effect::Send(to, message) if self.down.contains(&to) && self.backlog.is_some() => {
+                self.backlog.get_or_insert_default().push(Event::Message(node, message));
             }
             Effect::Send(to, message) => {
                 let encoded = postcard::to_allocvec(&message).unwrap();

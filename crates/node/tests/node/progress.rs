@@ -96,3 +96,20 @@ fn batches_say_short_for_any_member_and_full_only_for_the_leader_or_a_majority()
         assert_eq!(crank_kernel::Batch::decode(&last.batch).unwrap().memory, expected);
     }
 }
+
+#[test]
+fn a_notice_from_before_its_demotion_does_not_make_a_member_say_that_it_serves() {
+    let (mut group, ms) = (Group::start(), std::time::Duration::from_millis);
+    group.kill(NODES[2]);
+    group.backlog = Some(Vec::new());
+    group.pass(ms(300));
+    let late = group.backlog.take().unwrap();
+    group.wait_until("it is demoted", |group| group.status(NODES[0]).members.demoted.is_some());
+    group.cut = Some([NODES[0], NODES[2]]);
+    group.resume(NODES[2]);
+    late.into_iter().for_each(|event| group.post(NODES[2], event));
+    group.pass(ms(10));
+    assert_ne!(group.status(NODES[2]).state, ReplicaState::Serving);
+    group.cut = None;
+    group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+}
