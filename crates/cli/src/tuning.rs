@@ -138,6 +138,12 @@ impl Tuning {
         if limits.batch_bytes > BATCH_BYTES_MAX {
             return Err(Usage(format!("--batch-bytes may be at most {BATCH_BYTES_MAX}")));
         }
+        if u32::try_from(limits.operations.max(limits.queued_requests)).is_err() {
+            return Err(Usage(format!(
+                "--operations and --queued-requests may be at most {}",
+                u32::MAX
+            )));
+        }
         Ok(limits)
     }
 
@@ -184,4 +190,12 @@ fn set<T>(setting: &mut T, flag: Option<impl Into<T>>) {
 
 fn duration(milliseconds: Option<NonZeroU64>) -> Option<Duration> {
     milliseconds.map(|milliseconds| Duration::from_millis(milliseconds.get()))
+}
+
+#[test]
+fn a_bound_that_would_overflow_is_refused() {
+    use clap::{Args, FromArgMatches};
+    let line = ["crank", "--queued-requests", "18446744073709551615"];
+    let matches = Tuning::augment_args(clap::Command::new("crank")).get_matches_from(line);
+    assert!(Tuning::from_arg_matches(&matches).unwrap().limits().is_err());
 }
