@@ -30,24 +30,30 @@ pub async fn own_address(seeds: &[String], listening: SocketAddr) -> io::Result<
     Ok(SocketAddr::new(ip, listening.port()).to_string())
 }
 
-/// Fails if the seeds are on other machines, and those could never dial this node at its address.
+/// Fails if the seeds are on other machines, and those could never dial this node at its address. Gives a warning if that depends on their resolvers.
 pub async fn check_reachable<'a>(
     own: &str,
     listening: SocketAddr,
     seeds: impl IntoIterator<Item = &'a str>,
-) -> Result<(), String> {
+) -> Result<Option<String>, String> {
     let resolve = async |address| Vec::from_iter(lookup_host(address).await.into_iter().flatten());
     // A machine's own name often stands for loopback there, and for a real address everywhere else.
     let is_own_name = own.parse::<SocketAddr>().is_err() && !own.starts_with("localhost:");
     let ours = resolve(own).await;
     let is_loopback = !ours.is_empty() && ours.iter().all(|it| it.ip().is_loopback());
-    if !is_loopback || (is_own_name && !listening.ip().is_loopback()) {
-        return Ok(());
+    if !is_loopback {
+        return Ok(None);
     }
     for seed in seeds {
         let theirs = resolve(seed).await;
         let is_here = |it: &SocketAddr| UdpSocket::bind((it.ip(), 0)).is_ok();
         if !theirs.is_empty() && !theirs.iter().any(is_here) {
+            if is_own_name && !listening.ip().is_loopback() {
+                return Ok(Some(format!(
+                    "{own} is only a loopback address here, so the seed {seed} cannot reach this node \
+                     unless that name means another address there; if it does not, change --advertise"
+                )));
+            }
             return Err(format!(
                 "the seed {seed} is on another machine, and cannot reach this node at {own}, which \
                  is a loopback address; give --peer-listen 0.0.0.0:{}, and no --advertise or one \
@@ -56,7 +62,7 @@ pub async fn check_reachable<'a>(
             ));
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Fails if a seed's address is the one on which this node serves clients.
@@ -92,11 +98,13 @@ async fn a_seed_knows_itself_by_its_name_and_any_other_node_by_its_route() {
 async fn addresses_that_cannot_work_together_are_refused() {
     let check = async |own, at: &str, seed| check_reachable(own, at.parse().unwrap(), [seed]).await;
     let (near, far) = ("127.0.0.1:7502", "192.0.2.1:7501");
-    assert_eq!(check("127.0.0.1:7501", "127.0.0.1:7501", near).await, Ok(()));
-    assert_eq!(check("192.0.2.2:7501", "127.0.0.1:7501", far).await, Ok(()), "behind a proxy");
+    assert_eq!(check("127.0.0.1:7501", "127.0.0.1:7501", near).await, Ok(None));
+    assert_eq!(check("192.0.2.2:7501", "127.0.0.1:7501", far).await, Ok(None), "behind a proxy");
     for (own, at) in [("127.0.0.1:7501", "127.0.0.1:7501"), ("localhost:7501", "0.0.0.0:7501")] {
         assert!(check(own, at, far).await.unwrap_err().contains("--peer-listen"));
     }
+    // Like a machine's name, this form is known only to the resolver.
+    assert!(check("127.1:7501", "0.0.0.0:7501", far).await.unwrap().is_some());
     let http = "127.0.0.1:7401".parse().unwrap();
     assert!(check_not_http(&["localhost:7401".into()], http).await.is_err());
     assert!(check_not_http(&["localhost:7501".into()], http).await.is_ok());

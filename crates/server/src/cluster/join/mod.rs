@@ -52,7 +52,9 @@ async fn join(
 ) -> Result<(NodeId, Map, bool), StartError> {
     let dialled = settings.seeds.iter().map(|seed| settings.dial(seed));
     let reachable = address::check_reachable(&ours.profile.peer, listener.local_addr()?, dialled);
-    reachable.await.map_err(StartError::Settings)?;
+    if let Some(doubt) = reachable.await.map_err(StartError::Settings)? {
+        tracing::warn!("{doubt}");
+    }
     if let Some(http) = http {
         let apart = address::check_not_http(&settings.seeds, http.local_addr()?);
         apart.await.map_err(StartError::Settings)?;
