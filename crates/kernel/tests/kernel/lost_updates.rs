@@ -72,6 +72,7 @@ fn an_arm_conflicts_only_if_it_overwrites_what_another_has_written() {
             }
         }
     }
+    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
     cluster.call("jug/rows", "add_to_rows", &[1, 2]).bytes();
     assert_eq!(
         cluster.call("jug/rows", "add_to_rows", &[1, 1]).stall().kind,
