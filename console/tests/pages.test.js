@@ -175,6 +175,13 @@ test("a call stays unknown, and keeps its key, whatever is done before it is sen
     await call();
     assert.match(await told(), /"14"/);
 
+    // A call that still runs has no result yet, and keeps its key.
+    const running = tell(202, { request: "r", batch: 1 });
+    await call(async (route) => (await route.fetch({ timeout: 0 }), running(route)));
+    assert.match(await told(), /^Running/);
+    await call();
+    assert.match(await told(), /"21"/);
+
     // A key that does not carry its age would be applied again once it is forgotten.
     const sent = page.waitForRequest("**/perform");
     await call(tell(200, { result: null, result_cbor: "a1800a", batch: 1 }));

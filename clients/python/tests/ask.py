@@ -9,6 +9,8 @@ if __name__ == "__main__":
     try:
         if sys.argv[2] == "call":
             client.call("t", "i", "m")
+        elif sys.argv[2] == "long read":
+            client.read("t", "i", "v", "x" * 70_000)
         elif sys.argv[2] == "close":
             client.take_snapshot(close=True)
         else:

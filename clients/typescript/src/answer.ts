@@ -73,6 +73,11 @@ export function unanswered(detail: string): Problem {
   return { status: 0, code: "unanswered", outcome: "unknown", detail };
 }
 
+/** What a 413, 414 or 431 with no words of a node's means. No other node would take it either. */
+export function tooLarge(status: number): Problem {
+  return { status, code: "too_large", outcome: "refused", detail: "the request is too long for the node, or for a proxy before it" };
+}
+
 export function running(request?: string): Problem {
   return { status: 202, code: "running", outcome: "unknown", detail: `request ${request} is saved, and has not ended`, request };
 }

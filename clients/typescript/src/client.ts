@@ -1,7 +1,7 @@
 // Sends a request until it has an answer that is final, or time is up.
 
 import { type Answer, CrankError, isOverload, objectIn, problemOf, type Receipt, running, Setback } from "./answer.js";
-import { sendAll } from "./batch.js";
+import { exchange, sendAll } from "./batch.js";
 import { Effort } from "./effort.js";
 import { type EventOptions, Events, type FeedOptions } from "./events.js";
 import { readText } from "./files.js";
@@ -13,6 +13,8 @@ import { asLine, asMessage, type Call, keyed, newKey, path, query, type Read, ty
 import { Throttle } from "./throttle.js";
 
 const TIMEOUT_MS = 30_000;
+/** By default nginx takes a request line of 8 KiB. A longer read goes as a line of a batch. */
+const TARGET_BYTES_MAX = 7000;
 
 /** How to reach a cluster. */
 export interface ClientOptions {
@@ -95,10 +97,12 @@ export class Client {
     const attempt = async (isFirst: boolean) => {
       // First attempts share a request, since they all have about as much time. So do running calls, or they would keep every connection.
       const isCrowded = effort.wasRunning ? this.#sending > CONNECTIONS_MAX / 2 : isFirst && this.#sending > CONNECTIONS_MAX;
-      const share = (gatherer: Gatherer) => gatherer.attempt(asLine(settled, args), effort.attemptLimitMs());
-      let answer = isCrowded && !effort.wasRunning ? await share(this.#gatherer) : undefined;
+      const share = (gatherer: Gatherer) => gatherer.attempt(asLine(settled, args), effort.attemptLimitMs(), effort.wasRunning);
+      let answer = isFirst && this.#sending > this.#nodes.room ? await share(this.#gatherer) : undefined;
       if (isCrowded) answer ??= await share(this.#runningGatherer);
-      return answer ?? this.#attemptResult(asMessage(settled, args), effort);
+      if (answer !== undefined) return answer;
+      const message = asMessage(settled, args);
+      return message.target.length > TARGET_BYTES_MAX ? this.#attemptLine(asLine(settled, args), effort) : this.#attemptResult(message, effort);
     };
     this.#sending++;
     try {
@@ -238,6 +242,12 @@ export class Client {
     const state = objectIn<Answer<T>>(await this.#attempt(message, effort), "result", "request");
     if (state.result !== undefined) return state;
     throw new Setback(running(state.request));
+  }
+
+  #attemptLine(line: string, effort: Effort): Promise<Answer> {
+    return new Promise((resolve, reject) => {
+      exchange(this.#nodes, [line], effort.attemptLimitMs(), (_, told) => (told instanceof Setback ? reject(told) : resolve(told))).catch(reject);
+    });
   }
 
   #effort(sent?: Sent): Effort {

@@ -15,6 +15,8 @@ const STUCK_MS = 100;
 interface Waiting {
   line: string;
   dueMs: number;
+  /** Whether a node has said that it runs. If not, it needs an answer by its own time, so that its error can name it. */
+  wasRunning: boolean;
   resolve: (answer: Answer | undefined) => void;
   reject: (reason: unknown) => void;
 }
@@ -38,9 +40,10 @@ export class Gatherer {
   }
 
   /** One attempt, which throws a `Setback` if it fails. Gives nothing if the line was not sent, and is to go another way. */
-  attempt(line: string, limitMs: number): Promise<Answer | undefined> {
+  attempt(line: string, limitMs: number, wasRunning: boolean): Promise<Answer | undefined> {
     return new Promise((resolve, reject) => {
-      this.#waiting.push({ line, dueMs: performance.now() + limitMs, resolve, reject });
+      if (limitMs < 2 * this.gatherMs) return resolve(undefined);
+      this.#waiting.push({ line, dueMs: performance.now() + limitMs, wasRunning, resolve, reject });
       this.#schedule();
     });
   }
@@ -71,17 +74,21 @@ export class Gatherer {
   async #send(batch: Waiting[]): Promise<void> {
     this.#batches++;
     this.#linesOut += batch.length;
-    const limitMs = Math.max(1, Math.min(...batch.map((it) => it.dueMs)) - performance.now());
+    const latestMs = Math.max(...batch.map((it) => it.dueMs));
+    const dueMs = Math.min(...batch.map((it) => (it.wasRunning ? latestMs : it.dueMs)));
+    const limitMs = Math.max(1, dueMs - performance.now());
     const failAll = (reason: unknown) => batch.forEach((it) => it.reject(reason));
     // The exchange limits only silences, and other lines' answers end those.
-    const late = setTimeout(() => failAll(new Setback(unanswered("no answer came in time"))), limitMs + STUCK_MS);
+    const late = new Setback(unanswered("no answer came in time"));
+    const timers = batch.filter((it) => it.dueMs < dueMs).map((it) => setTimeout(it.reject, Math.max(1, it.dueMs - performance.now()), late));
+    timers.push(setTimeout(failAll, limitMs + STUCK_MS, late));
     const lines = batch.map((it) => it.line);
     await exchange(this.nodes, lines, limitMs, (index, told) => {
       this.#linesOut--;
       if (told instanceof Setback) batch[index]!.reject(told);
       else batch[index]!.resolve(told);
     }).catch(failAll);
-    clearTimeout(late);
+    timers.forEach(clearTimeout);
     this.#batches--;
     this.#schedule();
   }

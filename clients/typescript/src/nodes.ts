@@ -5,11 +5,14 @@
 
 import * as http from "node:http";
 import * as https from "node:https";
-import { type Problem, problemIn, Setback, unanswered, unsent, willPass } from "./answer.js";
+import { createSecureContext } from "node:tls";
+import { type Problem, problemIn, Setback, tooLarge, unanswered, unsent, willPass } from "./answer.js";
 import { CLUSTER, clusterOf, CONNECT_LIMIT_MS, hasPassedAProxy, Probes } from "./probe.js";
 
 /** A node allows each principal 256. More requests than this wait their turn. Streams of events never do. */
 export const CONNECTIONS_MAX = 128;
+/** A handshake takes milliseconds of this process. A hundred at once could all outlast their attempts. */
+const HANDSHAKES_MAX = 8;
 
 export interface Message {
   method: "GET" | "POST";
@@ -33,6 +36,7 @@ export class Nodes {
   #cluster: string | undefined;
   #hasProbed = false;
   #isClosed = false;
+  #secured = 0;
 
   constructor(urls: readonly string[], token: string | undefined, ca: string | undefined, timeoutMs: number) {
     this.#urls = [...new Set(urls.map((url) => url.trim().replace(/\/$/, "")))];
@@ -43,9 +47,10 @@ export class Nodes {
     this.#bearer = token ? { authorization: `Bearer ${token.trim()}` } : {};
     // A node that falls silent must leave time to try another.
     this.#attemptLimitMs = this.#urls.length > 1 ? timeoutMs / 2 : Infinity;
+    const secureContext = createSecureContext({ ca });
     const agents = (pool: http.AgentOptions) => ({
       plain: new http.Agent(pool),
-      secure: new https.Agent({ ...pool, ca }),
+      secure: new https.Agent({ ...pool, secureContext }),
     });
     const pooled = agents({ keepAlive: true, maxSockets: CONNECTIONS_MAX });
     // Batches have their own, or a few calls that run long would keep thousands from being sent.
@@ -55,6 +60,11 @@ export class Nodes {
     this.#probes = new Probes(this.#urls, (url) => this.#request(url, health));
   }
 
+  /** How many requests may have connections of their own just now. */
+  get room(): number {
+    return this.current.startsWith("https:") ? Math.min(CONNECTIONS_MAX, this.#secured + HANDSHAKES_MAX) : CONNECTIONS_MAX;
+  }
+
   close(): void {
     this.#isClosed = true;
     for (const agent of Object.values(this.#agents).flatMap(Object.values)) agent.destroy();
@@ -62,9 +72,16 @@ export class Nodes {
 
   /** Of many requests that one node lets down, only the first moves the client on. */
   blame(url: string, problem: Problem): void {
-    if (willPass(problem) && ![202, 429].includes(problem.status) && url === this.current) {
-      this.current = this.#urls[(this.#urls.indexOf(url) + 1) % this.#urls.length]!;
-    }
+    // Every node would say the same of a paused vat.
+    const isBlameless = [202, 429].includes(problem.status) || problem.code === "paused";
+    if (this.#isClosed || !this.#hasProbed) return;
+    if (isBlameless || !willPass(problem) || url !== this.current) return;
+    const { silent } = this.#probes;
+    if (problem.status === 0) silent.add(url);
+    const place = this.#urls.indexOf(url) + 1;
+    const turns = [...this.#urls.slice(place), ...this.#urls.slice(0, place)];
+    this.current = turns.find((it) => !silent.has(it)) ?? turns[0]!;
+    for (const other of silent) if (other !== url) this.#probes.askAgain(other);
   }
 
   /** Learns which cluster the URLs lead to. */
@@ -125,6 +142,10 @@ export class Nodes {
       if (!socket.connecting) return connected();
       allow(Math.max(1, Math.min(dueMs - performance.now(), CONNECT_LIMIT_MS)));
       socket.once(isSecure ? "secureConnect" : "connect", connected);
+      socket.once("secureConnect", () => {
+        this.#secured++;
+        socket.once("close", () => this.#secured--);
+      });
     });
 
     try {
@@ -149,6 +170,7 @@ export class Nodes {
         }
         allow(silenceMs);
       }
+      if ([413, 414, 431].includes(response.statusCode!) && !unread.includes('"outcome"')) throw new Setback(tooLarge(response.statusCode!));
       if (!isGood) throw new Setback(problemIn(unread, isProxied));
       if (end === undefined) yield unread;
     } catch (error) {

@@ -25,6 +25,8 @@ export function hasPassedAProxy(response: IncomingMessage): boolean {
 
 /** What the addresses have said so far. */
 export class Probes {
+  /** The addresses that have not answered since they last failed to. */
+  readonly silent = new Set<string>();
   readonly #running = new Map<string, ClientRequest>();
   readonly #clusters = new Map<string, string | undefined>();
   /** Each is called when there is nothing more to wait for. */
@@ -41,6 +43,11 @@ export class Probes {
   /** Throws once two addresses have named different clusters, however late the second was. */
   check(): void {
     if (this.#mixed) throw new Setback(this.#mixed);
+  }
+
+  /** Finds out, in the background, whether a silent address has come back. */
+  askAgain(url: string): void {
+    if (!this.#running.has(url)) void this.#ask(url, this.probe(url).on("socket", (socket) => socket.unref()));
   }
 
   /** The URLs that answer, and their cluster's id. Throws if none does, or if they disagree. */
@@ -77,7 +84,9 @@ export class Probes {
     signal?.throwIfAborted();
   }
 
-  async #ask(url: string, request: ClientRequest, limitMs: number): Promise<void> {
+  /** Only a first probe has a limit, and a say in which cluster is meant. */
+  async #ask(url: string, request: ClientRequest, limitMs?: number): Promise<void> {
+    this.silent.add(url);
     this.#running.set(url, request);
     const giveUp = () => request.destroy(new Error("it did not answer in time"));
     const timers = [
@@ -91,14 +100,17 @@ export class Probes {
       response.destroy();
       // A proxy may keep `/healthz` to itself, and says 5xx if it has no node.
       if (response.statusCode! >= 500) throw new Error(`status ${response.statusCode}`);
+      this.silent.delete(url);
+      if (limitMs === undefined) return;
       this.#note(url, clusterOf(response));
       const waitMs = 2 * this.#clusters.size > this.urls.length ? MINORITY_LIMIT_MS : STRAGGLER_LIMIT_MS;
       setTimeout(() => this.#conclude(), Math.min(waitMs, limitMs / 2)).unref();
     } catch (error) {
       this.#failure = unsent(`${url}: ${error}`);
+    } finally {
+      timers.forEach(clearTimeout);
+      this.#running.delete(url);
     }
-    timers.forEach(clearTimeout);
-    this.#running.delete(url);
     if (this.#running.size === 0) this.#conclude();
   }
 

@@ -6,6 +6,7 @@ const [urls, what] = process.argv.slice(2);
 const client = new Client({ urls });
 try {
   if (what === "call") await client.call("t", "i", "m");
+  else if (what === "long read") await client.read("t", "i", "v", "x".repeat(70_000));
   else if (what === "close") await client.takeSnapshot({ close: true });
   else await client.cancel("r");
 } catch (error) {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer, type IncomingMessage } from "node:http";
+import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
@@ -307,4 +307,38 @@ test("no integer is rounded, and nothing else is taken for one", async () => {
   await client.send({ ...CALL, args: result });
   assert.equal(got[1]!.body, json);
   await assert.rejects(client.send({ ...CALL, args: [NaN] }), TypeError);
+});
+
+async function listen(respond: RequestListener): Promise<string> {
+  const server = createServer(respond).on("connection", (socket) => socket.unref());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test("refusals do not lead back to a silent node", async () => {
+  let hangUps = 0;
+  const silent = await listen((request, response) => {
+    if (request.method === "POST") hangUps++;
+    if (hangUps > 0) request.socket.destroy();
+    else response.writeHead(200, { "crank-cluster": "a" }).end();
+  });
+  const busy = await serve([...Array<Reply>(5).fill(problem(503)), [200, line(0)]]);
+  await new Client({ urls: [silent, silent, busy.client.node], timeoutMs: 180_000 }).send(CALL);
+  assert.equal(hangUps, 1);
+});
+
+test("a running call at its deadline does not cut short those that share its batch", async () => {
+  const { Gatherer } = await import(new URL("gatherer.js", import.meta.resolve("crankworks-client")).href);
+  const nodes = {
+    blame() {},
+    async *attempt(_message: unknown, limitMs: number) {
+      assert(limitMs > 60_000);
+      await hurried;
+      yield line(0);
+    },
+  };
+  const gatherer = new Gatherer(nodes);
+  const patient = gatherer.attempt("", 180_000, true);
+  const hurried: Promise<void> = assert.rejects(gatherer.attempt("", 1, true));
+  assert.equal((await patient).result, 1);
 });

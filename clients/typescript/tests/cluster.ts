@@ -6,6 +6,7 @@ import { resolve } from "node:path";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import tls from "node:tls";
 import { type Call, Client, CrankError, type Events, type Read } from "crankworks-client";
 
 const timeoutMs = 180_000;
@@ -37,6 +38,14 @@ test("a call is cancelled unless it is too late", async () => {
   await assert.rejects(client.wait(saved), { outcome: "failed", code: "cancelled" });
   const marked = await client.submit(perform("regret", { Add: 1 }, { Sleep: 3_600_000 }));
   await assert.rejects(client.cancel(marked), { outcome: "refused", code: "too_late" });
+});
+
+test("a burst of calls makes only a few handshakes", async ({ mock }) => {
+  const fresh = new Client({ timeoutMs, urls: client.node }), connect = mock.method(tls, "connect");
+  // The door refuses these for good, so none is sent again on a connection of its own.
+  await Promise.all(Array.from({ length: 300 }, () => assert.rejects(fresh.send(perform("burst", 89014103211118510720n)), { code: "bad_json" })));
+  assert(connect.mock.callCount() < 100, `${connect.mock.callCount()} handshakes`);
+  fresh.close();
 });
 
 test("lists and snapshots", async () => {

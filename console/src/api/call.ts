@@ -4,13 +4,20 @@
 
 import { freshKey, post, Problem } from "./client";
 
-export async function call<T>(to: string, body: string): Promise<T> {
+export async function call<T extends { result?: unknown; request?: string }>(
+  to: string,
+  body: string,
+): Promise<T> {
   const name = `unsure ${to} ${body}`;
   const earlier = sessionStorage.getItem(name);
   const key = earlier ?? freshKey();
   sessionStorage.setItem(name, key);
   try {
     const answer = await post<T>(to, body, key);
+    if (answer.result === undefined) {
+      const detail = "the call is saved, and has not ended";
+      throw new Problem(202, "running", detail, "unknown", answer.request);
+    }
     sessionStorage.removeItem(name);
     return answer;
   } catch (thrown) {

@@ -102,6 +102,7 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
 }
 
 function meaningOf({ outcome, code }: Problem) {
+  if (code === "running") return "Running: send it again from here unchanged, to wait for its end.";
   if (outcome !== "unknown" || code !== "key_expired") return MEANINGS[outcome];
   return "Unknown: an earlier attempt may have been saved, too long ago to tell. Sent again, it is a new call.";
 }

@@ -271,6 +271,10 @@ impl Problem {
     /// Reads an error's body. One that is not ours, a proxy's for instance, proves nothing.
     pub(crate) fn from_body(status: u16, body: &[u8]) -> Self {
         serde_json::from_slice(body).unwrap_or_else(|_| {
+            if matches!(status, 413 | 414 | 431) {
+                let detail = "the request is too long for the node, or for a proxy before it";
+                return Self { status, code: "too_large".into(), ..Self::unsent(detail) };
+            }
             let start = String::from_utf8_lossy(&body[..body.len().min(200)]);
             Self::unanswered(format!("an answer of status {status} made no sense: {start}"))
         })

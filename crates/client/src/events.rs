@@ -9,7 +9,7 @@ use hyper::body::Incoming;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use crate::api::Problem;
 use crate::paths::escape;
@@ -70,6 +70,8 @@ pub struct Events {
     path: String,
     cursor: Option<String>,
     stream: Option<Stream>,
+    /// The task that opens the next stream. It outlives a `next` that is dropped, or slow attempts would begin anew for ever.
+    opening: JoinSet<Result<Stream, Error>>,
 }
 
 #[derive(Debug)]
@@ -78,6 +80,8 @@ struct Stream {
     unread: BytesMut,
     /// Whether the node has said that there is no more to come.
     is_complete: bool,
+    /// Since when a chunk has been awaited, by this `next` or by those that were dropped.
+    silent_since: Option<Instant>,
     /// The connection, which ends with this.
     _driver: JoinSet<hyper::Result<()>>,
 }
@@ -86,20 +90,20 @@ impl Client {
     /// The events that one kernel's actors emit, as far as this client's token may hear them.
     pub fn events(&self, kernel: u32) -> Events {
         let path = format!("/v1/events?kernel={kernel}");
-        Events { client: self.clone(), path, cursor: None, stream: None }
+        Events { client: self.clone(), path, cursor: None, stream: None, opening: JoinSet::new() }
     }
 
     /// The events for one actor, from all kernels: those addressed to it, and those that it emits itself.
     pub fn feed(&self, actor_type: &str, id: &str) -> Events {
         let path = format!("/v1/feeds/{}/{}?", escape(actor_type), escape(id));
-        Events { client: self.clone(), path, cursor: None, stream: None }
+        Events { client: self.clone(), path, cursor: None, stream: None, opening: JoinSet::new() }
     }
 }
 
 impl Events {
     /// Begins after an event's cursor; or at `0`, the very first; or `now`. A feed also takes a time, as in `2027-01-08T00:00:00Z`.
     pub fn after(self, cursor: impl Into<String>) -> Self {
-        Self { cursor: Some(cursor.into()), stream: None, ..self }
+        Self { cursor: Some(cursor.into()), stream: None, opening: JoinSet::new(), ..self }
     }
 
     /// Only those of one type of actor. Not for a feed.
@@ -134,14 +138,7 @@ impl Events {
     pub async fn next(&mut self) -> Result<Option<Event>, Error> {
         loop {
             let Some(stream) = &mut self.stream else {
-                let path = match &self.cursor {
-                    Some(cursor) => format!("{}&after={}", self.path, escape(cursor)),
-                    None => self.path.clone(),
-                };
-                let (client, path) = (&self.client, &path);
-                let open =
-                    |_, end| async move { Stream::open(client.any_node()?, path, end).await };
-                self.stream = Some(client.retry(OPENING_LIMIT, open).await?.0);
+                self.stream = Some(self.open().await?);
                 continue;
             };
             match stream.next(&mut self.cursor).await {
@@ -156,8 +153,31 @@ impl Events {
         }
     }
 
+    async fn open(&mut self) -> Result<Stream, Error> {
+        if self.opening.is_empty() {
+            let path = match &self.cursor {
+                Some(cursor) => format!("{}&after={}", self.path, escape(cursor)),
+                None => self.path.clone(),
+            };
+            let client = self.client.clone();
+            self.opening.spawn(async move {
+                let (client, path) = (&client, &path);
+                let open =
+                    |_, end| async move { Stream::open(client.any_node()?, path, end).await };
+                Ok(client.retry(OPENING_LIMIT, open).await?.0)
+            });
+        }
+        let ended = self.opening.join_next().await.expect("it has a task");
+        ended.unwrap_or_else(|error| Err(Problem::unsent(error.to_string()).into()))
+    }
+
     fn with(self, name: &str, value: &str) -> Self {
-        Self { path: format!("{}&{name}={}", self.path, escape(value)), stream: None, ..self }
+        Self {
+            path: format!("{}&{name}={}", self.path, escape(value)),
+            stream: None,
+            opening: JoinSet::new(),
+            ..self
+        }
     }
 }
 
@@ -175,7 +195,13 @@ impl Stream {
                 let body = body.collect().await.map_err(TransportError::from)?.to_bytes();
                 return Err(Problem::from_body(status, &body));
             }
-            Ok(Self { body, unread: BytesMut::new(), is_complete: false, _driver: driver })
+            Ok(Self {
+                body,
+                unread: BytesMut::new(),
+                is_complete: false,
+                silent_since: None,
+                _driver: driver,
+            })
         };
         watched(&node, deadline, open).await
     }
@@ -211,7 +237,9 @@ impl Stream {
             if let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
                 return Ok(self.unread.split_to(end + 2));
             }
-            let heard = timeout(SILENCE_LIMIT, self.body.frame()).await;
+            let due = *self.silent_since.get_or_insert_with(Instant::now) + SILENCE_LIMIT;
+            let heard = timeout_at(due, self.body.frame()).await;
+            self.silent_since = None;
             let chunk = heard.map_err(|_| Problem::unanswered("the node fell silent"))?;
             let chunk = chunk.ok_or_else(|| Problem::unanswered("the stream was cut short"))?;
             let chunk = chunk.map_err(TransportError::from)?.into_data().unwrap_or_default();
@@ -237,6 +265,25 @@ mod tests {
         });
         let deadline = Instant::now() + Duration::from_secs(600);
         Stream::open(node, "/", deadline).await.unwrap().next(&mut None).await
+    }
+
+    #[tokio::test]
+    async fn silence_is_noticed_though_every_wait_is_dropped() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let node = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        let _frozen = std::thread::spawn(move || {
+            let socket = listener.accept().unwrap().0;
+            BufReader::new(&socket).lines().map(Result::unwrap).find(String::is_empty);
+            write!(&socket, "HTTP/1.0 200 OK\r\n\r\n").unwrap();
+            socket
+        });
+        let mut stream =
+            Stream::open(node, "/", Instant::now() + 20 * SILENCE_LIMIT).await.unwrap();
+        tokio::time::pause();
+        let mut wait =
+            async || tokio::time::timeout(SILENCE_LIMIT * 2 / 3, stream.next(&mut None)).await;
+        assert!(wait().await.is_err());
+        assert!(wait().await.expect("the silence began anew").is_err());
     }
 
     #[tokio::test]

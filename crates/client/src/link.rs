@@ -49,7 +49,9 @@ const SILENT_AFTER: Duration = Duration::from_millis(300);
 /// A node that has been sent so many requests since its last answer, which is overdue, gets no more until it answers one.
 /// It may be cut off from its peers, which `/healthz` does not show.
 const UNHEARD_ATTEMPTS_MAX: u64 = 16;
-/// A node answers every line within ten seconds by default, so a stream that owes one for this long is dead.
+/// Has a node answer every line within ten seconds, whatever its own time limit is.
+const PREFERENCE: &str = "wait=10";
+/// So a stream that owes an answer for this long is dead.
 const DEAD_AFTER: Duration = Duration::from_secs(12);
 /// A node whose `/healthz` takes this much longer than it first did is gone. A wrong verdict costs only retries.
 const PROBE_LIMIT: Duration = Duration::from_millis(800);
@@ -285,7 +287,10 @@ impl Line {
         answer: impl Fn(u64, Told),
     ) -> Result<(), Problem> {
         let head = self.endpoint.head(Method::POST, "/v1/batch").header(referrals::HEADER, "1");
-        let request = head.header(header::CONTENT_TYPE, "application/x-ndjson").body(lines);
+        let request = head
+            .header("prefer", PREFERENCE)
+            .header(header::CONTENT_TYPE, "application/x-ndjson")
+            .body(lines);
         let response = sender.send_request(request.expect("the head is well formed")).await;
         let (head, mut body) = response.map_err(|error| self.lost(error))?.into_parts();
         if !head.status.is_success() {
@@ -423,80 +428,4 @@ impl Body for Lines {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::io::{BufRead, BufReader, Write};
-    use std::net::{TcpListener, TcpStream};
-    use std::thread;
-
-    use tokio::time::timeout;
-
-    use super::*;
-
-    /// Plays a node that is well, but whose first stream leads nowhere.
-    fn serve(mut socket: &TcpStream, is_first: &AtomicBool) -> std::io::Result<()> {
-        let mut lines = BufReader::new(socket).lines().map_while(Result::ok);
-        if lines.next().is_some_and(|line| line.starts_with("GET")) {
-            socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")?;
-        } else if !is_first.swap(false, Relaxed) {
-            socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n")?;
-            for (index, _) in lines.by_ref().filter(|line| line.starts_with('{')).enumerate() {
-                writeln!(socket, r#"{{"index":{index},"status":200,"result":1}}"#)?;
-            }
-        }
-        lines.for_each(drop);
-        Ok(())
-    }
-
-    #[tokio::test]
-    async fn a_node_that_leaves_many_requests_unanswered_is_passed_over_though_it_is_healthy() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
-        thread::spawn(move || {
-            for socket in listener.incoming().flatten() {
-                thread::spawn(move || serve(&socket, &AtomicBool::new(true)));
-            }
-        });
-        let metronome = Metronome::new(crate::PACKETS_PER_S);
-        let link = Link::new(endpoint, Arc::new(Shared::new(metronome)));
-        let mut probe = Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap();
-        // That gives probes the most time, for a busy machine.
-        probe.latency = TRIAL_PAUSE_MAX;
-        link.accept(probe);
-        let link = Arc::new(link);
-        for (attempts, is_responsive) in [(1, true), (UNHEARD_ATTEMPTS_MAX, false)] {
-            for link in vec![link.clone(); attempts as usize] {
-                let (request, deadline) =
-                    (Request::view("firm", "f1", "cash"), Instant::now() + DEAD_AFTER);
-                tokio::spawn(async move { link.attempt(&request, deadline).await });
-            }
-            sleep(TICK).await;
-            while !link.is_silent() || link.line.suspect.load(Relaxed) {
-                sleep(TICK / 5).await;
-            }
-            assert_eq!(link.is_responsive(), is_responsive);
-        }
-    }
-
-    #[tokio::test]
-    async fn a_stream_that_is_dead_is_replaced_though_its_node_is_well() {
-        static IS_FIRST: AtomicBool = AtomicBool::new(true);
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
-        thread::spawn(move || {
-            for socket in listener.incoming().flatten() {
-                thread::spawn(move || serve(&socket, &IS_FIRST));
-            }
-        });
-        let metronome = Metronome::new(crate::PACKETS_PER_S);
-        let link = Link::new(endpoint, Arc::new(Shared::new(metronome)));
-        link.accept(Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap());
-        // Each attempt expires long before the stream is given up.
-        let answered = async {
-            let request = Request::view("firm", "f1", "cash");
-            while link.attempt(&request, Instant::now() + 10 * TICK).await.is_err() {
-                sleep(6 * TICK).await;
-            }
-        };
-        timeout(10 * DEAD_AFTER, answered).await.unwrap();
-    }
-}
+mod tests;

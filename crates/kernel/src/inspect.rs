@@ -7,6 +7,7 @@ pub mod holdings;
 pub mod in_flight;
 pub mod portrait;
 pub mod query;
+mod queued_key;
 pub mod task_list;
 pub mod traffic;
 pub mod transcript;
@@ -143,6 +144,9 @@ impl Kernel {
     pub fn query_counting(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
         let state = &self.state;
         Ok(match query {
+            Query::View { principal, actor, view, argument } if view == queued_key::VIEW => {
+                queued_key::answer(state, (principal, actor.address()), argument, fuel)?
+            }
             Query::View { principal, actor, view, argument } => {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
                 state.view(principal, envelope, None, fuel)?

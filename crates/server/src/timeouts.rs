@@ -370,6 +370,8 @@ pub mod indexer {
     pub const IDLE_MAX_MS: u64 = 600_000;
     /// How far ahead of this node's clock a reader may begin, without a look at the kernels' clocks.
     pub const CLOCK_SLACK: Duration = Duration::from_secs(2);
+    /// How long a 202 waits for its first receipt. Clients allow an answer two seconds beyond its wait.
+    pub const RECEIPT_PATIENCE: Duration = Duration::from_millis(1500);
 }
 
 /// For `http/nodes.rs`.
@@ -424,6 +426,8 @@ pub mod http_stream {
     pub const REFUSAL_LASTS: Duration = Duration::from_millis(30);
     /// How long lines are still told that their token has lapsed, before the stream is ended.
     pub const LAPSE_NOTICE: Duration = Duration::from_secs(2);
+    /// A client that pauses for this long in a body of known length may be waiting for answers, so the response begins.
+    pub const HEAD_PATIENCE: Duration = Duration::from_secs(2);
 }
 
 /// For `http/waiting.rs`.

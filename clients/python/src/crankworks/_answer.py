@@ -103,6 +103,12 @@ def unanswered(detail: str) -> Problem:
     return Problem(status=0, code="unanswered", outcome="unknown", detail=detail)
 
 
+def too_large(status: int) -> Problem:
+    """What a 413, 414 or 431 with no words of a node's means. No other node would take it either."""
+    detail = "the request is too long for the node, or for a proxy before it"
+    return Problem(status=status, code="too_large", outcome="refused", detail=detail)
+
+
 def running(request: str) -> Problem:
     detail = f"request {request} is saved, and has not ended"
     return Problem(status=202, code="running", outcome="unknown", detail=detail, request=request)

@@ -17,6 +17,8 @@ from ._request import Call, Read, as_message, key_of, new_key, path, query
 
 T = TypeVar("T")
 TIMEOUT_S = 30.0
+# By default nginx takes a request line of 8 KiB. A longer read goes as a line of a batch.
+TARGET_BYTES_MAX = 7000
 
 
 class Client:
@@ -77,7 +79,13 @@ class Client:
 
     def send(self, request: Call | Read) -> Answer:
         """Sends a call or a read. The same `Call` again gets its first answer."""
-        return self._retry(as_message(request), self._effort(key_of(request)), answer_in)
+        message = as_message(request)
+        if len(message.target) <= TARGET_BYTES_MAX:
+            return self._retry(message, self._effort(key_of(request)), answer_in)
+        [end] = self.batch([request])
+        if isinstance(end, Error):
+            raise end
+        return end
 
     def submit(self, call: Call) -> Receipt:
         """Returns as soon as a call is saved, after which it is never lost. See `wait`."""
@@ -222,9 +230,17 @@ class Client:
         return Effort(self._timeout_s, key, is_patient=self._is_patient)
 
     def _retry(self, message: Message, effort: Effort, take: Callable[[dict[str, Any]], T]) -> T:
+        may_poll = message.method == "POST"
         while True:
+            # A repeat would keep its connection while the call runs, but a poll is answered at once.
+            polled = effort.running_request if may_poll and self._nodes.is_crowded else None
+            asked = message if polled is None else Message("GET", path("requests", polled))
             try:
-                with self._nodes.attempt(message, effort.attempt_limit_s()) as response:
+                with self._nodes.attempt(asked, effort.attempt_limit_s()) as response:
                     return take(parse(response.read()))
             except Setback as setback:
-                time.sleep(effort.pause_s(setback.problem))
+                problem = setback.problem
+                if polled is not None and problem.outcome == "refused" and not problem.will_pass:
+                    may_poll = False
+                else:
+                    time.sleep(effort.pause_s(problem))

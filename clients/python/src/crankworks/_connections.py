@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
-from ._answer import Setback, unanswered, unsent
+from ._answer import Problem, Setback, unanswered, unsent
 
 # A machine that is gone does not even refuse a connection.
 CONNECT_LIMIT_S = 3.0
@@ -22,6 +22,8 @@ CONNECT_LIMIT_S = 3.0
 CONNECTIONS_MAX = 128
 # A firewall may forget a connection that is idle for long, and tell neither end.
 IDLE_LIMIT_S = 5.0
+# That of a request which found no turn, though others were answered meanwhile. No node is to blame.
+QUEUED: Problem = unsent(f"all {CONNECTIONS_MAX} connections are in use")
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,9 @@ class Pool:
 
     def __init__(self) -> None:
         self.turns = threading.Semaphore(CONNECTIONS_MAX)
+        self.requests: set[object] = set()
+        """Those that have a turn, or wait for one."""
+        self.answered_at = 0.0
         self._idle: defaultdict[str, deque[tuple[float, HTTPConnection]]] = defaultdict(deque)
         self._lock = threading.Lock()
 
@@ -78,14 +83,22 @@ class Connections:
         if self._is_closed:
             raise RuntimeError("the client is closed")
 
+    @property
+    def is_crowded(self) -> bool:
+        """Whether a further request must not keep a connection for long."""
+        return len(self._pool().requests) >= CONNECTIONS_MAX // 2
+
     @contextmanager
     def exchange(
         self, url: str, message: Message, more_headers: dict[bytes, bytes], limit_s: float
     ) -> Iterator[HTTPResponse]:
         """Allows each step so long. All that goes wrong, also while reading, is a `Setback`."""
-        pool = self._pool()
-        if not (message.is_endless or pool.turns.acquire(timeout=limit_s)):
-            raise Setback(unsent(f"all {CONNECTIONS_MAX} connections are in use"))
+        pool, mark, began = self._pool(), object(), time.monotonic()
+        if not message.is_endless:
+            pool.requests.add(mark)
+            if not pool.turns.acquire(timeout=limit_s):
+                pool.requests.remove(mark)
+                raise Setback(QUEUED if pool.answered_at > began else unsent(QUEUED.detail))
         connection, is_reusable = None, False
         try:
             pool.close_idle(IDLE_LIMIT_S)
@@ -95,6 +108,8 @@ class Connections:
             # The stubs say that the names of headers must be `str`.
             connection.request(message.method, target, message.body, headers)  # type: ignore[arg-type]
             with connection.getresponse() as response:
+                if response.status < 300 and not message.is_endless:
+                    pool.answered_at = time.monotonic()
                 yield response
                 is_reusable = response.isclosed() and not response.will_close
         except (OSError, HTTPException) as error:
@@ -106,6 +121,7 @@ class Connections:
             elif connection is not None:
                 connection.close()
             if not message.is_endless:
+                pool.requests.remove(mark)
                 pool.turns.release()
 
     def _pool(self) -> Pool:

@@ -5,6 +5,7 @@ import time
 from dataclasses import replace
 
 from ._answer import Error, Problem
+from ._connections import QUEUED
 from ._sends import Sends
 
 # Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
@@ -47,6 +48,11 @@ class Effort:
         if self._sends is not None:
             self._sends.unrefused.add(self._mark)
 
+    @property
+    def running_request(self) -> str | None:
+        """The call's id, once a node has said that it is saved and has not ended."""
+        return None if self._running is None else self._running.request
+
     def attempt_limit_s(self) -> float:
         return max(0.001, min(ATTEMPT_LIMIT_S, self._deadline - time.monotonic()))
 
@@ -58,7 +64,8 @@ class Effort:
         has_waited = problem.status == 202 and self._key is not None
         if problem.status == 202:
             self._running = problem
-            self._deadline = now + self._timeout_s if self._is_patient else self._deadline
+        if self._is_patient and (problem.status == 202 or problem is QUEUED):
+            self._deadline = now + self._timeout_s
         full_wait_s = min(FULL_WAIT_S, self._timeout_s / 4)
         if has_waited and self._attempt_began + full_wait_s <= now < self._deadline:
             self._attempts, self._attempt_began = 0, now

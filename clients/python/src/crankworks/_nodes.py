@@ -9,9 +9,12 @@ from contextlib import contextmanager
 from http.client import HTTPResponse
 from pathlib import Path
 
-from ._answer import Problem, Setback, parse, problem_in
-from ._connections import Connections, Message
+from ._answer import Problem, Setback, parse, problem_in, too_large
+from ._connections import QUEUED, Connections, Message
 from ._probe import CLUSTER, Probes, has_passed_a_proxy
+
+# For how long a node may keep a call waiting, while the client is short of connections.
+CROWDED_WAIT_S = 2.0
 
 
 class Nodes:
@@ -37,6 +40,10 @@ class Nodes:
     def close(self) -> None:
         self._connections.close()
 
+    @property
+    def is_crowded(self) -> bool:
+        return self._connections.is_crowded
+
     @contextmanager
     def attempt(self, message: Message, limit_s: float) -> Iterator[HTTPResponse]:
         """One exchange whose status is good. All that goes wrong, also later, is a `Setback`."""
@@ -50,16 +57,20 @@ class Nodes:
         headers = dict(self._bearer) if url.startswith("https://") else {}
         if message.method == "POST" and b"prefer" not in message.headers:
             # So a call that outlasts this attempt is still named.
-            headers[b"prefer"] = b"wait=%.3f" % (0.8 * limit_s)
+            wait_s = min(0.8 * limit_s, CROWDED_WAIT_S if self.is_crowded else limit_s)
+            headers[b"prefer"] = b"wait=%.3f" % wait_s
         if self._cluster is not None:
             headers[CLUSTER.encode()] = self._cluster.encode()
         try:
             with self._connections.exchange(url, message, headers, limit_s) as response:
                 self._cluster = self._cluster or response.getheader(CLUSTER)
+                self._probes.silent.discard(url)
                 if response.status in range(200, 300):
                     yield response
                     return
                 body = response.read()
+            if response.status in (413, 414, 431) and b'"outcome"' not in body:
+                raise Setback(too_large(response.status))
             raise Setback(problem_in(parse(body), has_passed_a_proxy(response)))
         except Setback as setback:
             self.blame(url, setback.problem)
@@ -77,8 +88,18 @@ class Nodes:
 
     def blame(self, url: str, problem: Problem) -> None:
         """Of many requests that one node lets down, only the first moves the client on."""
-        if problem.will_pass and problem.status not in (202, 429) and url == self.current:
-            self.current = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+        # Every node would say the same of a paused vat.
+        is_blameless = problem.status in (202, 429) or problem.code == "paused" or problem is QUEUED
+        if is_blameless or not problem.will_pass or url != self.current or not self._has_probed:
+            return
+        if problem.status == 0:
+            self._probes.silent.add(url)
+        place = self._urls.index(url) + 1
+        turns = self._urls[place:] + self._urls[:place]
+        self.current = next((it for it in turns if it not in self._probes.silent), turns[0])
+        for other in turns[:-1]:
+            if other in self._probes.silent:
+                self._probes.ask_again(other)
 
 
 def _read_pem(path: str) -> str:

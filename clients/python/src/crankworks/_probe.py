@@ -40,6 +40,15 @@ class Probes:
         self._first_answer_at = float("inf")
         self._failure: Problem | None = None
         self._mixed: Problem | None = None
+        self.silent: set[str] = set()
+        """The addresses that have not answered since they last failed to."""
+
+    def ask_again(self, url: str) -> None:
+        """Finds out, in the background, whether a silent address has come back."""
+        running = self._running.setdefault(os.getpid(), Running())
+        with running.changed:
+            if url not in running.urls:
+                self._start(url, running)
 
     def check(self) -> None:
         """Raises once two addresses have named different clusters, however late the second was."""
@@ -52,9 +61,7 @@ class Probes:
         running = self._running.setdefault(os.getpid(), Running())
         with running.changed:
             for url in set(self._urls) - running.urls - self._clusters.keys():
-                running.urls.add(url)
-                # As a daemon, or a silent address would hold up the program's exit.
-                threading.Thread(target=self._ask, args=[url, running], daemon=True).start()
+                self._start(url, running, is_first=True)
             while running.urls and (now := time.monotonic()) < self._decided_at(limit_s):
                 if now >= deadline:
                     raise Setback(unsent(f"there is no answer from {', '.join(running.urls)}"))
@@ -71,13 +78,22 @@ class Probes:
         wait_s = MINORITY_LIMIT_S if have_most else STRAGGLER_LIMIT_S
         return self._first_answer_at + min(wait_s, limit_s / 2)
 
-    def _ask(self, url: str, running: Running) -> None:
+    def _start(self, url: str, running: Running, *, is_first: bool = False) -> None:
+        running.urls.add(url)
+        self.silent.add(url)
+        # As a daemon, or a silent address would hold up the program's exit.
+        threading.Thread(target=self._ask, args=[url, running, is_first], daemon=True).start()
+
+    def _ask(self, url: str, running: Running, is_first: bool) -> None:
         result = _probe(self._connections, url)
         with running.changed:
             running.urls.remove(url)
             running.changed.notify_all()
             if isinstance(result, Problem):
                 self._failure = result
+                return
+            self.silent.discard(url)
+            if not is_first:
                 return
             self._clusters[url] = result
             self._first_answer_at = min(self._first_answer_at, time.monotonic())

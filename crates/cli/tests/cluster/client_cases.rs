@@ -1,7 +1,7 @@
 //! One table of exchanges, of which every client and the command line must report the same.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -15,16 +15,23 @@ use serde_json::json;
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Node {
     HangsUp,
+    /// It answers with no body, as a proxy or a node's HTTP library does.
+    FindsItTooLong,
+    /// It would wait for longer than any client, unless it is asked not to.
+    HasALongTimeLimit,
     IsBusy,
     IsBusyBehindAProxy,
     IsSlowAndOfAnotherCluster,
 }
 
 /// The addresses, what is asked, and the outcome.
-const CASES: [(&[Node], &str, &str); 9] = [
+const CASES: &[(&[Node], &str, &str)] = &[
     (&[Node::HangsUp], "call", "unknown"),
     (&[Node::HangsUp], "close", "unknown"),
     (&[Node::HangsUp], "cancel", "unknown"),
+    (&[Node::IsBusy], "long read", "refused (token_expired)"),
+    (&[Node::FindsItTooLong], "close", "refused (too_large)"),
+    (&[Node::HasALongTimeLimit], "call", "refused (token_expired)"),
     (&[Node::IsBusy], "close", "refused"),
     (&[Node::IsBusy], "cancel", "refused"),
     (&[Node::IsBusyBehindAProxy], "call", "unknown"),
@@ -67,6 +74,9 @@ impl Node {
         let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
         // Of an endless body, it awaits the start of the first line.
         request.read_exact(&mut vec![0; length.unwrap_or(head.contains("chunked").into())])?;
+        if head.len() > 64 << 10 || (self == Self::FindsItTooLong && head.starts_with("post")) {
+            return socket.write_all(b"HTTP/1.1 414 X\r\nconnection: close\r\n\r\n");
+        }
         let mut cluster = "a";
         if self == Self::IsSlowAndOfAnotherCluster {
             thread::sleep(Duration::from_millis(600));
@@ -74,6 +84,9 @@ impl Node {
         }
         let (status, code) = match head.starts_with("post") {
             false => (200, ""),
+            true if self == Self::HasALongTimeLimit && !head.contains("prefer: wait=") => {
+                (401, "kept_waiting")
+            }
             true if has_had_one.swap(true, SeqCst) => (401, "token_expired"),
             true if self == Self::HangsUp => return Ok(()),
             true => (503, "unavailable"),
@@ -83,7 +96,10 @@ impl Node {
         });
         let option = if self == Self::IsBusyBehindAProxy { "" } else { ", crank-direct" };
         let head = format!("crank-cluster: {cluster}\r\nconnection: close{option}");
-        socket.write_all(format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}").as_bytes())
+        socket.write_all(format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}").as_bytes())?;
+        // To close with a long body unread would reset the connection.
+        socket.shutdown(Shutdown::Write)?;
+        io::copy(&mut request, &mut io::sink()).map(drop)
     }
 }
 
@@ -94,6 +110,10 @@ fn the_rust_client_reports_what_may_have_happened() {
         let client = Client::connect(Config::new(urls).unwrap()).await?;
         match what {
             "call" => client.send(&Request::call("t", "i", "m")).await.map(drop),
+            "long read" => client
+                .send(&Request::view("t", "i", "v").args(&"x".repeat(70_000)).unwrap())
+                .await
+                .map(drop),
             "close" => client.take_snapshot(true).await.map(drop),
             _ => client.cancel("r").await.map(drop),
         }
@@ -104,10 +124,12 @@ fn the_rust_client_reports_what_may_have_happened() {
 #[test]
 fn the_command_line_reports_what_may_have_happened() {
     let folder = tempfile::tempdir().unwrap();
+    let long = json!("x".repeat(70_000)).to_string();
     let request = format!("0-1-{:032}", 0);
     check(|urls, what| {
         let words = match what {
             "call" => &["call", "t/i", "m"][..],
+            "long read" => &["read", "t/i", "v", &long],
             "close" => &["snapshot", "--close", folder.path().to_str().unwrap()],
             _ => &["cancel", &request],
         };

@@ -259,3 +259,20 @@ fn a_lone_replica_answers_a_min_batch_read_but_no_linearizable_one() {
         assert!([503, 504].contains(&response.status), "{query}: {response:?}");
     }
 }
+
+/// A proxy sends no more of a body once it has the response's head.
+#[test]
+fn a_batch_of_known_length_is_read_before_its_response_begins() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let cluster = crate::stage::setup(1, 1).shape(1, 1, 1).start().unwrap();
+    let mut socket = std::net::TcpStream::connect(cluster.urls().replace("http://", "")).unwrap();
+    let head = "POST /v1/batch HTTP/1.1\r\nhost: localhost\r\ncontent-length: 6\r\n\r\n{}\n";
+    let began = std::time::Instant::now();
+    socket.write_all(head.as_bytes()).unwrap();
+    let mut lines = BufReader::new(socket).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), "HTTP/1.1 200 OK");
+    // A slow machine only makes this longer.
+    assert!(began.elapsed().as_secs() >= 1, "the node did not wait for the rest");
+    assert!(lines.any(|line| line.contains("bad_json")));
+}

@@ -59,3 +59,18 @@ fn the_rust_client_of_format_5_gets_no_202_that_it_would_take_for_a_result() {
         assert!(answer.contains(&format!("\"status\":{status}")), "{answer}");
     }
 }
+
+#[test]
+fn a_running_call_keeps_its_receipt_through_a_restart() {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    let nap = json!({"ms": 900_000});
+    let headers = [("idempotency-key", "k"), ("prefer", "respond-async")];
+    let first = body(&post(&cluster, 1, "drill/d/nap", &headers, &nap.to_string()), 202);
+    body(&post(&cluster, 1, "drill/e/nap", &[], r#"{"ms": 1}"#), 200);
+    cluster.terminate(&[1]).unwrap();
+    cluster.restart(&[1]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    let line = crank_client::Request::call("drill", "d", "nap").args(&nap).unwrap().key("k");
+    assert_eq!(json!(cluster.send(&line.until_saved()).unwrap().hash), first["hash"]);
+    assert_eq!(body(&post(&cluster, 1, "drill/d/nap", &headers, &nap.to_string()), 202), first);
+}

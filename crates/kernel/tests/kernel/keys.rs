@@ -321,3 +321,18 @@ fn nobody_is_refused_for_keys_that_have_all_expired() {
 fn nobody_is_refused_for_large_results_that_have_all_expired() {
     outlast_keys(500_000, &vec![Random; 30]);
 }
+
+#[test]
+fn a_kernel_says_whether_a_request_waits_for_its_first_crank() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    cluster.fuel = Some(1);
+    let requests = [(); 40].map(|()| request(&mut cluster, "p", &[Add(1)]));
+    let is_queued = |cluster: &Cluster, at: usize| {
+        cluster.query(0, &crank_kernel::Query::is_queued(&requests[at])).says_queued()
+    };
+    requests[1..].iter().for_each(|it| _ = cluster.submit(it.clone()));
+    cluster.run_until(|it| is_queued(it, 39));
+    assert!(!is_queued(&cluster, 0));
+    cluster.drain();
+    assert!(!is_queued(&cluster, 39));
+}

@@ -25,7 +25,7 @@ use super::key::{GivenKey, KEY_BYTES_MAX, key_in};
 use super::preferences::Preferences;
 use super::route::{Route, number, shared, text};
 use super::trace_context::TRACEPARENT;
-use super::{ApiState, Pass, Shared, request_scope, snapshots};
+use super::{ApiState, Pass, Shared, first_receipt, request_scope, snapshots};
 use crate::absence::Arrival;
 use crate::past_reads::PastReads;
 use crank_json::Argument;
@@ -202,7 +202,10 @@ async fn perform(
     // The token may have been revoked while any of that was awaited.
     pass.check()?;
     let patience = wait.saturating_sub(came.elapsed());
-    let reply = api.inbox.perform_for(arrival, kernel, operation, patience).await;
+    let mut reply = api.inbox.perform_for(arrival, kernel, operation, patience).await;
+    if first_receipt::is_missing_from(&reply) {
+        reply = Box::pin(first_receipt::restore(api, reply)).await;
+    }
     api.metrics.reply(&reply, came.elapsed());
     pass.allowance().charge_for_refusal(&reply);
     interpret(kernel, reply).map_err(|error| {

@@ -91,6 +91,11 @@ async fn look_up(
             state = find(&api, (kernel, latest), request.digest(), deadline).await;
         }
     }
+    if matches!(state, Ok(KeyState::Unused)) {
+        // The index is asked again, since the request may have left the queue meanwhile.
+        let batch = api.batch_without_queued(kernel, &request, deadline).await?;
+        state = find(&api, (kernel, batch), request.digest(), deadline).await;
+    }
     let state = state.map_err(|untold| untold.into_error(kernel))?;
     if let KeyState::Running(id, _) | KeyState::Finished(Finished { request: id, .. }) = state
         && !pass.reaches_all_of(Some(&request.actor))
@@ -178,6 +183,24 @@ impl ApiState {
             return Err(Problem::new(Code::Forbidden, detail).into());
         }
         Ok(self.kernel_of(actor, self.catalog.vats(&actor.actor_type, Instant::now()).await?))
+    }
+
+    /// The latest batch, unless a request with this key then waits for its first crank. No index knows of such a one.
+    async fn batch_without_queued(
+        &self,
+        kernel: KernelId,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<BatchIndex, ApiError> {
+        let read = Operation::Read(Query::is_queued(request), Freshness::Linearizable);
+        match self.inbox.perform(kernel, read, deadline - Instant::now()).await {
+            Reply::Read(answer, _) if answer.says_queued() => Err(not_indexed(
+                kernel,
+                "a call with this key waits for its actor, and may yet run",
+            )),
+            Reply::Read(_, batch) => Ok(batch),
+            refusal => Err(turned_away(refusal)),
+        }
     }
 
     /// A batch that holds everything of which anyone had an answer before this was called.

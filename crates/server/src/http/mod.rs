@@ -15,6 +15,7 @@ mod error;
 mod events;
 mod explain;
 mod feeds;
+mod first_receipt;
 mod full_kernels;
 mod gathering;
 mod guard;

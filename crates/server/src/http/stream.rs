@@ -9,7 +9,7 @@
 //! of lines, and charges each line to its principal's allowance.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,7 +28,7 @@ use futures_util::future::OptionFuture;
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::actors::{Action, ActorRequest};
@@ -46,12 +46,12 @@ use super::preferences::{Preferences, within};
 use super::referrals::Referrals;
 use super::route::{Route, number, object, shared};
 use super::wake::when_woken;
-use super::{ApiState, Pass, Shared};
+use super::{ApiState, Pass, Shared, first_receipt};
 use crate::absence::Arrival;
 use crate::runtime::inbox::{Errand, ReplyTo};
 use crate::runtime::outlets::{LineReply, LineTag, Outlet};
 use crate::runtime::packed::Packed;
-use crate::timeouts::http_stream::{LAPSE_NOTICE, PENALTY};
+use crate::timeouts::http_stream::{HEAD_PATIENCE, LAPSE_NOTICE, PENALTY};
 use crank_json::Argument;
 
 const NDJSON: &str = "application/x-ndjson";
@@ -110,6 +110,8 @@ struct Stream {
     places: Places,
     /// The places of those lines that hold more than one, by index.
     heavy: BTreeMap<u64, u32>,
+    /// The lines whose replies will come a second time, with their first receipts.
+    restoring: BTreeSet<u64>,
     outlet: Outlet,
     unread: Vec<u8>,
     /// What the large answers among those hold.
@@ -157,6 +159,7 @@ async fn open(
         unanswered: 0,
         places,
         heavy: BTreeMap::new(),
+        restoring: BTreeSet::new(),
         outlet,
         unread: Vec::new(),
         unread_places: Places::default(),
@@ -164,15 +167,21 @@ async fn open(
         referrals: Referrals::asked_for_in(&headers),
         old_client: OldClient::recognised_by(&headers),
     };
-    tokio::spawn(stream.run(body, replies, chunks));
+    // A proxy such as nginx sends no more of a request once it has the response's head. So that waits for a body with an end.
+    let (hold, released) = oneshot::channel();
+    let hold = headers.contains_key(header::CONTENT_LENGTH).then_some(hold);
+    tokio::spawn(stream.run(body, hold, replies, chunks));
+    let Err(_) = released.await;
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
     Ok(([(header::CONTENT_TYPE, NDJSON)], Body::from_stream(written)).into_response())
 }
 
 impl Stream {
+    /// The response begins when `hold` is dropped.
     async fn run(
         mut self,
         mut body: Body,
+        mut hold: Option<oneshot::Sender<Infallible>>,
         mut replies: mpsc::UnboundedReceiver<Vec<LineReply>>,
         chunks: mpsc::Sender<Result<Bytes, Infallible>>,
     ) {
@@ -191,6 +200,7 @@ impl Stream {
         while reading || !self.lines.is_hungry() || self.unanswered > 0 || !self.unread.is_empty() {
             let has_room = self.unanswered < UNANSWERED_MAX && self.unread.len() < unread_max;
             let wants_more = has_room && self.lines.is_hungry();
+            hold.take_if(|_| !reading || !has_room);
             if !wants_more {
                 unread_since.get_or_insert_with(Instant::now);
             } else if let Some(since) = unread_since.take() {
@@ -227,6 +237,7 @@ impl Stream {
                         Some(Err(_)) => {}
                     }
                 }
+                Some(()) = OptionFuture::from(hold.is_some().then(|| sleep_until(self.came + HEAD_PATIENCE))) => hold = None,
             }
         }
         // Hanging up must not free the places of lines that are still in the node's queues.
@@ -235,8 +246,26 @@ impl Stream {
         }
     }
 
+    /// Takes out the replies that lack their first receipts, and has them come again.
+    fn restore_receipts(&mut self, replies: &mut Vec<LineReply>) {
+        let lacks_it = |it: &mut LineReply| {
+            let index = it.line.index;
+            !self.restoring.remove(&index)
+                && first_receipt::is_missing_from(&it.reply)
+                && self.restoring.insert(index)
+        };
+        for LineReply { line, kernel, reply } in replies.extract_if(.., lacks_it) {
+            let (api, outlet) = (Arc::clone(&self.api), self.outlet.clone());
+            tokio::spawn(async move {
+                let reply = first_receipt::restore(&api, reply).await;
+                outlet.send(LineReply { line, kernel, reply });
+            });
+        }
+    }
+
     /// Writes the answers to these replies.
-    fn answer_all(&mut self, replies: Vec<LineReply>) {
+    fn answer_all(&mut self, mut replies: Vec<LineReply>) {
+        self.restore_receipts(&mut replies);
         self.settle(&replies);
         self.unread.reserve(replies.len() * 256);
         // Other threads wrote the results. Touched in a row, they are all on their way at once.

@@ -1,0 +1,67 @@
+"""How a call ends does not depend on the calls beside it."""
+
+import threading
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from crankworks import Client
+from test_attempts import HANG_UP, StandIn, line, problem
+
+RUNNING = (202, '{"request":"r","kernel":0,"batch":1}')
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 1024
+
+
+class Neighbours(unittest.TestCase):
+    def serve(self, reply: Callable[[BaseHTTPRequestHandler], tuple[int, str]]) -> str:
+        """Once it has hung up, it answers no probe either."""
+        has_hung_up = threading.Event()
+
+        class Handler(StandIn):
+            def parse_request(self) -> bool:
+                is_probe = b"/healthz" in vars(self)["raw_requestline"]
+                return not (is_probe and has_hung_up.is_set()) and super().parse_request()
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["content-length"] or 0))
+                status, body = reply(self)
+                if status:
+                    self.wfile.write(f"HTTP/1.0 {status} X\r\n\r\n{body}".encode())
+                else:
+                    has_hung_up.set()
+
+            do_GET = do_POST
+
+        server = Server(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        for end in server.server_close, server.shutdown:
+            self.addCleanup(end)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def test_refusals_do_not_lead_back_to_a_silent_node(self) -> None:
+        hang_ups, replies = [HANG_UP] * 9, [(200, line(0)), *[problem(503)] * 5]
+        urls = [self.serve(lambda _: hang_ups.pop()), self.serve(lambda _: replies.pop())]
+        with Client([urls[0], *urls], timeout_s=180) as client:
+            client.call("t", "i", "m")
+        self.assertEqual(len(hang_ups), 8)
+
+    def test_calls_that_run_long_leave_connections_for_others(self) -> None:
+        keys, have_all_come = set[str](), threading.Event()
+
+        def reply(request: BaseHTTPRequestHandler) -> tuple[int, str]:
+            if request.command == "POST":
+                keys.add(request.headers["idempotency-key"])
+                if len(keys) == 300:
+                    have_all_come.set()
+                is_long = float(request.headers["prefer"].removeprefix("wait=")) >= 10
+                if is_long and not have_all_come.wait(180):
+                    return problem(401)
+            return (200, line(0)) if have_all_come.is_set() else RUNNING
+
+        with Client(self.serve(reply)) as client, ThreadPoolExecutor(300) as threads:
+            results = threads.map(lambda _: client.call("t", "i", "m").result, range(300))
+            self.assertEqual(sum(results), 300)
