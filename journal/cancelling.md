@@ -22,6 +22,14 @@ Three designs were wrong on paper:
 - A request can become cancellable again, when a hold ends. So a late copy of a refused cancel could have taken effect. The refusal is now kept under the command's key.
 - A turn's first message stays in its lane until the turn ends. A cancel that was delivered directly could have taken it for a call that had not run.
 
+## Tasks that never rest
+
+A task agreed only once each of its open calls had. One that made short calls for ever never did, unless it was the one to decide. So [two such callees](bugs/k64-cancel-of-two-callees.md)
+could not be cancelled, nor could [one behind a forward](bugs/cancel-never-ends-after-forward.md). Such a task now takes each reply's undos, but its handler does not hear of the reply until the cancel is off.
+
+Later messages of the same callee can then overtake that reply. So this begins only after a task's 16th call, and the usual short task runs as before. To hold its next call back instead would let its own actor's
+later messages overtake that. To give up after a time would free the siblings, but leave the request that most needs a cancel without one.
+
 ## What it costs
 
 | | | Method |
@@ -43,6 +51,6 @@ On three real nodes, 3,000 TypeScript requests waited through an upgrade. Their 
 ## What remains
 
 - An app's undo that fails still stalls its request. The cancel then answers `undo_failed`.
-- Two callees of one task that both call on for ever, with no sleep, never agree.
+- A request that is forwarded on for ever, and never waits in any handler, is never found.
 - A forced recovery does not know that lost batches had cancelled a request. It goes on, and what they sent is listed. That case was reasoned about, and has no test of its own.
 - A trace looks for cancels only if it finds no outcome without them, so it seldom shows one that was refused.

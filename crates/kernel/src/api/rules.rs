@@ -30,6 +30,8 @@ pub(crate) struct Rules {
     pub undoes_exactly: bool,
     /// Isolation holds across a forward to the same actor.
     pub isolates_forwards: bool,
+    /// A task that calls on and on stops at its next reply when it is asked about a cancel.
+    pub halts_long_tasks: bool,
     /// Undos go out one at a time, and those that an escrow refuses are tried again after the others.
     pub undoes_in_turn: bool,
 
@@ -62,6 +64,7 @@ impl Rules {
             tells_successors_apart: version >= 3,
             undoes_exactly: version >= 3,
             isolates_forwards: version >= 3,
+            halts_long_tasks: version >= 3,
             undoes_in_turn: version >= 3,
 
             routes_each_message: version >= 3,
@@ -202,6 +205,8 @@ pub(crate) const CONDITION_ROWS_MAX: usize = 16;
 pub(crate) const CANCEL_ASKERS_MAX: usize = 256;
 /// How far into a lane a cancel looks for a call.
 pub(crate) const CANCEL_LANE_MAX: usize = 10_000;
+/// A task that has made so many calls may never come to rest by itself, so a cancel keeps its further replies back.
+pub(crate) const CANCEL_PATIENCE_CALLS: u32 = 16;
 /// How often a cancel looks for a call that it has not found.
 pub(crate) const CANCEL_SEARCH_MS: u64 = 1_000;
 /// A request that holds no more than this is small, and small ones together have so much more room.

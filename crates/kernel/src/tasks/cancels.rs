@@ -5,7 +5,8 @@
 //!
 //! 1. A task that is asked *objects* if it is [too late](crate::messages::cancel::TooLate). Otherwise it asks its callees.
 //! 2. Once each callee has agreed or returned, it *agrees*. It then stands still: its sleeps and timeouts are kept back.
-//!    No reply has to be, since its callees stand still too. Until then it runs as usual.
+//!    No reply has to be, since its callees stand still too. Until then it runs as usual, unless it has made so many
+//!    calls that it may never stop. Then its replies are kept back as well.
 //! 3. The request's own task may *decide*. So may the only callee that has not agreed, of a task that may. That task then stands
 //!    still. So the end of a chain of calls decides alone, and can also drop a call that is still queued.
 //! 4. A task that may decide, and would agree, fails instead. Its callees are told to decide, and its caller does when it hears.

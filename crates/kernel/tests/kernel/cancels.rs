@@ -283,3 +283,45 @@ fn a_cancel_whose_undo_fails_says_so() {
     assert_eq!(bank.cluster.cancel(request).refusal().code, Code::UndoFailed);
     assert_eq!(bank.cluster.fate(request).stall().kind, FailureKind::Cancelled);
 }
+
+#[test]
+fn handlers_that_call_on_and_on_are_cancelled_side_by_side_or_after_a_forward() {
+    let mut bank = Bank::new();
+    let before = bank.books();
+    let busy = vec![bank.call(0, vec![Field(1, true)]); 300];
+    let cases = [
+        Join([1, 2].map(|at| vec![bank.call(at, busy.clone())]).into()),
+        bank.call(1, vec![Join(vec![busy.clone(); 3])]),
+        Forward(bank.to(1), 1, bank.to(2), busy),
+    ];
+    for case in cases {
+        let request = bank.cluster.start(&format!("ledger/{}", bank.ids[0]), "run", &[case]);
+        (0..30).for_each(|_| bank.cluster.step());
+        bank.cluster.assert_cancels(request);
+        assert_eq!(bank.books(), before);
+    }
+    bank.cluster.pass_time(LONG_MS);
+    bank.cluster.assert_no_incidents();
+    bank.cluster.assert_replays(7);
+}
+
+#[test]
+fn such_a_handler_gets_each_reply_once_if_the_cancel_is_refused() {
+    let mut bank = Bank::new();
+    let busy = bank.call(1, vec![bank.call(0, vec![Field(1, true)]); 100]);
+    let away = bank.call(2, vec![Field(1, false), Sleep(LONG_MS)]);
+    let ops = [Join(vec![vec![busy], vec![away]]), Refuse];
+    let request = bank.cluster.start(&format!("ledger/{}", bank.ids[0]), "run", &ops);
+    (0..30).for_each(|_| bank.cluster.step());
+    bank.cluster.network.cut_off = Some(KernelId(2));
+    let cancel = bank.cluster.begin_cancel(request);
+    (0..3000).for_each(|_| bank.cluster.step());
+    assert!(bank.books()[0].0[0] < 100, "it has not stood still");
+
+    bank.cluster.network.cut_off = None;
+    assert_eq!(bank.cluster.wait(cancel).refusal().code, Code::TooLate);
+    bank.cluster.drain();
+    assert_eq!(bank.books()[0].0[0], 100);
+    bank.cluster.pass_time(LONG_MS);
+    assert_eq!(bank.books()[0].0[0], 0);
+}

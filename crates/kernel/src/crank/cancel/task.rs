@@ -176,7 +176,7 @@ impl Crank<'_> {
     }
 
     /// The rule for the point of no return.
-    fn objection(&mut self, task: &Task) -> Result<Option<TooLate>, Fault> {
+    pub(super) fn objection(&mut self, task: &Task) -> Result<Option<TooLate>, Fault> {
         self.fuel += GLANCE_FUEL * (task.calls.len() + task.undos.list().len()) as u64;
         let is_apps = |call: &OpenCall| {
             call.wait.is_for_call() && !call.purpose.is_escrows() && !call.purpose.is_transfers()
@@ -191,6 +191,7 @@ impl Crank<'_> {
     }
 
     fn fail_as_cancelled(&mut self, task: &mut Task) -> Result<(), Fault> {
+        self.give_replies_back(task)?;
         self.state.release_holds_by_undos(task)?;
         self.fail(task, cancelled())
     }
@@ -198,6 +199,7 @@ impl Crank<'_> {
     /// Lets a task and its callees go on as if they had never been asked.
     fn go_on(&mut self, task: &Task, cancel: TaskCancel, vote: Option<Vote>) -> Result<(), Fault> {
         self.release(&cancel.poll, task.handles())?;
+        self.give_replies_back(task)?;
         self.wake_again(task, cancel.kept_back)?;
         vote.map_or(Ok(()), |vote| self.vote(cancel.ballot, cancel.may_decide, vote))
     }
@@ -237,7 +239,9 @@ impl Crank<'_> {
 /// The calls whose callees have neither agreed nor answered. A coordinator speaks for its sides.
 fn pending_calls<'t>(task: &'t Task, poll: &Poll) -> impl Iterator<Item = &'t OpenCall> {
     let calls = if let Phase::Coordinating(_) = task.phase { &[] } else { &task.calls[..] };
-    calls.iter().filter(|call| call.wait.is_for_call() && !poll.has_agreed(call.id))
+    calls
+        .iter()
+        .filter(|call| call.wait.is_for_call() && !poll.has_agreed(call.id) && !call.is_kept_back())
 }
 
 /// Any other task is sending its undos, ending a hold or trying a transfer, and is left to answer.
