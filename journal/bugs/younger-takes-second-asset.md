@@ -1,6 +1,6 @@
 # A younger transfer gets the shares that an older one lacks and waits for
 
-**Open.** An independent check of the rules for money found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/money/younger-takes-second-asset.py) is expected to fail.
+**Fixed.** An independent check of the rules for money found it.
 
 A younger transfer gets the shares that an older one lacks and waits for. The older one then expires, though all that it needed has come.
 
@@ -11,3 +11,7 @@ So who is paid depends on how the assets' names sort.
 Promise: D133 and N49. docs/guide/transfers.md: "A change that lacks an asset takes a place in that asset's line", and "With deadlines, the older one gets them".
 Takes: plain use. A transfer, `apply` or `hold` with a deadline, that lacks two assets of one escrow.
 Cause: crates/kernel/src/crank/transfers/side.rs, `try_side`. It calls `join_line` only for the first asset that `Side::attempt` finds short.
+
+**Fix.** Under rules 3 a change that is short takes a place for every asset that it lacks. At a split actor it first recalls the rights to the others, to know whether it lacks them.
+
+**Test.** `a_change_keeps_a_place_for_each_asset_that_it_lacks_and_for_no_other`.

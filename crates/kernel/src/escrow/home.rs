@@ -87,6 +87,16 @@ impl<'a, S: Store> Home<'a, S> {
         Decision::Done
     }
 
+    /// Decides one change as [`Self::attempt`] would, but does not make it.
+    pub(super) fn probe<'r>(self, change: Change<'r>, waited_ms: u64) -> Decision<'r> {
+        let account = self.account(change.0);
+        if account.home_rights(&self.status).allow(change.1) {
+            return Decision::Done;
+        }
+        let request = Request { action: Action::Hold, changes: &[change], wants: None, waited_ms };
+        self.refuse_or_recall(request, &mut [account])
+    }
+
     /// Ends a hold that was set aside under the given recovery, wherever it was taken.
     pub fn end_hold(mut self, changes: &[Change<'_>], commits: bool, recovery: u64) {
         // Its actor was destroyed, so it has ended before, in batches that are lost.

@@ -44,6 +44,31 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         decision
     }
 
+    /// The same. If it is short of one asset, it also takes a place for each other one that it lacks. It is as good as woken there,
+    /// so younger changes must leave it enough, and it sleeps in only one line at a time.
+    pub fn attempt_or_reserve(&mut self, waited_ms: u64) -> Decision<'n> {
+        let (decision, changes) = (self.attempt(waited_ms), self.changes);
+        let (&Decision::Refused(Refusal::Short(first)), Some(birth)) = (&decision, self.birth)
+        else {
+            return decision;
+        };
+        for &(asset, change) in changes.iter().filter(|it| it.1 < 0 && it.0 != first) {
+            let need = change.unsigned_abs();
+            let lacks = match self.home().free_for_line(asset) {
+                Some(free) => !Line::new(self.store, asset).allows(birth, need, free),
+                None => match self.home().probe((asset, change), waited_ms) {
+                    wait @ Decision::Wait(_) => return wait,
+                    other => other != Decision::Done,
+                },
+            };
+            if lacks {
+                Line::new(self.store, asset).set(birth, need, Some(Turn::Due));
+                self.home().review_line(asset);
+            }
+        }
+        decision
+    }
+
     /// Sleeps in the line for the asset that it has just been short of.
     pub fn join_line(&mut self, asset: &str) {
         let change = self.changes.iter().find(|it| it.0 == asset);

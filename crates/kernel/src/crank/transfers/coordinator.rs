@@ -83,6 +83,10 @@ impl Crank<'_> {
         vote: (u32, Vote),
         handle: Option<Handle>,
     ) -> Result<(), Fault> {
+        if handle.is_none() && self.is_overdue(birth)? {
+            // The side still counts as short, so the deadline's wake refuses the transfer.
+            return Ok(());
+        }
         if handle.is_none() && self.stands_still(birth) {
             return self.with_coordinator(birth, |it| it.note_ready(vote.0)).map(drop);
         }
@@ -125,6 +129,13 @@ impl Crank<'_> {
             return self.give_up(task);
         }
         self.step_coordinator(task, |it| it.end_side(side, end))
+    }
+
+    /// Whether its deadline has passed, and it has yet to hear that.
+    fn is_overdue(&self, birth: Birth) -> Result<bool, Fault> {
+        let (head, task) = (&self.state.head, self.state.coordinator(birth));
+        let deadline = task.and_then(|(task, _)| task.calls.last()?.alarm);
+        Ok(head.rules()?.keeps_lines_strictly && deadline.is_some_and(|due| due.0 < head.time))
     }
 
     /// Whether it has agreed to a cancel. It is then woken if that is called off.

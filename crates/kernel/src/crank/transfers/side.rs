@@ -77,7 +77,11 @@ impl Part<'_, '_, '_> {
             return Ok(Some(self.refuse_side(changes, birth, None)));
         }
         let waited_ms = this.first.map_or(0, |(since, _)| now_ms.saturating_sub(since.0));
-        let vote = match self.side(changes, birth).attempt(waited_ms) {
+        let decision = match self.store().writer().crank.state.head.rules()?.keeps_lines_strictly {
+            true => self.side(changes, birth).attempt_or_reserve(waited_ms),
+            false => self.side(changes, birth).attempt(waited_ms),
+        };
+        let vote = match decision {
             Decision::Done => {
                 let (mut list, recovery) = (Vec::new(), self.home().recovery());
                 changes.iter().for_each(|(asset, change)| write_amount(&mut list, asset, *change));

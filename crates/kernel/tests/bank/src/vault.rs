@@ -27,6 +27,18 @@ impl Vault {
         Ok(())
     }
 
+    /// Adds to each asset, waiting for funds for a minute.
+    #[public]
+    #[overlapping]
+    async fn add(ctx: Context<Self>, changes: Vec<(String, i64)>) -> Result<()> {
+        Ok(ctx.escrow().until(ctx.now_ms() + 60_000).apply(changes).await?)
+    }
+
+    #[public]
+    fn split(&self, ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().split()
+    }
+
     #[view]
     fn cash(&self, ctx: Context<Self>) -> u64 {
         ctx.escrow().totals().of("cash")
