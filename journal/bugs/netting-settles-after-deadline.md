@@ -1,6 +1,6 @@
 # In the manual's example of settlement instructions, one firm without cash stops a whole batch
 
-**Open.** An independent check of the manual found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/user/netting-settles-after-deadline.py) is expected to fail.
+**Fixed.** An independent check of the manual found it.
 
 In the manual's example of settlement instructions, one firm without cash stops a whole batch. A fully funded instruction between two
 other firms neither settles nor expires, and cannot be cancelled. It then settles long after its deadline, once that firm's entries have run out.
@@ -9,3 +9,9 @@ Promise: N232; examples/instructions/src/lib.rs, "One that has not settled by it
 to end after this is its last". Takes: plain use, with 500 entries of a firm that is short.
 Cause: `Batch::net` in examples/instructions/src/batch.rs takes the same first `TRADES_MAX` entries in every cycle, and looks at a
 deadline only after it has tried that entry.
+
+**Fix.** A cycle now tries every entry, 500 to a transfer, so each is settled or expired by the first cycle that ends after its deadline.
+
+**Test.** `entries_behind_500_that_are_short_settle_or_expire_in_time`.
+
+**Cost.** Trades are netted only against the others of their 500.

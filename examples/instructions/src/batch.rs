@@ -8,7 +8,7 @@ use crate::instruction::{Instruction, Status};
 use crate::trade::Trade;
 
 const CYCLE: Duration = Duration::from_secs(2);
-/// Any more wait for a later cycle.
+/// A cycle nets any more in further transfers.
 const TRADES_MAX: usize = 500;
 
 /// It runs a cycle every two seconds, for as long as it has entries.
@@ -55,28 +55,38 @@ impl Batch {
         }
     }
 
-    /// Settles all that it can at once. While a firm is short, its latest trade is left for the next cycle.
+    /// One cycle, which tries every entry that is there as it begins.
     #[internal(Batch)]
     #[overlapping]
     async fn net(ctx: Context<Self>) -> Result<()> {
-        let mut included: Vec<_> = ctx.read(|it| it.entries.iter().take(TRADES_MAX).collect())?;
-        let mut left_out = Vec::new();
-        while let Err(refusal) =
-            ctx.transfer(included.iter().flat_map(|(_, it)| it.trade.legs())).await
-        {
-            let latest = included.iter().rposition(|(_, it)| it.trade.adds_to(&refusal));
-            left_out.push(included.remove(latest.expect("a refusal names a firm that has a leg")));
+        let (mut next, last) = (0, ctx.read(|it| it.entered)?);
+        while next <= last {
+            let entries: Vec<_> =
+                ctx.read(|it| it.entries.range(next..=last).take(TRADES_MAX).collect())?;
+            let Some((number, _)) = entries.last() else { break };
+            next = number + 1;
+            settle(ctx, entries).await?;
         }
-
-        left_out.retain(|(_, it)| it.deadline_ms <= ctx.now_ms());
-        ctx.with(|batch| {
-            for (ended, status) in [(included, Status::Settled), (left_out, Status::Expired)] {
-                for (number, entry) in ended {
-                    batch.entries.remove(&number);
-                    ctx.actor::<Instruction>(&entry.instruction).end(status).send();
-                }
-            }
-            batch.is_netting = false;
-        })
+        ctx.with(|it| it.is_netting = false)
     }
+}
+
+/// Settles all that it can at once. While a firm is short, its latest trade is left for the next cycle.
+async fn settle(ctx: Context<Batch>, mut included: Vec<(u64, Entry)>) -> Result<()> {
+    let mut left_out = Vec::new();
+    while let Err(refusal) = ctx.transfer(included.iter().flat_map(|(_, it)| it.trade.legs())).await
+    {
+        let latest = included.iter().rposition(|(_, it)| it.trade.adds_to(&refusal));
+        left_out.push(included.remove(latest.expect("a refusal names a firm that has a leg")));
+    }
+
+    left_out.retain(|(_, it)| it.deadline_ms <= ctx.now_ms());
+    ctx.with(|batch| {
+        for (ended, status) in [(included, Status::Settled), (left_out, Status::Expired)] {
+            for (number, entry) in ended {
+                batch.entries.remove(&number);
+                ctx.actor::<Instruction>(&entry.instruction).end(status).send();
+            }
+        }
+    })
 }

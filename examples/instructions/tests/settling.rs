@@ -99,6 +99,26 @@ fn one_that_stays_short_expires() {
     });
 }
 
+#[test]
+fn entries_behind_500_that_are_short_settle_or_expire_in_time() {
+    Simulation::new().seeds(1).run(|cluster| {
+        for (firm, cash) in FIRMS.into_iter().zip([0, 0, 100]) {
+            cluster
+                .call(&format!("firm/{firm}/open"), json!({"cash": cash, "ACME": 1000}))
+                .unwrap();
+        }
+        (0..500)
+            .for_each(|id| _ = agree(cluster, &id.to_string(), ["ada", "bob"], FAR_S, Some("b")));
+        cluster.sleep(Duration::from_secs(5));
+        for (id, seconds, ending) in [("funded", FAR_S, "settled"), ("short", 20, "expired")] {
+            let submitted = agree(cluster, id, ["cy", "bob"], seconds, Some("b"));
+            assert_eq!(cluster.wait(submitted).unwrap(), ending);
+        }
+        assert_eq!(cluster.read::<String>("instruction/0/status", ()), "netting");
+        cluster.call("firm/ada/deposit", json!({"cash": 50_000})).unwrap();
+    });
+}
+
 const FIRMS: [&str; 3] = ["ada", "bob", "cy"];
 
 /// Runs a test on three firms, which have this cash and ten shares each.
