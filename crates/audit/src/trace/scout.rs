@@ -55,6 +55,8 @@ struct Window {
     count: usize,
     /// By its number, whether each alarm that was cancelled had rung.
     cancelled: BTreeMap<u64, bool>,
+    /// The cranks whose waits for funds were given up.
+    ended_waits: BTreeSet<DeliveryId>,
 }
 
 /// Keeps what a batch sends to mend one incident.
@@ -130,8 +132,18 @@ impl<'a> Scout<'a> {
         if !is_awaited {
             return Ok(Wait::Cancelled);
         }
+        let is_given_up = |scout: &Self| {
+            let has_ended = |window: &Window| window.ended_waits.contains(&lead.cause);
+            content == Some(&Content::Wake) && scout.window.as_ref().is_some_and(has_ended)
+        };
+        if is_given_up(self) {
+            return Ok(Wait::Cancelled);
+        }
         let mut end = Wait::Pending;
         while self.watch()? {
+            if is_given_up(self) {
+                return Ok(Wait::Cancelled);
+            }
             // Behind a backlog, an alarm can be cancelled after it is due.
             if let (Way::Alarm(_, alarm), Some(window)) = (&lead.way, &self.window) {
                 match window.cancelled.get(&alarm.number) {
@@ -244,12 +256,19 @@ impl<'a> Scout<'a> {
     /// Runs one batch into the window. Says whether there was one.
     fn watch(&mut self) -> Result<bool, Finding> {
         let cursor = self.cursor.as_mut().expect("it has approached");
-        let (deliveries, count, cancelled) = Default::default();
-        let open = || Window { opened: Place::of(&cursor.kernel), deliveries, count, cancelled };
+        let (deliveries, count, cancelled, ended_waits) = Default::default();
+        let open = || Window {
+            opened: Place::of(&cursor.kernel),
+            deliveries,
+            count,
+            cancelled,
+            ended_waits,
+        };
         let (window, before) = (self.window.get_or_insert_with(open), Place::of(&cursor.kernel));
         let outputs = cursor.step(Some(&mut |delivery: Delivery| {
             let leads = Lead::all_of(&delivery, &before);
             window.cancelled.extend(delivery.cancelled.iter().map(|it| (it.number, it.has_rung)));
+            window.ended_waits.extend(delivery.ended_wait);
             window.deliveries.entry(delivery.source).or_default().push(Found { delivery, leads });
             window.count += 1;
         }))?;

@@ -287,3 +287,17 @@ fn a_trace_has_each_look_at_a_condition_and_the_cancel_that_ends_the_wait() {
     assert_eq!((trace.deliveries.len() as u64, trace.pending.len()), (cluster.deliveries() - 2, 0));
     assert!(matches!(trace.outcome, Some(OutcomeView::Failed { .. })));
 }
+
+#[test]
+fn the_trace_of_a_wait_for_funds_is_open_only_until_its_deadline() {
+    let mut cluster = Cluster::new(2, &["bank"], Weather::Calm, 0);
+    cluster.call("vault/v", "open", &()).bytes();
+    let ticket = cluster.start("vault/v", "add", &[("cash", -1)]);
+    cluster.drain();
+    let Fate::Saved(request) = *cluster.fate(ticket) else { panic!("it does not wait") };
+    for has_ended in [false, true] {
+        let trace = Record::of(&cluster).auditor(1).trace(Subject::Request(request), 99).unwrap();
+        assert_eq!((trace.outcome.is_some(), trace.pending.is_empty()), (has_ended, has_ended));
+        cluster.pass_time(60_000);
+    }
+}

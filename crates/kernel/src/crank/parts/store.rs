@@ -124,6 +124,17 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         waiter.into_iter().for_each(|waiter| self.post_wake(ticket, waiter));
     }
 
+    /// Tells the observer if the running task leaves a place in which it sleeps. That takes no fuel.
+    #[cold]
+    fn note_ended_wait(&mut self, key: &[u8]) {
+        if let Ok(Some(Place { sleeper: Some(((task, _), began)), .. })) =
+            self.rows().value(LINES, key)
+            && task == self.writer.task.id.0
+        {
+            self.writer.crank.observe(|trace| trace.ended_wait = Some(began));
+        }
+    }
+
     /// The wake comes from the crank that began to wait, as a sleep's does. So it is part of that request's trace.
     fn post_wake(&mut self, (task, call): Ticket, waiter: DeliveryId) {
         let Crank { work, vat, .. } = self.writer.crank;
@@ -282,6 +293,9 @@ impl Store for PartStore<'_, '_, '_> {
 
     /// One that goes to sleep has just opened that call.
     fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>) {
+        if self.writer.crank.trace.is_some() && (turn, need) == (Turn::Asleep, None) {
+            self.note_ended_wait(&place_key(asset, turn, birth));
+        }
         let Writer { crank, task, .. } = &*self.writer;
         let sleep = crank.work.effects.calls.last().filter(|_| turn == Turn::Asleep);
         let sleeper = sleep.map(|call| ((task.id.0, call.id.0), crank.id));
