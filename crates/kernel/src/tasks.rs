@@ -5,6 +5,7 @@ pub mod calls;
 pub mod cancels;
 pub mod conditions;
 pub mod coordination;
+pub mod dropped_undos;
 pub mod effects;
 mod holders;
 pub mod isolation;

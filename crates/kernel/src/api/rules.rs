@@ -30,6 +30,8 @@ pub(crate) struct Rules {
     pub undoes_exactly: bool,
     /// Isolation holds across a forward to the same actor.
     pub isolates_forwards: bool,
+    /// A task whose undos did not all fit says so when it stalls.
+    pub tells_of_dropped_undos: bool,
     /// A change takes a place for every asset that it lacks, and no funds that come after its deadline.
     pub keeps_lines_strictly: bool,
     /// A task that calls on and on stops at its next reply when it is asked about a cancel.
@@ -66,6 +68,7 @@ impl Rules {
             tells_successors_apart: version >= 3,
             undoes_exactly: version >= 3,
             isolates_forwards: version >= 3,
+            tells_of_dropped_undos: version >= 3,
             keeps_lines_strictly: version >= 3,
             halts_long_tasks: version >= 3,
             undoes_in_turn: version >= 3,

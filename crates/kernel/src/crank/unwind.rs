@@ -15,8 +15,11 @@ use crate::api::rules::EFFECT_FUEL;
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter};
+use crate::messages::message::{
+    CallName, Handle, Handover, Manner, Premise, Stamp, Start, Verdict, Waiter,
+};
 use crate::parts::ESCROW;
+use crate::tasks::dropped_undos::UNDOS_DROPPED;
 use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::tasks::undo::Status;
 use crate::tasks::undo_order::Unwinding;
@@ -73,7 +76,10 @@ impl Crank<'_> {
         if task.calls.is_empty()
             && let Phase::Draining(failure) = &task.phase
         {
-            let (failure, rules) = (failure.clone(), self.state.head.rules()?);
+            let (mut failure, rules) = (failure.clone(), self.state.head.rules()?);
+            if rules.tells_of_dropped_undos && task.undos.take_notes() {
+                failure.message += UNDOS_DROPPED;
+            }
             if rules.undoes_exactly {
                 task.undos.drop_final(self.has_succeeded(task))?;
             }
@@ -121,6 +127,17 @@ impl Crank<'_> {
         let message = self.address(Start { lineage, written_for, origin, premise, ..start });
         self.fuel += EFFECT_FUEL;
         self.post(message)
+    }
+
+    /// Follows a handover to a task that had so many undos.
+    #[inline(always)]
+    pub fn note_dropped_undos(&self, task: &mut Task, handover: Handover<'_>, before: usize) {
+        if !handover.undos.is_empty()
+            && task.undos.list().len() == before
+            && self.state.head.rules().is_ok_and(|it| it.tells_of_dropped_undos)
+        {
+            task.undos.note_dropped();
+        }
     }
 
     /// Ends a task that has failed.

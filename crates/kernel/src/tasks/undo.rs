@@ -21,7 +21,7 @@ use crate::api::fault::decode_own;
 use crate::api::id::ModuleTag;
 use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{append, take};
+use crate::collections::encoding::{append, encode, take};
 use crate::collections::prefetch::prefetch;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Premise, Verdict};
@@ -301,6 +301,11 @@ impl Undos {
         self.list.push(undo);
     }
 
+    /// Removes the [notes of dropped undos](crate::tasks::dropped_undos), and says whether there were any.
+    pub fn take_notes(&mut self) -> bool {
+        self.list.extract_if(.., |undo| undo.is_note()).count() > 0
+    }
+
     pub fn has_unheard_hold(&self) -> bool {
         self.list.iter().any(Undo::is_for_unheard_hold)
     }
@@ -403,7 +408,11 @@ impl Undos {
     }
 
     /// Gives up the undos of a task that answers. They are encoded into `buffer` if anybody is there to take them.
-    pub fn hand_over<'b>(&mut self, buffer: Option<&'b mut Vec<u8>>) -> Handover<'b> {
+    pub fn hand_over<'b>(
+        &mut self,
+        buffer: Option<&'b mut Vec<u8>>,
+        tells_of_dropped: bool,
+    ) -> Handover<'b> {
         let Self { has_effects, is_marked, has_changed_escrow, .. } = *self;
         if self.is_list_only {
             return Handover {
@@ -433,6 +442,10 @@ impl Undos {
             append(buffer, &due);
             if buffer.len() <= VALUE_BYTES_MAX {
                 return Handover { undos: buffer, ..handover };
+            }
+            if tells_of_dropped {
+                let undos = encode(buffer, &vec![Undo::note_of_dropped()]);
+                return Handover { has_changed_escrow, undos, ..Handover::MARKED };
             }
         }
         Handover { has_changed_escrow, ..Handover::MARKED }
@@ -494,7 +507,7 @@ fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() 
 
     let mut callee = Undos { list: vec![undo(Status::Due)], has_effects: true, ..Undos::default() };
     let mut buffer = Vec::new();
-    let handover = callee.hand_over(Some(&mut buffer));
+    let handover = callee.hand_over(Some(&mut buffer), true);
     let verdict = Verdict::Returned { result: &[], handover, account: Default::default() };
     caller.end_call(OpenCall::plain(name, Wait::Reply), &verdict);
     assert_eq!(Vec::from_iter(caller.list().iter().map(|it| it.status)), [own]);

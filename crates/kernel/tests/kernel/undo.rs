@@ -254,7 +254,8 @@ fn undos_that_do_not_fit_a_reply_or_its_receiver_fail_no_request_but_make_a_fail
     for script in [too_large, too_many] {
         let before = cluster.count(&b);
         cluster.tell(&a, &script);
-        cluster.perform(&a, &[script, vec![Refuse]].concat()).stall();
+        let fate = cluster.perform(&a, &[script, vec![Refuse]].concat());
+        assert!(fate.stall().message.contains("neither sent nor listed"), "{fate:?}");
         assert_eq!(cluster.count(&b), before + 2);
     }
 }

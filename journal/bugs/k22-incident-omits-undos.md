@@ -1,0 +1,11 @@
+# An incident omits undos that were dropped for want of room
+
+**Fixed in part.** An independent check of undo found it.
+
+K22. Beyond 4,096 undos, or 1 MiB of them in one reply, undos were dropped. The request stalled, but its incident looked complete, so a repair by that list left the books off.
+
+**Fix.** Under rules 3 a note travels in their place (`tasks/dropped_undos.rs`). The failure and the incident say that undos are missing, and that the request's trace has their changes.
+
+**Test.** `undos_that_do_not_fit_a_reply_or_its_receiver_fail_no_request_but_make_a_failure_stall`.
+
+**What remains.** The dropped undos themselves are not listed. To keep them would undo the bound on a task's size.
