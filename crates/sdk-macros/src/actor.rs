@@ -13,8 +13,8 @@ use syn::spanned::Spanned;
 use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type};
 
 use crate::method::{self, Access, Method, State};
-use crate::overlap;
 use crate::plain::codec;
+use crate::{kept_fields, overlap};
 
 /// How many changes a second split an actor, unless its type says otherwise.
 const SPLIT_ABOVE: u64 = 1_000;
@@ -80,7 +80,8 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         let markers = method::take_markers(function);
-        let mut checked = overlap::apply(function, !markers.is_empty());
+        let mut checked =
+            overlap::apply(function, !markers.is_empty()).and(kept_fields::check(&function.block));
         if !markers.is_empty() {
             match Method::parse(function, &markers, &block.self_ty) {
                 Ok(method) => methods.push(method),

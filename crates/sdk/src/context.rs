@@ -155,7 +155,7 @@ impl<A: Actor> Context<A> {
     /// `ctx.undo_by(ctx.me().refund(amount))`. It is called if this handler fails in a later crank, or one of its callers does.
     ///
     /// A step is a method that has `&mut self`, a constructor, or the closure of [`with`](Self::with). Anywhere else this panics.
-    /// If the step changes no field and writes no row, the undo is dropped.
+    /// If the step leaves its fields and rows as they were, the undo is dropped.
     pub fn undo_by<T>(self, undo: Call<T>) {
         undo::register(undo.into_message());
     }
