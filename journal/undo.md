@@ -38,6 +38,9 @@ The options below were weighed by reasoning. Only the chosen design was built.
 so the sum of the balances shows an undo that was sent twice or without its change, also in a request that stalls.
 Its first version missed the planted bug `undo-lost-at-branch`, since few handlers ran at a branch. Now half begin by calling the nearest part of another ledger, and it finds that and `forgotten-undo-called-failed`.
 
+`undo_plans` adds what that leaves out, in both languages: one scarce coin, joins whose answers cross, idle steps, and a ledger that is replaced meanwhile.
+It also runs under rules 2, where it must find an undo out of turn, one that reaches a successor, and one that is sent past the point of no return.
+
 ## An independent check
 
 It read the manual and the code, and found three faults. Each has a test that failed before its fix.

@@ -68,6 +68,8 @@ pub enum Op {
     NoReturn,
     /// Name the undo of an addition to the field, and add nothing.
     Decline(i64),
+    /// The same, but remove a row that is not there.
+    Idle(i64),
     /// Sleep for so many milliseconds.
     Sleep(u64),
     /// Wait until the field is this, for so many milliseconds.
@@ -205,6 +207,10 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
         Op::Decline(amount) => {
             ctx.with(|_| ctx.undo_by(ctx.me().add_to_field((-amount, false))))?
         }
+        Op::Idle(amount) => ctx.with(|it| {
+            ctx.undo_by(ctx.me().add_to_field((-amount, false)));
+            it.rows.remove(&1);
+        })?,
         Op::Sleep(duration_ms) => ctx.sleep(ms(duration_ms)).await,
         Op::Until(field, timeout_ms) => {
             _ = ctx.wait_until(ms(timeout_ms), |it| it.field == field).await?
