@@ -16,7 +16,7 @@ pub struct Ledger {
 
 /// A ledger to call.
 #[crankworks::data]
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Target {
     /// Its id.
     pub id: String,
@@ -36,7 +36,7 @@ pub enum End {
 
 /// One statement of a handler. A `bool` says whether the change has an undo.
 #[crankworks::data]
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub enum Op {
     /// Add to the field.
     Field(i64, bool),
