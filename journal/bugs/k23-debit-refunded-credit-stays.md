@@ -6,3 +6,7 @@ K23. A request debits with an undo, credits without one, and fails. It stalls wi
 
 Promise: issue 38 asked for "never wrong money". D4 holds: the request is `stalled`, and listed. Takes: plain use.
 Cause: crates/kernel/src/crank/unwind.rs, `unwind`. A marked task still sends its undos.
+
+**Why it stays.** Three fixes were weighed, and none was built. To withhold the refund breaks the promise that every committed change's undo is sent.
+To take the credit back unasked would do so twice in an app that already reverses it with a message. To refuse a plain `apply` in a callee would refuse Tidewater's `decide`, and the guide's own `receive`.
+The request is `stalled` and listed, and its trace shows the credit. The incident itself does not.
