@@ -220,17 +220,23 @@ fn a_trade_can_be_cancelled_until_its_second_firm_has_been_asked() {
         let buyer = cluster.open_firm(1, (100, 0), false);
         let seller = cluster.open_firm(2, (0, i64::MAX), false);
         let contract = cluster.open_contract(0, &buyer, &seller);
+        let offer_as_it_is_paused = |cluster: &mut Cluster, firm: &str| {
+            cluster.network.cut_off = Some(KernelId(0));
+            cluster.pull(&format!("firm/{firm}"), Command::Pause);
+            let trade = cluster.offer(&contract, i64::MAX, 0);
+            cluster.id_of(trade);
+            cluster.network.cut_off = None;
+            trade
+        };
 
-        cluster.pull(&format!("firm/{buyer}"), Command::Pause);
-        let trade = cluster.offer(&contract, i64::MAX, 0);
+        let trade = offer_as_it_is_paused(&mut cluster, &buyer);
         cluster.assert_cancels(trade);
         cluster.resume_all();
         cluster.drain();
         assert_eq!(cluster.books(&buyer), (100, 0, 0));
 
         // It fits only if the contract has given up the room that it had reserved for the first.
-        cluster.pull(&format!("firm/{seller}"), Command::Pause);
-        let trade = cluster.offer(&contract, i64::MAX, 0);
+        let trade = offer_as_it_is_paused(&mut cluster, &seller);
         cluster.drain();
         assert_eq!(cluster.cancel(trade).refusal().code, Code::TooLate);
         cluster.resume_all();
@@ -297,7 +303,12 @@ fn handlers_that_call_on_and_on_are_cancelled_side_by_side_or_after_a_forward() 
     for case in cases {
         let request = bank.cluster.start(&format!("ledger/{}", bank.ids[0]), "run", &[case]);
         (0..30).for_each(|_| bank.cluster.step());
+        let deliveries = bank.cluster.deliveries();
         bank.cluster.assert_cancels(request);
+        assert!(
+            bank.cluster.deliveries() - deliveries < 600,
+            "it has let them make all their calls"
+        );
         assert_eq!(bank.books(), before);
     }
     bank.cluster.pass_time(LONG_MS);
@@ -324,4 +335,23 @@ fn such_a_handler_gets_each_reply_once_if_the_cancel_is_refused() {
     assert_eq!(bank.books()[0].0[0], 100);
     bank.cluster.pass_time(LONG_MS);
     assert_eq!(bank.books()[0].0[0], 0);
+}
+
+#[test]
+fn a_transfer_that_has_stood_still_takes_no_funds_that_came_after_its_deadline() {
+    let mut bank = Bank::new();
+    let transfer = Transfer(bank.ids[0].clone(), bank.ids[1].clone(), 101, Some(5000));
+    let away = bank.call(2, vec![Field(1, false), Sleep(LONG_MS)]);
+    let request = bank.begin(&[Join(vec![vec![transfer], vec![away]])]);
+    bank.cluster.network.cut_off = Some(KernelId(2));
+    let cancel = bank.cluster.begin_cancel(request);
+    (0..30).for_each(|_| bank.cluster.step());
+    bank.cluster.time.0 += 60_000;
+    bank.cluster.call(&format!("ledger/{}", bank.ids[0]), "fund", &1).bytes();
+    (0..30).for_each(|_| bank.cluster.step());
+
+    bank.cluster.network.cut_off = None;
+    assert_eq!(bank.cluster.wait(cancel).refusal().code, Code::TooLate);
+    bank.cluster.drain();
+    assert_eq!(bank.books()[0], ([0, 0, 101], 0));
 }

@@ -1,7 +1,4 @@
-//! Changes that wait for funds get them oldest first, and only until their deadlines.
-
-use bank_actors::Op;
-use crank_kernel::Command;
+//! Changes that wait for funds get them oldest first.
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -27,18 +24,4 @@ fn a_change_keeps_a_place_for_each_asset_that_it_lacks_and_for_no_other() {
         cluster.pass_time(60_000);
         cluster.fate(loser).failure();
     }
-}
-
-#[test]
-fn a_transfer_whose_coordinator_is_paused_takes_no_funds_that_come_after_its_deadline() {
-    let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
-    let transfer = Op::Transfer("a".into(), "b".into(), 100, Some(5000));
-    let request = cluster.start("ledger/deal", "run", &[transfer]);
-    cluster.drain();
-    cluster.pull("ledger/deal", Command::Pause);
-    cluster.pass_time(60_000);
-    cluster.call("ledger/a", "fund", &100).bytes();
-    cluster.drain();
-    cluster.resume_all();
-    cluster.wait(request).failure();
 }

@@ -143,7 +143,8 @@ fn run(cluster: &mut Cluster, seed: u64, ending: Ending) -> Option<String> {
     match ending {
         Ending::Fails => assert_eq!(books(cluster), planner.books, "{ops:?}"),
         Ending::FailsAfterReplacement => {
-            cluster.call(&names[replaced], "merge", &()).bytes();
+            // This fails if it is whole.
+            cluster.call(&names[replaced], "merge", &());
             cluster.call(&names[replaced], "run", &[Op::Destroy]).bytes();
             let opening = [Op::Field(500, true), Op::Row(500, true), Op::Apply(500, true)];
             cluster.call(&names[replaced], "run", &opening).bytes();

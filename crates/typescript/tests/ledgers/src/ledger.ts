@@ -58,7 +58,8 @@ export class Ledger {
   }
 
   @view books(): [[i32, i32, i32], u32] {
-    return [[this.field, this.rows.get(0) ?? 0, Number(ctx.escrow.total("cash"))], Number(ctx.escrow.totals().holds)];
+    const totals = ctx.escrow.totals();
+    return [[this.field, this.rows.get(0) ?? 0, Number(totals.amounts.cash ?? 0)], Number(totals.holds)];
   }
 
   private async take(op: Op): Promise<void> {
