@@ -1,0 +1,8 @@
+# A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted
+
+**Open.** An independent check of upgrades found it, and no fix has landed.
+
+K75. Such a task stalls if it fails after an effect, and its incident lists the unsent undos. It fails if it uses the escrow after its actor has split.
+A kernel whose checkpoint is over 1 GiB is refused, which the manual now says.
+
+Format 5 had the caller write the undo, and [that refunded what was never paid](../undo.md). To send those undos would bring that back, and take a rebuilt callee's change back twice.
