@@ -3,6 +3,7 @@
 //! Some commands are sent again under the same key, answered or not, and the rest are left to their fate.
 //! So after the storm the operator keeps reading how each kernel is set, and puts back whatever differs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crank_kernel::{
@@ -35,6 +36,10 @@ pub(crate) struct Operator {
     pub has_reinstalled: bool,
     resumes_only_held: bool,
     ends_withholding: bool,
+    /// Whether it never accepts that anything may be repeated.
+    is_wary: bool,
+    /// The incidents that it has tried to repair without consent.
+    tried: BTreeSet<(KernelId, u64)>,
 }
 
 enum Plan {
@@ -60,6 +65,8 @@ impl Operator {
             has_reinstalled,
             resumes_only_held,
             ends_withholding: false,
+            is_wary: false,
+            tried: BTreeSet::new(),
         }
     }
 
@@ -116,7 +123,15 @@ impl Operator {
         }
     }
 
-    /// From now on, consents to the calls to the outside that a reopening has had withheld.
+    /// Decides whether to consent to repeats after a loss. Without that, the world outside must see none.
+    pub fn face_loss(&mut self, world: &mut World) {
+        self.is_wary = self.chance.one_in(2) && world.shape.rules == crank_kernel::RULES;
+        if !self.is_wary {
+            world.accept_repeats();
+        }
+    }
+
+    /// From now on, decides on the calls to the outside that a reopening has had withheld.
     pub fn end_withholding(&mut self, world: &World) {
         self.ends_withholding = true;
         self.agenda.add(world.now(), Plan::ReviewWithheld);
@@ -166,13 +181,25 @@ impl Operator {
                 }
                 let asking =
                     incidents.iter().filter(|it| it.failure.message.contains("--accept-repeat"));
-                let consent = |it: &Incident| Command::Resolve {
+                let decide = |it: &Incident| Command::Resolve {
                     incident: it.number,
                     key: 0,
-                    remedy: Remedy::Retry,
-                    accept_repeat: true,
+                    remedy: if self.is_wary { Remedy::Discard } else { Remedy::Retry },
+                    accept_repeat: !self.is_wary,
                 };
-                asking.map(consent).collect()
+                // The manual's repair of a lost message, which must be refused without consent.
+                let repair = |it: &Incident| {
+                    let is_lost = self.is_wary && it.failure.message.contains("there is gone");
+                    let remedy = Remedy::Call(it.invocation.clone().filter(|_| is_lost)?);
+                    let is_first = self.tried.insert((kernel, it.number));
+                    is_first.then_some(Command::Resolve {
+                        incident: it.number,
+                        key: 0,
+                        remedy,
+                        accept_repeat: false,
+                    })
+                };
+                asking.map(decide).chain(incidents.iter().filter_map(repair)).collect()
             }
             Answer::DeadLetters(incidents) | Answer::Stalled(incidents) => {
                 let some = incidents.iter().take(self.chance.scale(1..=20) as usize);
@@ -223,7 +250,7 @@ impl Operator {
             _ => Remedy::Retry,
         };
         let key = self.chance.between(0..=u64::MAX);
-        Command::Resolve { incident: incident.number, key, remedy, accept_repeat: true }
+        Command::Resolve { incident: incident.number, key, remedy, accept_repeat: !self.is_wary }
     }
 
     fn command(&mut self, time: Duration, kernel: KernelId, command: Command) {

@@ -221,6 +221,7 @@ impl Run {
     fn reopen(&mut self, span: Duration) {
         self.world.judge.adjourned = true;
         self.clients.abandon();
+        self.clients.operator.face_loss(&mut self.world);
         self.world.judge.replicas.may_be_left_out = self.world.has_moved();
         let mut held = self.world.committed_within_reach();
         self.nemesis.vouch(&mut self.world);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crank_sim::{Action, Aftermath, App, Call, Chance, Optimize, Simulator, Workload};
+use crank_sim::{
+    Action, Aftermath, App, Call, Chance, Fault, Faults, Optimize, Simulator, Workload,
+};
 use serde_json::{Value, json};
 
 /// The server answers each call with its key.
@@ -16,8 +18,11 @@ impl Workload for Errands {
     fn next(&mut self, chance: &mut Chance) -> Action {
         let mut puppet = || format!("p{}", chance.between(0..=7));
         let (first, second) = (puppet(), puppet());
-        let errand = json!([{"Fetch": ["POST", "http://outside/", 1000]}, {"Emit": "fetched"}]);
-        let script = json!([errand[0], {"Join": [[second, errand], [first, errand]]}]);
+        let mut errand = || {
+            let payment = format!("http://outside/once/{:x}", chance.between(0..=u64::MAX));
+            json!([{"Fetch": ["POST", payment, 1000]}, {"Emit": "fetched"}])
+        };
+        let script = json!([errand()[0], {"Join": [[second, errand()], [first, errand()]]}]);
         Action::Call(Call::new("puppet", &first, "perform", script))
     }
 
@@ -35,12 +40,26 @@ impl Workload for Errands {
 
 #[test]
 fn every_call_leaves_after_the_gate_and_gets_one_answer_of_its_own() {
+    sweep(Faults::new());
+}
+
+#[test]
+fn no_call_is_made_twice_after_a_loss_without_consent() {
+    sweep([Fault::MajorityWipe].into());
+}
+
+fn sweep(forced: Faults) {
     let app = App::new(crank_forge::app("probe"), Optimize::None);
     let seeds = std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
-    let sweep =
-        Simulator::new(app, |_| vec![Box::new(Errands)]).sweep(0..seeds, threads, 1, |_| {});
+    let simulator = Simulator { forced, ..Simulator::new(app, |_| vec![Box::new(Errands)]) };
+    let sweep = simulator.sweep(0..seeds, threads, 1, |_| {});
     if let Some(report) = sweep.failed.first() {
-        panic!("seed {}: {}", report.seed, report.failure.as_ref().expect("it failed"));
+        panic!(
+            "seed {} with {:?}: {}",
+            report.seed,
+            report.faults,
+            report.failure.as_ref().expect("it failed")
+        );
     }
 }

@@ -4,7 +4,7 @@
 //! several elections, so that leaders die and are deposed with calls under way. The real driver's retries and list of
 //! allowed origins are not here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest, HttpResponse};
@@ -19,6 +19,8 @@ pub type Server = Box<dyn FnMut(&str, &HttpRequest) -> HttpAnswer>;
 pub(super) struct Outside {
     server: Server,
     answered: BTreeMap<FetchKey, Fetched>,
+    /// The URLs with `/once/` in them that were carried out, unless an operator has accepted repeats.
+    payments: Option<BTreeSet<String>>,
 }
 
 impl Default for Outside {
@@ -28,7 +30,7 @@ impl Default for Outside {
             let (headers, body) = (Vec::new(), format!("\"{key}\""));
             HttpAnswer::Response(HttpResponse { status: 200, headers, body })
         };
-        Self { server: Box::new(echo), answered: BTreeMap::new() }
+        Self { server: Box::new(echo), answered: BTreeMap::new(), payments: Some(BTreeSet::new()) }
     }
 }
 
@@ -38,12 +40,22 @@ impl World {
         self.outside.server = server;
     }
 
+    pub(crate) fn accept_repeats(&mut self) {
+        self.outside.payments = None;
+    }
+
     pub(super) fn call_out(&mut self, node: NodeId, call: Outbound) {
         let Outbound { kernel, term, ref fetch, .. } = call;
         self.tell(format_args!("n{node} k{kernel} calls out as {}", fetch.key));
-        let Outside { server, answered } = &mut self.outside;
+        let Outside { server, answered, payments } = &mut self.outside;
         let fetched = answered.entry(fetch.key).or_insert_with(|| {
-            let request = serde_cbor_2::from_slice(&fetch.request).expect("the SDK wrote it");
+            let request: HttpRequest =
+                serde_cbor_2::from_slice(&fetch.request).expect("the SDK wrote it");
+            // A request whose key is forgotten may rightly run again.
+            let is_once = request.url.contains("/once/") && !self.shape.forgets_keys();
+            if let Some(payments) = payments.as_mut().filter(|_| is_once) {
+                assert!(payments.insert(request.url.clone()), "{} is paid twice", request.url);
+            }
             let answer = server(&fetch.key.to_string(), &request);
             let (key, effects) = (fetch.key, has_effects(&request, &answer));
             Fetched {
