@@ -13,4 +13,5 @@ Only the option in bold was built, so the others are arguments.
 
 The answer is an era and a batch, since a vouch uses batch numbers again. What a vouch gave up is of an earlier era, and so shuts nothing later.
 
-**What is left.** Nothing outside a kernel knows of its last seconds if they sent no message. A node or store that is away during the question is not asked again.
+**What is left.** Nothing outside a kernel knows of its last seconds if they sent no message. A node or store that is away is asked until it answers.
+Its word then shuts the kernel only if that has yet to use the lost batches' numbers again.

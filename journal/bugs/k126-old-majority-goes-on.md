@@ -17,8 +17,8 @@ This also stops an old copy from when the kernel had one replica (K127).
 
 ## Test
 
-The three tests of `old_disks.rs`.
+The three tests of `old_disks.rs`, and `a_kernel_shuts_when_word_of_lost_batches_comes_late_and_a_vouch_reopens_it`.
 
 ## Cost
 
-Such a group waits up to 3 s for a node that is down, and 10 s for a store that hangs. Proof that is out of reach for so long is not heard.
+Such a group waits up to 3 s for a node that is down, and 10 s for a store that hangs. Proof that is out of reach for so long shuts the kernel later, unless that has used those batch numbers again by then.

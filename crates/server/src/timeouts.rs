@@ -21,7 +21,9 @@ pub mod inquiry {
     /// How long a node gets for each try. A dead one delays a group that has restarted by their sum.
     pub const NODE_TRIES: [Duration; 3] =
         [Duration::from_millis(300), Duration::from_millis(700), Duration::from_secs(2)];
-    /// The same for a shared store that hangs.
+    /// Before those that have not answered are asked again.
+    pub const AGAIN_PAUSE: Duration = Duration::from_secs(1);
+    /// How long a shared store that hangs delays it.
     pub const STORE_PATIENCE: Duration = Duration::from_secs(10);
     /// Well below the time that a group takes to restart, so that no answer misses its last batches.
     pub const SHELF_LIFE: Duration = Duration::from_millis(200);

@@ -140,7 +140,9 @@ impl Rejoin {
 
     /// The latest batch of which the cluster holds proof. A caller that knows it need not wait to be asked.
     pub fn reached(&mut self, (era, batch): (Era, BatchIndex), log: &Log) {
+        let is_known = matches!(self.inquiry, Inquiry::Answered(e, b) if (e, b) >= (era, batch));
         if self.inquiry != Inquiry::Waived
+            && !is_known
             && std::mem::replace(&mut self.inquiry, Inquiry::Answered(era, batch)).is_awaited()
         {
             self.judge(log);

@@ -65,11 +65,6 @@ impl Replica {
         self.told_committed = self.told_committed.max(committed);
     }
 
-    pub fn hear_of_reach(&mut self, cx: &mut Context, reached: (Era, BatchIndex)) {
-        self.rejoin.reached(reached, &self.log_summary());
-        self.obey_rejoin(cx);
-    }
-
     /// The last batch that it knows to be committed.
     pub fn reach(&self) -> (KernelId, (Era, BatchIndex)) {
         let committed = self.consensus.last_committed();

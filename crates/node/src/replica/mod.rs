@@ -8,7 +8,7 @@
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `quorum`,
 //! `fences`, `streams`, `carriers`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `transfer`, `upkeep`
-//! (towards its archive), `damage`, `lone_reads`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
+//! (towards its archive), `damage`, `late_proof`, `lone_reads`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
@@ -23,6 +23,7 @@ mod gate;
 mod group;
 mod keeper;
 mod label;
+mod late_proof;
 mod latecomers;
 mod leader;
 mod listeners;
@@ -48,7 +49,7 @@ mod vouch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_kernel::{BatchIndex, Era, Hash, KernelId};
 use rand_core::Rng;
 
 use self::attendance::Attendance;
@@ -109,6 +110,8 @@ pub struct Replica {
     consensus: Consensus,
     /// The furthest entry that a leader or a referral has said to be committed.
     told_committed: Position,
+    /// A batch beyond that which the rest of the cluster has named, and when.
+    late_proof: Option<((Era, BatchIndex), Instant)>,
     damage: Damage,
     timer: ElectionTimer,
     attendance: Attendance,
@@ -179,6 +182,7 @@ impl Replica {
             mark: Mark::Settled,
             consensus: Consensus::new(me, label.members.clone(), label.raft, saved.entries),
             told_committed: Position::default(),
+            late_proof: None,
             damage: Damage::default(),
             timer: ElectionTimer::new(cx, &label.members),
             attendance: Attendance::default(),
@@ -293,6 +297,7 @@ impl Replica {
         if self.is_retired() || self.is_left_out() {
             return;
         }
+        self.heed_late_proof(cx);
         self.ask_if_needed(cx);
         self.ask_for_damaged(cx);
         self.report_if_unconfirmed(cx);

@@ -113,3 +113,24 @@ fn a_notice_from_before_its_demotion_does_not_make_a_member_say_that_it_serves()
     group.cut = None;
     group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
 }
+
+#[test]
+fn a_kernel_shuts_when_word_of_lost_batches_comes_late_and_a_vouch_reopens_it() {
+    let mut group = Group::start();
+    let tell = |group: &mut Group, ahead| {
+        let batch = crank_kernel::BatchIndex(group.status(NODES[0]).committed.0 + ahead);
+        let word = || crank_node::Event::Reached(crate::group::KERNEL, (Default::default(), batch));
+        NODES.into_iter().for_each(|node| group.post(node, word()));
+    };
+    tell(&mut group, 0);
+    group.pass(std::time::Duration::from_secs(5));
+    assert!(group.is_served_by(NODES[0]));
+    tell(&mut group, 10);
+    group.wait_until("it is shut", |group| {
+        let all = NODES.map(|node| group.status(node));
+        all.iter().filter(|it| it.shut).count() > 1 && all.iter().all(|it| it.leader.is_none())
+    });
+    assert!(matches!(group.perform(NODES[2], command()), Reply::Refused(_)));
+    NODES.into_iter().for_each(|node| group.intervene(node, crank_node::Intervention::Vouch));
+    group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+}

@@ -12,16 +12,16 @@ use crank_node::{Entry, Event, NodeId};
 use crank_storage::{Moment, SharedStore};
 use futures_util::future::join_all;
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::control::Control;
 use super::desk::{Question, Response};
 use crate::peer::Peers;
 use crate::runtime::archives::Histories;
 use crate::runtime::inbox::Inbox;
-use crate::timeouts::inquiry::{NODE_TRIES, SHELF_LIFE, STORE_PATIENCE};
+use crate::timeouts::inquiry::{AGAIN_PAUSE, NODE_TRIES, SHELF_LIFE, STORE_PATIENCE};
 
 /// A build that knows only earlier rules hangs up on the question.
 const RULES_MIN: u8 = 3;
@@ -41,6 +41,12 @@ pub struct Inquirer {
     pub peers: Arc<Peers>,
     pub store: Option<SharedStore>,
     pub inbox: Inbox,
+}
+
+#[derive(Clone, Copy)]
+enum Witness {
+    Node(NodeId),
+    Store,
 }
 
 impl Proofs {
@@ -86,17 +92,39 @@ fn senders(entry: &Entry) -> impl Iterator<Item = (KernelId, Moment)> + use<> {
 }
 
 impl Inquirer {
-    /// Reports to the replica once all have answered, or have had their time.
+    /// Reports to the replica once all have answered or have had their time, and again as the silent ones answer.
     pub fn begin(self: &Arc<Self>, kernel: KernelId) {
         let this = Arc::clone(self);
         self.runtime.spawn(async move {
-            let map = this.control.map();
-            let nodes = map.nodes().filter(|(_, member)| member.profile.rules >= RULES_MIN);
-            let asked = Vec::from_iter(nodes.map(|(node, _)| this.ask_node(node, kernel)));
-            let (said, stored) = tokio::join!(join_all(asked), this.ask_store(kernel));
-            let reached = said.into_iter().fold(stored, Ord::max).unwrap_or_default();
-            this.inbox.report(kernel, Event::Reached(kernel, reached));
+            let nodes =
+                Vec::from_iter(this.control.map().nodes().map(|(node, _)| Witness::Node(node)));
+            let mut silent = [nodes, vec![Witness::Store]].concat();
+            while !silent.is_empty() {
+                let asked = Vec::from_iter(silent.iter().map(|&it| this.ask(it, kernel)));
+                let said = join_all(asked).await;
+                let reached = said.iter().flatten().max().copied().unwrap_or_default();
+                this.inbox.report(kernel, Event::Reached(kernel, reached));
+                let mut said = said.into_iter();
+                silent.retain(|_| said.next().flatten().is_none());
+                sleep(AGAIN_PAUSE).await;
+            }
         });
+    }
+
+    /// Nothing, if it may yet have an answer.
+    async fn ask(&self, witness: Witness, kernel: KernelId) -> Option<Moment> {
+        let map = self.control.map();
+        match (witness, &self.store) {
+            (Witness::Node(node), _)
+                if map.node(node).is_some_and(|it| it.profile.rules >= RULES_MIN) =>
+            {
+                self.ask_node(node, kernel).await
+            }
+            (Witness::Store, Some(store)) if kernel != map.control() => {
+                Self::ask_store(store.clone(), kernel).await
+            }
+            _ => Some(Moment::default()),
+        }
     }
 
     async fn ask_node(&self, node: NodeId, kernel: KernelId) -> Option<Moment> {
@@ -114,9 +142,17 @@ impl Inquirer {
         None
     }
 
-    async fn ask_store(&self, kernel: KernelId) -> Option<Moment> {
-        let store = self.store.clone().filter(|it| kernel.0 < it.settings().kernels)?;
-        let look = spawn_blocking(move || (store.why_fenced(), store.reach(kernel)));
+    async fn ask_store(store: SharedStore, kernel: KernelId) -> Option<Moment> {
+        /// A look at a store that hangs keeps its thread.
+        static LOOKS: Semaphore = Semaphore::const_new(16);
+        let look = async {
+            let turn = LOOKS.acquire().await;
+            spawn_blocking(move || {
+                let _turn = turn;
+                (store.why_fenced(), store.reach(kernel))
+            })
+            .await
+        };
         match timeout(STORE_PATIENCE, look).await.ok()?.ok()? {
             // The node is about to stop, and must confirm nothing meanwhile.
             (Some(_), _) => std::future::pending().await,
