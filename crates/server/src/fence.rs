@@ -13,6 +13,11 @@ const SOURCE: &str = "source";
 
 /// Notes in an export which shared store it was taken from.
 pub fn note_source(export: &dyn Store, location: &str) -> Result<(), StoreError> {
+    let origin = ObjectStore::open(location)?;
+    if !SharedStore::is_in(&origin)? {
+        // It is another export.
+        return origin.get(SOURCE)?.map_or(Ok(()), |note| export.put(SOURCE, note));
+    }
     export.put(SOURCE, format!("{}\n{location}", open(location)?.cluster()).into())
 }
 
