@@ -71,7 +71,15 @@ impl Export {
         store.delete(MANIFEST)?;
         for span in copied {
             if span.first > summary.batch.next() {
-                summary = self.segment(id, span)?.before().clone();
+                let last =
+                    std::mem::replace(&mut summary, self.segment(id, span)?.before().clone());
+                // The batches count as lost by the store, so that no uploader waits for them.
+                if self.listing(id).has_gaps
+                    && archive.is_sharing()
+                    && deposits.through == last.batch
+                {
+                    deposits.through = summary.batch;
+                }
             }
             let segment = read(span, &mut summary)?;
             if deposits.add(&archive, &segment) {

@@ -379,6 +379,14 @@ fn a_later_group_signs_for_an_end_from_before_it_held_the_kernel() {
 }
 
 #[test]
+fn an_export_that_adds_nothing_keeps_the_signatures() {
+    let store = honest();
+    let copy = Export::open(Arc::new(honest())).unwrap();
+    assert!(export(&copy, &store, &Progress::default()).unwrap().unsigned.is_empty());
+    assert!(verify(&store, &[1, 2, 3, 4]).iter().all(Result::is_ok));
+}
+
+#[test]
 fn other_settings_are_not_what_was_signed() {
     let store = honest();
     edit_index(&store, |index| index["settings"]["key_window_ms"] = json!(1));

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use crank_kernel::{BatchIndex, KernelId};
 use crank_storage::checkpoint::{PieceId, landmark};
-use crank_storage::segment::Span;
+use crank_storage::segment::{Segment, Span};
 use crank_storage::{Store, StoreError, Summary, envelope};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -133,12 +133,21 @@ pub fn export_until(
     };
     // Nothing is written until every kernel is known to continue what is there.
     (&sources, &cut, &earlier).into_par_iter().try_for_each(|(source, end, earlier)| {
-        let continues =
-            earlier.batch <= end.batch && source.digest(earlier.batch)? == earlier.digest.0;
+        let continues = earlier.batch <= end.batch && agrees(source, earlier, store)?;
         if continues { Ok(()) } else { Err(ExportError::Occupied(source.kernel)) }
     })?;
 
     let mut index = endorsed(&sources, &cut);
+    // Where nothing is added, the earlier signatures still hold.
+    if index.kernels.iter().map(|it| it.digest).eq(earlier.iter().map(|it| it.digest)) {
+        for (listing, earlier) in index.kernels.iter_mut().zip(&earlier) {
+            if listing.endorsements.len() < earlier.endorsements.len()
+                && !listing.is_signed_by(&sources[listing.kernel.0 as usize].members)
+            {
+                listing.endorsements.clone_from(&earlier.endorsements);
+            }
+        }
+    }
     progress.expect(cut.iter().map(|end| end.batch.0).sum());
     let bytes = AtomicU64::new(0);
     let incomplete = (&sources, &mut index.kernels).into_par_iter().map(|(source, listing)| {
@@ -173,6 +182,24 @@ pub fn export_until(
         files: index.kernels.iter().map(|listing| listing.files.len() as u64).sum(),
         bytes: bytes.into_inner(),
     })
+}
+
+/// Whether an earlier export has the source's digest, at the end of its last segment that the source has not lost.
+fn agrees(source: &Source<'_>, earlier: &Listing, store: &dyn Store) -> Result<bool> {
+    for span in Vec::from_iter(earlier.spans()).into_iter().rev() {
+        let digest = match source.digest(span.last) {
+            Err(ExportError::Missing(..)) => continue,
+            digest => digest?,
+        };
+        if span.last == earlier.batch {
+            return Ok(digest == earlier.digest.0);
+        }
+        let file = store.get(&earlier.path(&span.name()))?.unwrap_or_default();
+        if let Ok(segment) = Segment::decode_as(source.kernel, span, &file) {
+            return Ok(digest == segment.digest());
+        }
+    }
+    Ok(true)
 }
 
 /// An index of no files yet, with the signatures of all replicas that will sign its ends.

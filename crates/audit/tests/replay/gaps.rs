@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crank_audit::{Export, ExportError, History, Live, Options, Progress, SharedStore, export};
 use crank_kernel::{BatchIndex, KernelId};
 use crank_storage::segment::Span;
-use crank_storage::{MemoryStore, Reader, Store};
+use crank_storage::{MemoryStore, Reader, Store, Uploader, UploaderError};
 
 use crate::script::{SANDBOX, settings};
 use crate::{Cluster, FROM_START, Outage, SCRIPTS, assert_ends_at, exported, replay, restore};
@@ -75,4 +75,34 @@ fn an_outage_of_the_store_fails_only_the_reads_of_what_was_pruned() {
     assert_eq!(restored.hash(), SCRIPTS[0][27].hash);
     let pruned = live.outline(kernel).unwrap().span(LOST.first).unwrap();
     assert!(live.segment(kernel, pruned).unwrap_err().error.contains("SlowDown"));
+}
+
+#[test]
+fn an_export_is_continued_though_its_end_lies_in_a_gap() {
+    let store = MemoryStore::default();
+    Cluster::new(&SCRIPTS, &[6]).export(&store).unwrap();
+    assert!(with_gap().export(&store).unwrap().short[0].starts_with("batches 7 to 8 of kernel 0"));
+    restore(&store, 0, None).unwrap();
+}
+
+#[test]
+fn a_kernel_that_is_restored_past_a_gap_sends_its_latest_batches_to_its_new_store() {
+    let (export, files) = (MemoryStore::default(), MemoryStore::default());
+    with_gap().export(&export).unwrap();
+    let disk = restore(&export, 0, Some(&files)).unwrap();
+    let shared = SharedStore::new(Arc::new(MemoryStore::default()), "it".into(), settings(2));
+    shared.expect(&shared.claim().unwrap());
+    for (name, file) in files.files().clone() {
+        shared.kernel(KernelId(0)).put(&name, file).unwrap();
+    }
+    let reader = Reader::new(KernelId(0), settings(2), Arc::new(disk));
+    let (mut uploader, mut asks) = (Uploader::new(&reader, shared, 1), 0);
+    for _ in 0..10 {
+        let round = uploader.round(true, || {
+            asks += 1;
+            Vec::new()
+        });
+        assert!(matches!(round, Err(UploaderError::Lost(_))), "{round:?}");
+    }
+    assert!(asks > 0);
 }

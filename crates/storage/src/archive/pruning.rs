@@ -21,6 +21,11 @@ impl Archive {
         self
     }
 
+    /// Whether it has been told of a shared store.
+    pub fn is_sharing(&self) -> bool {
+        self.shared.is_some()
+    }
+
     /// Notes that the store holds some more batches, and forgets any beyond the kept checkpoint: those may be of a
     /// past that was given up.
     pub(super) fn note_stored(&mut self, stretches: &[Stretch]) -> Result {

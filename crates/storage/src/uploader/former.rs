@@ -27,7 +27,8 @@ impl Uploader {
                 let next = held.get(held.partition_point(|it| it.last < span.first));
                 span.last <= through && next.is_none_or(|it| it.first > span.last)
             };
-            for span in theirs.into_iter().filter(is_lacking) {
+            // The latest comes first, so that an export sees a gap until all have come.
+            for span in theirs.into_iter().rev().filter(is_lacking) {
                 let file = former.get(&span.name())?;
                 let is_intact =
                     |file: &bytes::Bytes| Segment::decode_as(self.kernel, span, file).is_ok();

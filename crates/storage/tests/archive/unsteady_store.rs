@@ -259,15 +259,28 @@ fn later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment() {
 #[test]
 fn a_store_that_was_moved_gets_what_was_pruned_after_the_copy() {
     let (mut depot, _) = stored_but_not_yet_pruned();
-    let copy = MemoryStore::default();
+    let copy = Arc::<Disk>::default();
     for name in [depot.disk.list("kernels").unwrap(), vec!["store-id".into()]].concat() {
         copy.put(&name, depot.disk.get(&name).unwrap().unwrap()).unwrap();
     }
     depot.keep_until(60);
     (0..3).for_each(|_| depot.round(0, true).unwrap());
-    let moved = depot.shared.at(Arc::new(copy));
-    let uploader = Uploader::new(&depot.reader(0), moved.clone(), 1);
-    uploader.moved_from(vec![depot.shared.clone()]).round(true, Vec::new).unwrap();
+    let moved = depot.shared.at(copy);
+    let held = || moved.kernel(KERNEL).list("history").unwrap();
+    let round = |former| {
+        let uploader = Uploader::new(&depot.reader(0), moved.clone(), 1);
+        uploader.moved_from(vec![former]).round(true, Vec::new)
+    };
+    // As soon as anything has been fetched, the store shows that it lacks the rest.
+    let copied = held();
+    for operations in (0..100).take_while(|_| held() == copied) {
+        let (store, mount_point) = (depot.disk.clone(), MemoryStore::default());
+        let mount =
+            Mount { store, mount_point, operations_left: Arc::new((operations + 3).into()) };
+        _ = round(depot.shared.at(Arc::new(mount)));
+    }
+    assert!(!depot.stored("history").starts_with(&held()));
+    round(depot.shared.clone()).unwrap();
     for folder in ["history", "checkpoints", "pieces"] {
         assert_eq!(moved.kernel(KERNEL).list(folder).unwrap(), depot.stored(folder));
     }
