@@ -26,3 +26,8 @@ In both SDKs a new map keeps its rows in memory (`draft.rs`, `draft.ts`). Only t
 ## Cost
 
 A constructor's rows are copied once more. A clone of a TypeScript actor that no constructor made has no tables, and throws if it uses one.
+
+## What the first fix broke
+
+An independent check found two faults in TypeScript, and `stores.rs` has a test of each. A new object's table showed in `JSON.stringify` and in spreads, and is now hidden from both.
+And each page of rows in memory sorted all keys, which are now kept in order. A constructor that only fills rows still has the fuel for about 6,800, where it had 13,200.

@@ -27,3 +27,5 @@ A union takes one frame a level, so the stack has room for all 64 levels. The co
 ## Cost
 
 One more read for a changed plain value of over 8 KiB, and for another of over 1,000 parts that has grown by an eighth. An actor near the limit can still be read and shrunk, but a method that reads and writes all of it may run out of fuel.
+
+An independent check found that a read before a wait still vouched for a write after it. It no longer does: see `a_row_that_grows_after_a_wait_stays_readable`.

@@ -13,7 +13,7 @@ has seen other values. So `wake_readers` in crates/kernel/src/crank/conditions.r
 
 ## Fix
 
-The SDK notes each condition that has seen other fields than the stored ones. If the crank would end with the stored ones, it looks at those conditions again (`lookAgain` in `task.ts`).
+The SDK notes the fields that a condition has seen, if the handler had touched them. If the crank would end with others, it looks again (`lookAgain` in `task.ts`).
 
 ## Test
 
@@ -22,3 +22,5 @@ The SDK notes each condition that has seen other fields than the stored ones. If
 ## Cost
 
 A look that follows an assignment, or the use of an object in the fields, encodes the fields.
+
+An independent check found that the first fix, which compared with the stored bytes, missed new and upgraded actors.

@@ -46,11 +46,15 @@ export function keyCheck(patterns: string[], format: string | undefined): (name:
 /** The prototypes that were found to add only methods. */
 const openPrototypes = new WeakSet<object>([Object.prototype]);
 
+/** The getters of actors' tables, which are no part of any value. */
+export const tableGetters = new WeakSet<object>();
+
 /** Whether an object may hold more than its own members: in `#private` fields, behind getters, or in its prototype. */
 export function hidesData(value: object): boolean {
   const prototype = Object.getPrototypeOf(value);
   if (prototype === null || openPrototypes.has(prototype)) return false;
-  const isOpen = ([name, { value }]: [string, PropertyDescriptor]) => name !== "toJSON" && typeof value === "function" && !`${value}`.includes(".#");
+  const isOpen = ([name, { value, get }]: [string, PropertyDescriptor]) =>
+    get ? tableGetters.has(get) : name !== "toJSON" && typeof value === "function" && !`${value}`.includes(".#");
   if (hidesData(prototype) || !Object.entries(Object.getOwnPropertyDescriptors(prototype)).every(isOpen)) return true;
   openPrototypes.add(prototype);
   return false;

@@ -22,8 +22,6 @@ export interface Codec {
   absent?: null;
   /** Where the engine has the type's layout, if it is plain. */
   layout?: number;
-  /** The cost up to which a stored value is known to be readable. */
-  affordable?: number;
 }
 
 const UNUSUAL = Symbol();

@@ -10,7 +10,7 @@ import { hearIfOvertaken, isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
-import { readStored, writeStored } from "./stored.ts";
+import { forgetReads, readStored, writeStored } from "./stored.ts";
 import { deliver, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
 import { Ask, begin, cut, ENTRY, paste, readByte, readString, readVarint, seek, tell, view, wipe, writeBytes } from "./wire.ts";
 
@@ -148,6 +148,7 @@ function finish(): Status {
     if (result instanceof Undone) fail("panic", "`ctx.undone` was returned while other work was under way: await that first");
     if (hasEnded && !(result instanceof Ending)) result = new Held(result);
     state.release();
+    forgetReads();
     watch();
     wipe();
     return Status.Waiting;

@@ -10,6 +10,8 @@ import * as wire from "./wire.ts";
 export class Draft {
   /** By their keys, with a character for each byte. The places are those of the lengths, counted from the ask's start. */
   private readonly rows = new Map<string, { put: ArrayBuffer; keyAt: number; valueAt: number }>();
+  /** The keys in order, once a range has been read. */
+  private sorted: string[] | undefined;
   /** Whether a view has it in place of the actor's rows. */
   isViewed = false;
   /** Goes up with each write. */
@@ -25,6 +27,10 @@ export class Draft {
     if (this.isViewed) return wire.tell(start);
     const key = spell(bytes.subarray(keyAt + 3, keyEnd)), hasValue = bytes[keyEnd] === 1, put = wire.cut(start);
     this.changes++;
+    if (this.sorted !== undefined && hasValue !== this.rows.has(key)) {
+      if (hasValue) this.sorted.splice(countBelow(this.sorted, key), 0, key);
+      else this.sorted.splice(countBelow(this.sorted, key), 1);
+    }
     if (hasValue) this.rows.set(key, { put, keyAt: keyAt - start, valueAt: keyEnd + 1 - start });
     else this.rows.delete(key);
   }
@@ -38,15 +44,16 @@ export class Draft {
 
   /** Calls `read` with the cursor on the key of each row of a page, and says whether the range holds more. */
   page(from: number[], until: number[] | undefined, reverse: boolean, limit: number, read: () => void): boolean {
-    const start = wire.at, first = spell(from), beyond = until && spell(until);
-    const keys = [...this.rows.keys()].filter((key) => key >= first && (beyond === undefined || key < beyond)).sort();
-    for (const key of (reverse ? keys.reverse() : keys).slice(0, limit)) {
+    const start = wire.at, keys = (this.sorted ??= [...this.rows.keys()].sort());
+    const first = countBelow(keys, spell(from)), beyond = until ? countBelow(keys, spell(until)) : keys.length;
+    for (let count = 0; count < limit && count < beyond - first; count++) {
+      const key = keys[reverse ? beyond - 1 - count : first + count];
       const { put, keyAt } = this.rows.get(key)!;
       show(put, keyAt);
       read();
       wire.seek(start);
     }
-    return keys.length > limit;
+    return beyond - first > limit;
   }
 
   /** Writes its rows on the host. */
@@ -57,6 +64,16 @@ export class Draft {
       wire.tell(start);
     }
   }
+}
+
+function countBelow(sorted: string[], key: string): number {
+  let low = 0;
+  for (let high = sorted.length; low < high; ) {
+    const middle = (low + high) >> 1;
+    if (sorted[middle] < key) low = middle + 1;
+    else high = middle;
+  }
+  return low;
 }
 
 function spell(key: ArrayLike<number>): string {

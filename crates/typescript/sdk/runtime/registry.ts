@@ -6,6 +6,7 @@ import { declared, type Migration } from "../migration.ts";
 import { Table } from "../table.ts";
 import { proxies } from "./ambient.ts";
 import { refuseBranch } from "./branch.ts";
+import { tableGetters } from "./checks.ts";
 import { type Codec, compile } from "./codec.ts";
 import { Draft } from "./draft.ts";
 import { compileKey } from "./key.ts";
@@ -88,15 +89,21 @@ export function register(actorClass: Class, description: Description): void {
     // A table holds nothing, so all actors share one. Any other object is given its own as it is constructed.
     function set(this: object, given: { name?: string } | undefined) {
       if (isLoaded(this) || proxies.has(this) || given?.name !== undefined) refuse();
-      const own = Object.assign(new Table(), table, { draft: new Draft() });
-      // It is enumerable so that `Object.assign` does not pass over it.
-      Object.defineProperty(this, name, { get: () => own, set, enumerable: true, configurable: true });
+      give.call(this, Object.assign(new Table(), table, { draft: new Draft() }));
+    }
+    // The table is also kept under a symbol, which no encoding sees, but which `Object.assign` does not pass over.
+    function give(this: object, own: object) {
+      if (isLoaded(this) || proxies.has(this)) refuse();
+      Object.defineProperty(this, name, { get: () => own, set, configurable: true });
+      Object.defineProperty(this, Symbol.for(name), { get: () => own, set: give, enumerable: true, configurable: true });
     }
     function get(this: object) {
       if (isLoaded(this) || proxies.has(this)) return table;
       throw new TypeError(`this object is not the actor, and was given no \`new Table()\` for \`${name}\``);
     }
     Object.defineProperty(prototype, name, { get, set });
+    Object.defineProperty(prototype, Symbol.for(name), { set: give });
+    tableGetters.add(get);
   }
   const fields = Object.keys(state.properties ?? {});
   types.set(name, {

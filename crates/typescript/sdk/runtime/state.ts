@@ -201,12 +201,18 @@ export function isAsIn(before: Snapshot | undefined): boolean {
   return isSame;
 }
 
-/** Whether the handler has the fields otherwise than the kernel does. */
-export function hasUnstoredChange(): boolean {
-  if (!isAssigned && !isShared) return false;
-  const start = begin(), isSame = standing === Standing.Live && !isOvertaken && tryWrite(fields) && isAsStored(start + 3);
-  seek(start);
-  return !isSame;
+/** Gives a test of whether the fields are still as they are now. Nothing if the handler has not touched them in this crank. */
+export function rememberTouched(): (() => boolean) | undefined {
+  if (!isAssigned && !isShared) return undefined;
+  const write = () => standing === Standing.Live && !isOvertaken && tryWrite(fields);
+  const first = begin(), seen = write() ? cut(first) : undefined;
+  return () => {
+    const start = begin();
+    if (!write()) return seen === undefined;
+    const end = at, isSame = end - start === seen?.byteLength && (paste(seen), same(start, end, end - start));
+    seek(start);
+    return isSame;
+  };
 }
 
 /** Whether the two values at these places in the wire differ only in the order of their members. */
@@ -387,5 +393,6 @@ function adopt(actor: any, how?: "viewed" | "begun"): void {
     }
     table.draft = undefined;
     Reflect.deleteProperty(actor, name);
+    Reflect.deleteProperty(actor, Symbol.for(name));
   }
 }

@@ -13,12 +13,20 @@ const CHEAP_BYTES = 8 << 10;
 /** A value that has been read and written in one crank can be read again if it has grown by this much. */
 const SAFE_GROWTH = 1.125;
 
+/** For each type, the cost up to which this crank may store a value unchecked. */
+const affordable = new Map<Codec, number>();
+
+/** Ends the crank. A read may have taken all of its fuel, so it vouches for no write in the next. */
+export function forgetReads(): void {
+  if (affordable.size > 0) affordable.clear();
+}
+
 /** Reads what this actor stored, which only a change to its types can make fail. */
 export function readStored(codec: Codec, what: string, into?: object): any {
   try {
     takeCost();
     const value = readValue(codec, into), cost = takeCost();
-    if (cost > CHEAP_COST) codec.affordable = cost * SAFE_GROWTH;
+    if (cost > CHEAP_COST) affordable.set(codec, cost * SAFE_GROWTH);
     return value;
   } catch (error) {
     throw error instanceof Misfit ? new TypeError(`the stored ${what} does not fit its type: ${error}`) : error;
@@ -31,7 +39,7 @@ export function writeStored(codec: Codec, value: unknown, what: string, wasRead?
   takeCost();
   writeValue(codec, value, what);
   const cost = takeCost();
-  if (cost === 0 ? at - start <= CHEAP_BYTES : cost <= (codec.affordable ?? CHEAP_COST)) return;
+  if (cost === 0 ? at - start <= CHEAP_BYTES : cost <= (affordable.get(codec) ?? CHEAP_COST)) return;
   if (wasRead?.(start + 3)) return;
   seek(start);
   readStored(codec, what);

@@ -7,7 +7,7 @@ import { Failure, FAILURE_KINDS } from "../failure.ts";
 import { arms } from "./arms.ts";
 import { Misfit } from "./cbor.ts";
 import { type Codec, readValue } from "./codec.ts";
-import { hasUnstoredChange } from "./state.ts";
+import { rememberTouched } from "./state.ts";
 import { ask, readByte, readString, readVarint, seek } from "./wire.ts";
 
 interface Waiter {
@@ -23,8 +23,8 @@ interface Waiter {
 const waiters = new Map<number, Waiter>();
 /** How many races with a sleep in them are undecided. */
 let openRaces = 0;
-/** The waits whose conditions have seen, in this crank, other fields than the stored ones. */
-const unstoredLooks: number[] = [];
+/** The waits whose conditions have seen, in this crank, fields that the kernel may never see. */
+const unstoredLooks: { call: number; isCurrent(): boolean }[] = [];
 const IGNORED: Waiter = { resolve() {}, reject() {}, result: undefined, isNeeded: false };
 
 /** Puts the ask that began there, for a call. */
@@ -55,10 +55,10 @@ export function awaitCondition(look: () => boolean | number): Promise<boolean> {
   let waiter!: Waiter;
   const wait = new Sleep<boolean>((resolve, reject) => {
     const check = () => {
-      const isUnstored = hasUnstoredChange(), seen = look();
+      const isCurrent = rememberTouched(), seen = look();
       if (typeof seen === "boolean") return resolve(seen);
       waiters.set(seen, waiter);
-      if (isUnstored) unstoredLooks.push(seen);
+      if (isCurrent) unstoredLooks.push({ call: seen, isCurrent });
     };
     // The fields are filled again only after the delivery has been read.
     waiter = { resolve: () => void Promise.resolve().then(check).catch(reject), reject, result: undefined, isNeeded: false };
@@ -68,16 +68,15 @@ export function awaitCondition(look: () => boolean | number): Promise<boolean> {
   return wait;
 }
 
-/** Wakes those waits if the fields have been changed back, since the kernel will see no write. Says whether it woke any. */
+/** Wakes those waits if the fields have changed since. If they were changed back, the kernel sees no write. Says whether it woke any. */
 export function lookAgain(): boolean {
   if (unstoredLooks.length === 0) return false;
-  const calls = unstoredLooks.splice(0);
-  if (hasUnstoredChange()) return false;
-  for (const call of calls) {
+  const calls = unstoredLooks.splice(0).filter((it) => !it.isCurrent());
+  for (const { call } of calls) {
     waiters.get(call)!.resolve(undefined);
     waiters.set(call, IGNORED);
   }
-  return true;
+  return calls.length > 0;
 }
 
 function put(start: number): number {

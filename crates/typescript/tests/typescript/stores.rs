@@ -78,9 +78,11 @@ fn a_whole_float_is_no_integer() {
 fn a_condition_holds_once_its_own_handler_has_changed_a_field_back() {
     let module = module();
     let mut archive = Actor::new(&module, "archive");
-    archive.call("amend", NONE).result().unwrap();
-    assert_eq!(archive.call("takeTurns", NONE).result(), Ok(json!(true)));
-    assert_eq!(archive.replies, 0, "it has slept until its timeout");
+    // The first call finds the actor new, and the second finds it stored.
+    for method in ["takeTurnsByLock", "takeTurns"] {
+        assert_eq!(archive.call(method, NONE).result(), Ok(json!(true)));
+        assert_eq!(archive.replies, 0, "{method} has slept until its timeout");
+    }
 }
 
 #[test]
@@ -97,4 +99,23 @@ fn the_longest_response_can_be_read_as_json() {
         let read = Delivery::resume("archive", NONE, &task, &reply).run(&module);
         assert_eq!(read.result(), Ok(json!([count, row])));
     }
+}
+
+#[test]
+fn a_table_is_no_part_of_its_objects_value() {
+    let shown = Actor::new(&module(), "stall").call("show", NONE).result();
+    assert_eq!(shown, Ok(json!(vec![json!({"discount": 5}); 3])));
+}
+
+#[test]
+fn rows_in_memory_are_not_sorted_anew_for_each_page() {
+    assert_eq!(Actor::new(&module(), "stall").call("rehearseMuch", NONE).result(), Ok(json!(2)));
+}
+
+#[test]
+fn a_row_that_grows_after_a_wait_stays_readable() {
+    let module = module();
+    let mut archive = Actor::new(&module, "archive");
+    while archive.call("append", NONE).result().is_ok() {}
+    assert!(archive.call("count", NONE).result().unwrap().as_u64() >= Some(1000));
 }

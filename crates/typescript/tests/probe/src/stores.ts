@@ -21,6 +21,17 @@ export class Stall {
     return [scratch.stock.take(1), scratch.stock.has(1), [...scratch.stock.keys({ until: 8, reverse: true })]];
   }
 
+  @method static rehearseMuch(): number {
+    const { stock } = new Stall();
+    for (let item = 0; item < 1000; item++) stock.set(item, 1);
+    for (const [item, count] of stock) stock.set(item, count + 1);
+    return stock.get(999)!;
+  }
+
+  @method show(): unknown {
+    return [this, { ...new Stall() }, JSON.parse(JSON.stringify(new Stall()))];
+  }
+
   @method rehearseOnClone(): void {
     Object.assign(Object.create(Stall.prototype), this).set([1, 0]);
   }
@@ -55,6 +66,8 @@ export class Archive {
   seats: { row: number; price: number; owner: string | null }[] = [];
   detail: unknown;
   isBusy = false;
+  lock = { isHeld: false };
+  days = new Table<string, (string | number)[]>();
 
   @method amend(): void {
     this.terms = { kind: "amended", rate: 1, previous: this.terms };
@@ -73,6 +86,23 @@ export class Archive {
     const turn = ctx.waitUntil(() => !this.isBusy, 1000);
     this.isBusy = false;
     return await turn;
+  }
+
+  @method @overlapping async takeTurnsByLock(): Promise<boolean> {
+    this.lock.isHeld = true;
+    const turn = ctx.waitUntil(() => !this.lock.isHeld, 1000);
+    this.lock.isHeld = false;
+    return await turn;
+  }
+
+  @method @overlapping async append(): Promise<void> {
+    const length = this.count();
+    await ctx.sleep(1);
+    this.days.set("today", Array(length + 100).fill("paid"));
+  }
+
+  @view count(): number {
+    return this.days.get("today")?.length ?? 0;
   }
 
   @method @overlapping static async download(): Promise<unknown> {
