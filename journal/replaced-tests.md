@@ -666,3 +666,25 @@ An independent check read the changes to tests in 35c6e451..b2875323, 35c6e451..
 - clients `the_npm_package_is_typed_and_outlasts_killed_nodes`: stricter; additions only.
 - server http/key.rs, unit test: stricter; one more assertion.
 - node beat.rs, unit test: one line added, no assertion changed.
+
+## The fixes to stored values, exports and nodes
+
+Two independent checks read the changes to these tests in 4070f568..2d88825a, and ran none. Model-labelled.
+
+- json `what_json_lacks_is_spelled_out` (4af67a4e): rightly changed. The case NaN -> `null` asserted the bug; `a_float_that_is_not_finite_does_not_pass_for_null` now requires a refusal, and the old spelling from the lossy writer.
+- typescript `post::no_message_overtakes_one_that_was_sent_or_awaited_before_it` (4af67a4e): stricter; it gains the way `looked` and loses none.
+- typescript `post::a_request_is_not_sent_with_less_than_its_body_holds` (4af67a4e): stricter; it gains the body `private`.
+- typescript `values::values_of_every_kind_of_type_come_back_as_they_were` (4af67a4e): as strict or more; three more leaf types, none removed. The seed is the same, but the longer list draws other nested combinations than before.
+- typescript `mistakes/lists.ts` (4af67a4e): stricter; five more required errors and one more list that must pass, with the old lines unchanged.
+- typescript mock host `actor.rs` (4af67a4e): as strict; it only learns to answer `EndCondition`.
+- kernel `new_fields::an_old_task_is_held_back_until_the_migration_says_what_becomes_of_the_new_fields` (cf1d0c0c): rightly changed. Four ways that move a row must now stay held under a bare `merge` (letting them go was K1), and still must finish under ALLOW_REMOVAL with the same final assertions. Their note may name ALLOW_REMOVAL only if it also says "copies or moves".
+- kernel `schema::tests::state_may_gain_an_optional_field_wherever_...` (cf1d0c0c): as strict; only the arguments of `Outline::of` changed.
+- 2c034b14, audit replay `an_export_takes_only_segments_that_join_the_latest_checkpoint`: rightly changed (K10). The export is now short instead of failing. It must name the batches, leave out the rival segment, and hold only files equal to those of the true history.
+- acab4525, sim `Nemesis::vouch` (every seed): rightly changed. The operator also vouches for a kernel whose wiped nodes were a majority of a possible list of voters, and only if one of them says `shut`. No judge, limit or seed changed. Such a kernel now counts among those that may have lost batches.
+- 8d75a693, sim `Sharded::new` and `World`, node tests' `Group`, server `peer/tests.rs`: as strict. Each answers the new inquiry with "nothing known", the weakest case. (So no seed reaches the state `Inquiring`, or a proof of loss.)
+- d53b6a1f, sim `Sharded`: as strict; it only routes a new event.
+- 8cc572da, storage tests' `Group`: as strict; it now records a report that it ignored.
+- be45d421, storage halts `the_history_shows_a_repair_when_the_manifest_is_damaged`: as strict; the same two assertions, on the set in which the report is kept.
+- ea05f3f6, cli incidents `dead_letters_and_stalled_tasks_are_listed`: stricter; one check is added.
+- ae557af8, node tests' `Group`: as strict; the backlog is off unless a test sets it.
+- 33575216, server `addresses_that_cannot_work_together_are_refused`: stricter; `Ok(())` became `Ok(None)`, which also forbids a warning, and one case is added.
