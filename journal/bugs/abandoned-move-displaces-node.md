@@ -1,6 +1,6 @@
 # The copy of a move that was given up displaced the node
 
-**Fixed.** Found by an independent check of [an earlier fix](old-machine-displaces-moved-node.md).
+**Fixed in part.** Found by an independent check of [an earlier fix](old-machine-displaces-moved-node.md).
 
 ## How it showed
 
@@ -20,4 +20,5 @@ A member that has heard a later start of the node at another address takes no no
 
 ## Cost
 
-A copy that starts while no member answers still counts as a move (K7).
+A copy that starts while no member answers still counts as a move (K7). So does one that a member heard before the move was given up: when that member returns, the original stops.
+To ignore such news would break the one order of incarnations on which safety rests.

@@ -115,9 +115,7 @@ impl Inquirer {
     async fn ask(&self, witness: Witness, kernel: KernelId) -> Option<Moment> {
         let map = self.control.map();
         match (witness, &self.store) {
-            (Witness::Node(node), _)
-                if map.node(node).is_some_and(|it| it.profile.rules >= RULES_MIN) =>
-            {
+            (Witness::Node(node), _) if map.node(node).is_some() => {
                 self.ask_node(node, kernel).await
             }
             (Witness::Store, Some(store)) if kernel != map.control() => {
@@ -128,15 +126,28 @@ impl Inquirer {
     }
 
     async fn ask_node(&self, node: NodeId, kernel: KernelId) -> Option<Moment> {
+        let is_own = node == self.control.incarnations.me;
+        let understands = || {
+            is_own || self.control.map().node(node).is_some_and(|it| it.profile.rules >= RULES_MIN)
+        };
         for patience in NODE_TRIES {
-            if let Some(Response::Reach(moment)) =
-                self.peers.ask(node, Question::Reach(kernel), patience).await
-            {
+            let ask = async |question| {
+                let response = self.peers.ask(node, question, patience).await?;
                 // A node that was removed must not shut a kernel.
-                let is_own = node == self.control.incarnations.me;
-                if is_own || timeout(patience, self.peers.believes(node)).await == Ok(true) {
-                    return Some(moment);
-                }
+                (is_own || timeout(patience, self.peers.believes(node)).await == Ok(true))
+                    .then_some(response)
+            };
+            // An old disk has an old map, so that node may have been upgraded since.
+            let version = self.control.map().version();
+            if !understands()
+                && let Some(Response::News(delta)) = ask(Question::News(version)).await
+            {
+                self.control.learn(delta);
+            }
+            if understands()
+                && let Some(Response::Reach(moment)) = ask(Question::Reach(kernel)).await
+            {
+                return Some(moment);
             }
         }
         None
