@@ -32,6 +32,8 @@ pub(crate) struct Rules {
     pub isolates_forwards: bool,
     /// A task whose undos did not all fit says so when it stalls.
     pub tells_of_dropped_undos: bool,
+    /// Every kernel is told of an escrow's pause at once, and admits no request that needs that vat.
+    pub announces_pauses: bool,
     /// A change takes a place for every asset that it lacks, and no funds that come after its deadline.
     pub keeps_lines_strictly: bool,
     /// A task that calls on and on stops at its next reply when it is asked about a cancel.
@@ -69,6 +71,7 @@ impl Rules {
             undoes_exactly: version >= 3,
             isolates_forwards: version >= 3,
             tells_of_dropped_undos: version >= 3,
+            announces_pauses: version >= 3,
             keeps_lines_strictly: version >= 3,
             halts_long_tasks: version >= 3,
             undoes_in_turn: version >= 3,

@@ -165,6 +165,7 @@ impl State {
                 self.apps.adopt(Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?);
                 self.prepare_imbalance_for(*rules)?;
                 self.head.adopted = *rules;
+                self.announce_pauses()?;
             }
         }
         let (principal, note, command) = (principal.into(), note.into(), abridged(command));

@@ -28,7 +28,31 @@ impl State {
             }
             pause.branches = pause.branches.max(status.branches());
         }
+        self.announce(&pause)?;
         self.mail.pause(pause);
+        Ok(())
+    }
+
+    /// Announces the pauses that were given under earlier rules.
+    pub fn announce_pauses(&mut self) -> Result<(), Fault> {
+        let paused = self.mail.standing(self.head.version()).paused;
+        paused.iter().try_for_each(|(pause, _)| self.announce(pause))
+    }
+
+    /// Tells all kernels at once if the vat's type has an escrow, since trades with it would wait with their holds open.
+    /// Of any other pause, a kernel hears when its first message arrives.
+    fn announce(
+        &mut self,
+        Pause { vat, principal, is_inherited, .. }: &Pause,
+    ) -> Result<(), Fault> {
+        if !self.head.rules()?.announces_pauses || principal.is_none() || *is_inherited {
+            return Ok(());
+        }
+        let is_named = |(actor_type, id)| self.has_escrow(Address { actor_type, id });
+        if vat.name.split_once(['/', '#']).is_some_and(is_named) || !self.homes_in(vat)?.is_empty()
+        {
+            self.mail.announce_pause(vat.id);
+        }
         Ok(())
     }
 

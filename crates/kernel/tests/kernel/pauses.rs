@@ -76,7 +76,7 @@ fn a_pause_at_any_moment_of_a_split_or_a_merge_stops_every_part() {
 }
 
 #[test]
-fn the_pause_of_a_whole_firm_concerns_no_other_kernel() {
+fn the_pause_of_a_whole_firm_pauses_no_vat_of_another_kernel() {
     let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
     let (firm, buys) = open(&mut cluster);
     split(&mut cluster, &firm);
@@ -155,4 +155,20 @@ fn a_branch_whose_kernel_has_lost_the_pause_spends_nothing_before_it_hears_again
     }
     cluster.drain();
     assert_eq!(cluster.combined::<serde_json::Value>(&buys[1], "summary")["settled_count"], 0);
+}
+
+#[test]
+fn no_kernel_admits_a_trade_with_a_paused_firm_whether_that_would_go_first_or_second() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let (firm, buys) = open(&mut cluster);
+    let seller = cluster.open_firm(1, (0, 10), false);
+    let far = cluster.open_contract(2, firm.strip_prefix("firm/").unwrap(), &seller);
+    cluster.pull(&firm, Command::Pause);
+    cluster.pass_time(60_000);
+    for buy in buys.iter().chain([&far]) {
+        let ticket = cluster.offer(buy, 1, 1);
+        cluster.drain();
+        cluster.fate(ticket).refusal();
+    }
+    assert_spends_nothing_until_resumed(&mut cluster, &firm, &buys);
 }

@@ -98,6 +98,15 @@ impl Mail {
         }
     }
 
+    /// Has the other kernels turn away requests that need a paused vat, until it is resumed.
+    pub fn announce_pause(&mut self, vat: VatId) {
+        for kernel in (0..self.slots.kernels).map(KernelId) {
+            if kernel != self.id {
+                self.tell_full(Queue::Vat(vat), kernel);
+            }
+        }
+    }
+
     /// A peer's message of this weight has raised a vat's backlog to so much.
     #[inline]
     pub(super) fn arrived(&mut self, vat: VatId, peer: KernelId, weight: u64, backlog: u64) {
