@@ -17,4 +17,4 @@ Handlers wait on their actor's kernel, so the `destroy` marks them itself. The o
 An independent check found three gaps, which are closed. The handler that destroyed its own actor was not marked. A second undo of one `destroy` took the actor that the first had brought back for a successor.
 And handlers stayed marked after their actor's `destroy` had been undone.
 
-**What it costs.** One record for each living actor that has registered an undo. Time was not measured. Plain messages still go by name, as do undos from before rules 3.
+**What it costs.** One record for each living actor that has registered an undo. Time was not measured. Plain messages still go by name. Undos from before rules 3 [need more](bugs/old-undo-hits-successor.md).

@@ -17,4 +17,4 @@ Cause: crates/kernel/src/tasks/undo.rs. An `Undo` has only the actor's name, and
 
 **Tests.** `an_undo_does_not_reach_a_successor_even_when_it_is_retried` and `the_undo_of_a_destroy_brings_the_same_actor_back_unless_its_name_is_taken`.
 
-**Cost.** One record for each living actor that has registered an undo. An undo from before `crank rules 3` still goes by name.
+**Cost.** One record for each living actor that has registered an undo.

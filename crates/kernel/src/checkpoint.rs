@@ -75,6 +75,7 @@ pub(crate) enum Section {
     Lives = 120,
     FailedUndoPremises = 121,
     Retries = 122,
+    DestroyedSinceSwitch = 123,
     Recent = 35,
     RecentMarks = 36,
     Registry = 40,

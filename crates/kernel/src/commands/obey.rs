@@ -164,6 +164,7 @@ impl State {
                 // To refuse would be to part ways with the replicas that do know them.
                 self.apps.adopt(Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?);
                 self.prepare_imbalance_for(*rules)?;
+                self.prepare_lives_for(*rules)?;
                 self.head.adopted = *rules;
                 self.announce_pauses()?;
             }

@@ -100,6 +100,7 @@ impl State {
         if let Outcome::Returned(result) = &mut outcome {
             if kind == Kind::DeadLetter {
                 self.incidents.set(kind, number, None);
+                self.tasks.lives_mut().set_failed_undos(number, Vec::new());
                 return None;
             }
             if result.len() > REMEDY_BYTES_MAX {

@@ -1,21 +1,58 @@
 //! Gives messages their [premises](Premise), and checks those on delivery.
 
-use crank_abi::{Address, Failure, FailureKind, home_id};
+use crank_abi::{Address, Caller, Failure, FailureKind, home_id};
 
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::api::id::TaskId;
+use crate::api::rules::Rules;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Life, Premise, Start};
 use crate::parts::rows::Rows;
+use crate::state::State;
 use crate::tasks::isolation::{self, Isolation};
-use crate::tasks::task::Task;
+use crate::tasks::lives::CrankLife;
+use crate::tasks::task::{Task, open_start};
 use crate::tasks::undo::Status;
 
+impl State {
+    /// Precedes a switch to these rules.
+    pub fn prepare_lives_for(&mut self, rules: u8) -> Result<(), Fault> {
+        if !self.head.rules()?.tells_successors_apart
+            && Rules::of(rules).is_some_and(|it| it.tells_successors_apart)
+            && self.actors.names().next().is_some()
+        {
+            self.tasks.lives_mut().remember_destroys();
+        }
+        Ok(())
+    }
+}
+
 impl Crank<'_> {
+    /// Keeps the retry of a dead letter from a successor, if an actor has written that letter to itself.
+    #[cold]
+    pub fn bind_dead_letter(&mut self, task: &Task, incident: u64) -> Result<(), Fault> {
+        let Start { caller, envelope, .. } = open_start(&task.start)?;
+        let is_own = matches!(caller, Caller::Actor(it) if Address { id: home_id(it.id), ..it } == envelope.to);
+        let name = ActorName::new(self.vat, envelope.to);
+        if is_own
+            && self.state.head.rules()?.tells_successors_apart
+            && Rows::new(&self.state.actors, &name).is_in_use()
+        {
+            let (lives, mut life) = (self.state.tasks.lives_mut(), CrankLife::default());
+            let premise = match task.isolation {
+                Isolation::Outlived => Premise::IsVacant,
+                _ => life.premise_of_change(lives.of(&name), task.lineage),
+            };
+            lives.commit(&name, &life);
+            lives.set_failed_undos(incident, vec![(0, premise)]);
+        }
+        Ok(())
+    }
+
     /// How a new task stands before its first crank.
     #[inline]
     pub fn standing(
@@ -30,6 +67,7 @@ impl Crank<'_> {
             Some(Premise::IsUnwritten(writes)) => {
                 return Ok(tasks.write_counters().check(name, Isolation::Watching { writes }));
             }
+            Some(Premise::IsFromBefore) => !tasks.lives().may_be_successor(name),
             Some(Premise::Lives(life)) => tasks.lives().of(name) == Some(life),
             Some(Premise::Revives(life, _)) if tasks.lives().of(name) == Some(life) => true,
             Some(Premise::IsVacant | Premise::Revives(..)) => {

@@ -11,7 +11,7 @@ use std::mem;
 use crank_abi::{CallId, Caller, Failure, FailureKind};
 
 use crate::admin::incident::Kind;
-use crate::api::rules::EFFECT_FUEL;
+use crate::api::rules::{EFFECT_FUEL, Rules};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
@@ -123,7 +123,7 @@ impl Crank<'_> {
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
         let (written_for, lineage) = (undo.written_for, undo.lineage);
         let origin = task.origin.undoing();
-        let premise = undo.premise()?;
+        let premise = undo.premise(self.state.head.rules()?)?;
         let message = self.address(Start { lineage, written_for, origin, premise, ..start });
         self.fuel += EFFECT_FUEL;
         self.post(message)
@@ -152,7 +152,7 @@ impl Crank<'_> {
                 incident.failure.message += UNDOS_UNSENT;
                 incident.has_unsent_undos = true;
             }
-            let premises = premises_of_failed_undos(task, &incident)?;
+            let premises = premises_of_failed_undos(task, &incident, self.state.head.rules()?)?;
             self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
@@ -161,6 +161,7 @@ impl Crank<'_> {
             let incident = self.incident(Some(task), failure.clone())?;
             // Its own changes are undone, but those of its sender stand.
             let has_changed_escrow = open_start(&task.start)?.handover.has_changed_escrow;
+            self.bind_dead_letter(task, incident.number)?;
             self.state.incidents.add_dead_letter(Incident { has_changed_escrow, ..incident });
         } else if task.undos.has_effects() {
             self.list_answer_in_doubt(task)?;
@@ -238,10 +239,11 @@ impl Crank<'_> {
 fn premises_of_failed_undos(
     task: &Task,
     incident: &Incident,
+    rules: &Rules,
 ) -> Result<Vec<(u64, Premise)>, Fault> {
     let (failed, mut premises) = (task.phase.failed_undos(), Vec::new());
     for ((place, undo), call) in (0..).zip(task.undos.list()).zip(&incident.undos) {
-        if let Some(premise) = undo.premise()?.filter(|_| failed.contains(&place)) {
+        if let Some(premise) = undo.premise(rules)?.filter(|_| failed.contains(&place)) {
             premises.push((incident.name_of(Kind::Stalled, call), premise));
         }
     }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{Actors, Written};
 use crate::api::fault::decode_own;
 use crate::api::id::ModuleTag;
-use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
+use crate::api::rules::{Rules, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode, take};
 use crate::collections::prefetch::prefetch;
@@ -62,8 +62,9 @@ impl Undo {
         Ok(self.open()?.0)
     }
 
-    pub fn premise(&self) -> Result<Option<Premise>, Fault> {
-        Ok(self.trailer()?.map(|it| it.0))
+    pub fn premise(&self, rules: &Rules) -> Result<Option<Premise>, Fault> {
+        let needs_one = rules.tells_successors_apart && self.envelope()?.method != ESCROW;
+        Ok(self.trailer()?.map(|it| it.0).or(needs_one.then_some(Premise::IsFromBefore)))
     }
 
     pub fn registered_in(&self) -> Result<Option<DeliveryId>, Fault> {
