@@ -98,12 +98,16 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
         setup(1, 2).shape(1, 2, 1).flags(CALM).flags(["--explain-niceness", "0"]).start().unwrap();
     let [a, b] = [0, 1].map(|kernel| cluster.id_on(kernel, "firm", "f").unwrap());
     let [buyer, seller, contract] =
-        [format!("firm/{a}"), format!("firm/{b}"), format!("contract/{a}:c")];
+        [format!("firm/{a}"), format!("firm/{b}"), format!("contract/{b}:c")];
     for firm in [&buyer, &seller] {
-        crank(&cluster, &["call", firm, "open", r#"{"cash": 100, "holdings": {"ACME": 9}}"#]);
+        crank(&cluster, &["call", firm, "open", r#"{"cash": 100, "holdings": {"ACME": 9000}}"#]);
     }
     let terms = json!({"buyer": a, "seller": b, "symbol": "ACME"}).to_string();
     crank(&cluster, &["call", &contract, "open", &terms]);
+    // The contract's kernel cannot know that the trade needs this branch, and so admits it.
+    crank(&cluster, &["call", &seller, "split"]);
+    crank(&cluster, &["call", &contract, "settle", r#"{"qty": 9, "price": 1}"#]);
+    let seller = format!("{seller}@branch-0");
     crank(&cluster, &["vat", "pause", &seller]);
     let trade = ["call", &contract, "settle", r#"{"qty": 9, "price": 1}"#, "--key", "t"];
     let saved = crank(&cluster, &[&trade[..], &["--async"]].concat());

@@ -25,8 +25,10 @@ fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
     let hottest = crank(&cluster, &["top"])["vats"][0]["vat"].as_str().unwrap().to_owned();
     assert!(hottest.starts_with("firm/"), "{hottest}");
 
-    crank(&cluster, &["vat", "pause", &hottest, "--note", "margin call"]);
+    // Only a trade that is under way as the pause begins will wait.
     let waits = |cluster: &Cluster| {
+        crank(cluster, &["vat", "resume", &hottest]);
+        crank(cluster, &["vat", "pause", &hottest, "--note", "margin call"]);
         column(&crank(cluster, &["top"])["lanes"], "to").contains(&json!(hottest)).then_some(())
     };
     cluster.wait_for("a lane to the paused vat", waits).unwrap();

@@ -28,7 +28,7 @@ impl State {
             }
             pause.branches = pause.branches.max(status.branches());
         }
-        self.announce(&pause)?;
+        self.announce_pause(&pause)?;
         self.mail.pause(pause);
         Ok(())
     }
@@ -36,12 +36,12 @@ impl State {
     /// Announces the pauses that were given under earlier rules.
     pub fn announce_pauses(&mut self) -> Result<(), Fault> {
         let paused = self.mail.standing(self.head.version()).paused;
-        paused.iter().try_for_each(|(pause, _)| self.announce(pause))
+        paused.iter().try_for_each(|(pause, _)| self.announce_pause(pause))
     }
 
     /// Tells all kernels at once if the vat's type has an escrow, since trades with it would wait with their holds open.
     /// Of any other pause, a kernel hears when its first message arrives.
-    fn announce(
+    fn announce_pause(
         &mut self,
         Pause { vat, principal, is_inherited, .. }: &Pause,
     ) -> Result<(), Fault> {
