@@ -33,7 +33,7 @@ impl State {
         Ok(())
     }
 
-    /// Announces the pauses that were given under earlier rules.
+    /// Announces the pauses that could not be when they were given.
     pub fn announce_pauses(&mut self) -> Result<(), Fault> {
         let paused = self.mail.standing(self.head.version()).paused;
         paused.iter().try_for_each(|(pause, _)| self.announce_pause(pause))
@@ -45,7 +45,10 @@ impl State {
         &mut self,
         Pause { vat, principal, is_inherited, .. }: &Pause,
     ) -> Result<(), Fault> {
-        if !self.head.rules()?.announces_pauses || principal.is_none() || *is_inherited {
+        let is_branch = *is_inherited || home_id(&vat.name) != vat.name;
+        // No frame may be sent until the streams are reconciled. Pauses are then repeated.
+        let may_tell = self.head.rules()?.announces_pauses && !self.eras.is_reconciling();
+        if !may_tell || principal.is_none() || is_branch {
             return Ok(());
         }
         let is_named = |(actor_type, id)| self.has_escrow(Address { actor_type, id });
@@ -90,6 +93,7 @@ impl State {
                 }
             }
         }
+        self.announce_pauses()?;
         let paused = self.mail.standing(self.head.version()).paused;
         paused.into_iter().filter(|(it, _)| it.branches > 0).try_for_each(|(it, _)| self.pause(it))
     }
