@@ -289,8 +289,9 @@ fn slow_trade() -> (Cluster, [String; 2], crate::cluster::Ticket) {
     let mut cluster = Cluster::new(3, &["tidewater", "shops"], Calm, 0);
     let firms = [(1, (1000, 0)), (2, (0, 5))].map(|(at, has)| cluster.open_firm(at, has, false));
     let contract = cluster.open_contract(1, &firms[0], &firms[1]);
-    cluster.pull(&format!("firm/{}", firms[1]), Command::Pause);
     let trade = cluster.offer(&contract, 2, 10);
+    cluster.id_of(trade);
+    cluster.pull(&format!("firm/{}", firms[1]), Command::Pause);
     cluster.drain();
     (cluster, firms, trade)
 }
@@ -339,9 +340,10 @@ fn the_second_leg_of_a_lost_trade_is_listed_and_is_not_made_after_the_loss() {
         let [buyer, seller] = [0, 1].map(|kernel| cluster.open_firm(kernel, (100, 5), false));
         let (contract, name) =
             (cluster.open_contract(0, &buyer, &seller), format!("firm/{seller}"));
-        cluster.pull(&name, Command::Pause);
         let survives = cluster.batch(0);
-        cluster.offer(&contract, 2, 10);
+        let trade = cluster.offer(&contract, 2, 10);
+        cluster.id_of(trade);
+        cluster.pull(&name, Command::Pause);
         cluster.drain();
         if is_made_before {
             cluster.network.cut_off = Some(KernelId(0));
