@@ -169,11 +169,12 @@ fn transfer(credit: fn(Target) -> Op, kind: InFlightKind, complete: fn(&mut Clus
     };
     cluster.call("ledger/a", "fund", &100).bytes();
     cluster.call("ledger/b", "fund", &100).bytes();
-    if kind == InFlightKind::Call {
-        cluster.pull("ledger/b", Command::Pause);
-    }
     let ops = [Op::Apply(-10, false), credit(Target { id: "b".into(), is_nearest: false })];
     let ticket = cluster.start("ledger/a", "run", &ops);
+    if kind == InFlightKind::Call {
+        cluster.id_of(ticket);
+        cluster.pull("ledger/b", Command::Pause);
+    }
     cluster.drain();
     cluster.pass_time(1_000);
     cluster.wait(ticket).bytes();
