@@ -1,10 +1,24 @@
-# A call from before `crank upgrade` cannot be found by its key in any way
+# A call from before an upgrade could not be found by its key
 
-**Open.** An independent check of the operator's tools found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/operator/earlier-key-cannot-be-traced.py) is expected to fail.
+**Fixed.** An independent check of the operator's tools found it.
 
-A call from before `crank upgrade` cannot be found by its key in any way. The manual's remedy for K76 does not exist.
+## How it showed
 
-docs/operations/upgrading-crank.md: "To find an earlier call, use `crank trace SOURCE --actor TYPE/ID --key KEY`". docs/limits.md: "Use `crank trace --key` on an export".
-That command ends with "the history before the upgrade cannot be searched", and `crank-format-5 trace` has no --key. The control traces a key from after the upgrade.
+`crank trace --key`, which the manual names as the way to find a call from before `crank upgrade`, said that this history cannot be searched.
 
-Promise: D142. Takes: an upgrade. Cause: crates/audit/src/trace/key.rs, `request_with_key`, reads only batches after the seam.
+## Cause
+
+Only the old program can decode those batches, and it has no `--key`.
+
+## Fix
+
+The bytes of the key and its actor are sought in the earlier batches. The old program's list of deliveries then says which batch admitted the request.
+The index still begins at the upgrade (K76), so a look-up over HTTP gets 410, as the manual says.
+
+## Test
+
+`format_upgrade::traces::an_earlier_request_is_found_by_its_key_with_its_later_repair_or_cancel`. It was not run without the fix, but the reproduction was.
+
+## Cost
+
+Such a search reads all earlier segments of one kernel.

@@ -1,13 +1,23 @@
-# `crank upgrade cluster --check` passes without looking at anything if its exchange was used by an earlier upgrade
+# A rehearsal passed unseen if its exchange held an earlier upgrade
 
-**Open.** An independent check of backups and upgrades found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/backups/rehearsal-passes-unseen.py) is expected to fail.
+**Fixed.** An independent check of backups and upgrades found it.
 
-`crank upgrade cluster --check` passes without looking at anything if its exchange was used by an earlier upgrade.
+## How it showed
 
-An upgrade is made, and the operator takes the way back. The old cluster then gets something that stands in the way. A rehearsal with the
-same exchange says at once "Nothing stands in the way of the upgrade", and exits with 0, though no node has taken part.
+`crank upgrade cluster --check`, with the exchange of an earlier upgrade, said at once that nothing stood in the way.
 
-Promises: N184, D141.
-Takes: an exchange that was not deleted afterwards, as the manual says it should be. Other leftovers there are refused.
-Cause: `direct` in crates/cli/src/upgrade/cluster.rs returns early on `Phase::Converted`, and `is_result_of` ignores `job.check`.
-Control: the same rehearsal with an empty exchange names the missing history.
+## Cause
+
+`is_result_of` took the earlier conversion for this job's result, though a rehearsal has none.
+
+## Fix
+
+A rehearsal refuses an exchange that holds a conversion.
+
+## Test
+
+`format_upgrade::separate_machines_keep_their_tokens_and_pruned_history_and_do_without_a_lost_disk`. It was not run without the fix, but the reproduction was.
+
+## Cost
+
+None.

@@ -1,11 +1,23 @@
-# A cancel gets 200 and ends its request, but the request's trace has no cancel in it: not who gave it, nor its note
+# A trace left out a cancel if it found the outcome without it
 
-**Open.** An independent check of clients' records found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/record/trace-omits-confirmed-cancel.py) is expected to fail.
+**Fixed.** An independent check of clients' records found it.
 
-A cancel gets 200 and ends its request, but the request's trace has no cancel in it: not who gave it, nor its note.
-The logbook never has cancels, so an auditor cannot see who stopped the payment.
+## How it showed
 
-Promise: N61 (a cancel shows in its request's trace) and D96. That a refused cancel is seldom shown is known; this one took effect.
-It takes: no fault. The request waits for another server's answer when it is cancelled.
-Cause: the task then ends in the crank of that answer (`cancel_after_reply` in crates/kernel/src/crank/cancel/task.rs). So
-`Auditor::trace_from` in crates/audit/src/trace/mod.rs finds the outcome, and it looks for cancels only if it finds none.
+A request was cancelled while it waited for another server. Its trace had no cancel. A cancel that was refused was seldom shown either (K80).
+
+## Cause
+
+A trace looked for cancels only if it had found no outcome.
+
+## Fix
+
+It always looks.
+
+## Test
+
+`traces::a_trace_has_a_cancel_even_if_its_outcome_is_found_without_that`. It was not run without the fix, but the reproduction was.
+
+## Cost
+
+Every trace reads, but does not run, the later segments of its request's kernel.

@@ -84,7 +84,7 @@ pub use sequel::Sequel;
 pub use signatures::Signed;
 pub use snapshot::{SnapshotCut, SnapshotReader, SnapshotRows};
 pub use tables::Tabulated;
-pub use trace::{Branch, Pending, Subject, Trace};
+pub use trace::{Branch, EarlierAttempt, Pending, Subject, Trace};
 pub use verdict::{End, Finding, Replayed, Streams, Unproved, Verdict};
 pub use view::{
     AlarmView, CallView, Change, DeliveryView, EventView, FetchView, Json, LogView, MessageView,

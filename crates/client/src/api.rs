@@ -33,6 +33,20 @@ pub struct Problem {
     /// The request's name in the history, if it was saved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request: Option<String>,
+    /// Where the history has a failure or a stall.
+    #[serde(flatten)]
+    pub receipt: Option<Box<Receipt>>,
+}
+
+/// The batch in which a call has ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The kernel that answered.
+    pub kernel: u32,
+    /// The batch of the call's last crank.
+    pub batch: u64,
+    /// Its chain hash, in hex.
+    pub hash: String,
 }
 
 /// The answer to `GET /v1/route/{type}/{id}`.
@@ -232,7 +246,7 @@ impl Problem {
     /// The problem of an attempt that never left this process.
     pub(crate) fn unsent(detail: impl Into<String>) -> Self {
         let (code, outcome) = ("unreachable".to_owned(), Outcome::Refused);
-        Self { status: 503, code, detail: detail.into(), outcome, request: None }
+        Self { status: 503, code, detail: detail.into(), outcome, request: None, receipt: None }
     }
 
     /// The problem of an attempt that never left, because it would only have added to an overload.
@@ -243,14 +257,21 @@ impl Problem {
     /// The problem of an attempt that left, and got no answer that could be read.
     pub(crate) fn unanswered(detail: impl Into<String>) -> Self {
         let (code, outcome) = ("unanswered".to_owned(), Outcome::Unknown);
-        Self { status: 504, code, detail: detail.into(), outcome, request: None }
+        Self { status: 504, code, detail: detail.into(), outcome, request: None, receipt: None }
     }
 
     /// The problem of an attempt that wanted a result, and was told only that its request is saved.
     pub(crate) fn running(request: Option<String>) -> Self {
         let name = request.as_deref().unwrap_or_default();
         let detail = format!("request {name} is saved, and has not ended");
-        Self { status: 202, code: "running".to_owned(), detail, outcome: Outcome::Unknown, request }
+        Self {
+            status: 202,
+            code: "running".to_owned(),
+            detail,
+            outcome: Outcome::Unknown,
+            request,
+            receipt: None,
+        }
     }
 
     /// Whether the request is saved, and had not ended.

@@ -149,7 +149,12 @@ impl Files {
             MessageView::Cancel { .. } => ("cancel", None),
             MessageView::Fetch(_) => unreachable!("an answer is delivered as a reply"),
         };
-        let (status, result, failure) = match &it.outcome {
+        // A forwarded request is answered by a reply that runs no handler.
+        let outcome = match (&it.outcome, &it.message) {
+            (None, MessageView::Reply(outcome)) if answered.is_some() => Some(outcome),
+            (outcome, _) => outcome.as_ref(),
+        };
+        let (status, result, failure) = match outcome {
             Some(OutcomeView::Returned { result }) => (Some("returned"), Some(result), None),
             Some(OutcomeView::Failed { failure }) => (Some("failed"), None, Some(failure)),
             Some(OutcomeView::Stalled { failure }) => (Some("stalled"), None, Some(failure)),

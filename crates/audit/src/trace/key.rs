@@ -5,12 +5,23 @@
 
 use std::collections::BTreeSet;
 
-use crank_kernel::{ActorId, Attempt, Batch, BatchIndex, Input, KernelId, Key, Notice, RequestId};
+use crank_kernel::{
+    ActorId, Attempt, Batch, BatchIndex, Input, KernelId, Key, Notice, Request, RequestId,
+};
 use crank_storage::segment::Span;
+use crank_storage::{Damage, format5};
 use memchr::memmem::Finder;
 
 use crate::sweep::in_turns;
 use crate::{AuditError, Auditor, Finding, Outline};
+
+/// What looks like an attempt with a key, from before an upgrade. Only the earlier program can tell what became of it.
+pub struct EarlierAttempt {
+    /// Its request, had the attempt's own batch admitted it.
+    pub request: RequestId,
+    /// Who made it.
+    pub principal: String,
+}
 
 impl Auditor<'_> {
     /// The last request to an actor that had a key. A principal must be named only if several have used that key.
@@ -21,8 +32,9 @@ impl Auditor<'_> {
         principal: Option<&str>,
     ) -> Result<RequestId, AuditError> {
         let (_, kernel) = self.locate(actor)?;
-        let (Outline { spans, seam, .. }, mut attempts) =
+        let (Outline { mut spans, seam, .. }, mut attempts) =
             (self.history.outline(kernel)?, Vec::new());
+        spans.retain(|span| span.last > seam);
         let search = |&span: &Span| self.attempts_in((kernel, span), actor, key);
         for found in in_turns(&spans, self.budget.jobs.get(), search) {
             attempts
@@ -34,11 +46,7 @@ impl Auditor<'_> {
                 format!("several principals have used that key; name one of {principals:?}");
             return Err(self.absent(words));
         }
-        let searched = match seam {
-            BatchIndex(0) => "in this history",
-            _ => "the history before the upgrade cannot be searched, and since then",
-        };
-        let mut words = format!("{searched} no request to {actor} has the key `{key}`");
+        let mut words = format!("in this history no request to {actor} has the key `{key}`");
         for (number, (attempt, _)) in attempts.into_iter().rev().enumerate() {
             match self.notice_of(kernel, attempt)? {
                 Some(Notice::Saved(_, request)) => return Ok(request),
@@ -51,6 +59,39 @@ impl Auditor<'_> {
             }
         }
         Err(self.absent(words))
+    }
+
+    /// The attempts with a key from before the upgrade, oldest first.
+    pub fn earlier_attempts(
+        &self,
+        actor: &ActorId,
+        key: &Key,
+    ) -> Result<Vec<EarlierAttempt>, AuditError> {
+        let (_, kernel) = self.locate(actor)?;
+        let Outline { mut spans, seam, .. } = self.history.outline(kernel)?;
+        spans.retain(|span| span.last <= seam);
+        let search = |&span: &Span| {
+            let unreadable = |why: Damage| Finding::in_file(kernel, span.first, &span.name(), why);
+            let (segment, mut attempts) = (self.history.segment(kernel, span)?, Vec::new());
+            let old =
+                segment.earlier().and_then(|it| format5::Segment::decode(kernel, &it.segment));
+            let batches = old.and_then(|it| it.batches()).map_err(unreadable)?;
+            for (batch, recorded) in (span.first.0..).map(BatchIndex).zip(batches) {
+                for principal in principals_in(&recorded.bytes, actor, key) {
+                    let (key, actor, method, argument) =
+                        (key.clone(), actor.clone(), String::new(), Default::default());
+                    let sent = Request { principal, key, actor, method, argument };
+                    let request = RequestId { kernel, batch, key: sent.digest() };
+                    attempts.push(EarlierAttempt { request, principal: sent.principal });
+                }
+            }
+            Ok::<_, Finding>(attempts)
+        };
+        let mut attempts = Vec::new();
+        for found in in_turns(&spans, self.budget.jobs.get(), search) {
+            attempts.extend(found?);
+        }
+        Ok(attempts)
     }
 
     /// Each with its principal.
@@ -94,4 +135,18 @@ impl Auditor<'_> {
         }
         Ok(None)
     }
+}
+
+/// Who seems to have used a key in a batch of format 5. There a request is a zero, its principal, its key and its actor.
+fn principals_in(batch: &[u8], actor: &ActorId, key: &Key) -> BTreeSet<String> {
+    let (sought, mut found) =
+        (postcard::to_allocvec(&(key, actor)).expect("they encode"), BTreeSet::new());
+    for end in Finder::new(&sought).find_iter(batch) {
+        for start in end.saturating_sub(crank_kernel::NAME_BYTES_MAX + 3)..end {
+            if let Ok(((0_u8, principal), [])) = postcard::take_from_bytes(&batch[start..end]) {
+                found.insert(principal);
+            }
+        }
+    }
+    found
 }

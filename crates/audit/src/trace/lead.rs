@@ -54,7 +54,13 @@ pub(super) struct Place {
 }
 
 impl Lead {
-    fn new(cause: DeliveryId, kernel: KernelId, vat: VatId, awaited: Awaited, way: Way) -> Self {
+    pub fn new(
+        cause: DeliveryId,
+        kernel: KernelId,
+        vat: VatId,
+        awaited: Awaited,
+        way: Way,
+    ) -> Self {
         Self { cause, kernel, awaited, vat, way, repeat: None, loser: None }
     }
 

@@ -19,6 +19,7 @@ use std::str::FromStr;
 use crank_kernel::{Content, Delivery, DeliveryId, KernelId, RequestId, Source};
 use serde::Serialize;
 
+pub use self::key::EarlierAttempt;
 use self::lead::Lead;
 use self::scout::{Found, Scout, Wait};
 use crate::legend::Legend;
@@ -160,8 +161,11 @@ impl<'a> Auditor<'a> {
         };
         search.follow_all(limit)?;
         // No delivery leads to a cancel, and to look for one reads the rest of the kernel's history.
-        if search.found.iter().all(|delivery| delivery.finished.is_none()) {
-            search.leads.extend(Lead::cancels_of(&search.found[0]));
+        if search.leads.is_empty()
+            && let Some(cancels) = Lead::cancels_of(&search.found[0])
+        {
+            search.leads.push(cancels);
+            search.round(1)?;
             search.follow_all(limit)?;
         }
         // A large kernel takes a while to free.

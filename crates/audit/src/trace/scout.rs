@@ -167,6 +167,7 @@ impl<'a> Scout<'a> {
         is_wanted: impl Fn(&Command) -> bool,
     ) -> Result<Vec<(Attempt, Time)>, Finding> {
         let (outline, mut found) = (self.auditor.history.outline(self.kernel)?, Vec::new());
+        let after = after.max(outline.seam);
         for &span in outline.spans.iter().filter(|span| span.last > after) {
             let kernel = self.kernel;
             let damaged = |it: String| Finding::in_file(kernel, span.first, &span.name(), it);

@@ -1,7 +1,12 @@
-//! What became, after an upgrade, of the messages that a trace of the earlier history left pending.
+//! What became, after an upgrade, of what a trace of the earlier history left open: messages, incidents and waiting tasks.
 
-use crank_kernel::{DeliveryId, Glimpse, KernelId, Observer, RequestId, Source};
+use std::collections::{BTreeMap, BTreeSet};
 
+use crank_abi::VatId;
+use crank_kernel::{Answer, DeliveryId, Glimpse, KernelId, Observer, Query, RequestId, Source};
+
+use super::lead::{Awaited, Lead, Way};
+use super::scout::{Scout, Wait};
 use super::{Subject, Trace};
 use crate::{AuditError, Auditor};
 
@@ -27,6 +32,60 @@ impl Auditor<'_> {
         let trace =
             |(cause, id)| Ok((cause, self.trace_from(Subject::Delivery(id), request, limit)?));
         effects.found.into_iter().map(trace).collect()
+    }
+
+    /// The traces of the cancels and repairs that were given after the upgrade, each with the earlier delivery that it is put under.
+    /// `earlier` are all of a request's deliveries from before, beginning with its first.
+    pub fn commands_after_upgrade(
+        &self,
+        request: Option<RequestId>,
+        earlier: &[DeliveryId],
+        limit: usize,
+    ) -> Result<Vec<(DeliveryId, Trace)>, AuditError> {
+        let mut open = Vec::from_iter(earlier.first().copied().zip(request.map(Awaited::Cancels)));
+        for kernel in BTreeSet::from_iter(earlier.iter().map(|it| it.kernel)) {
+            let incidents = self.incidents_at_upgrade(kernel)?.into_iter();
+            let own = incidents.filter(|(cause, _)| earlier.contains(cause));
+            open.extend(own.map(|(cause, number)| (cause, Awaited::Remedies(number))));
+        }
+        // A command is found by what it says, in whichever vat.
+        let lead = |(cause, awaited): (DeliveryId, _)| {
+            Lead::new(cause, cause.kernel, VatId(0), awaited, Way::Local(cause.batch))
+        };
+        let (mut leads, mut found) = (Vec::from_iter(open.into_iter().map(lead)), Vec::new());
+        let mut scouts = BTreeMap::new();
+        while let Some(lead) = leads.pop() {
+            let scout = scouts.entry(lead.kernel).or_insert_with(|| Scout::new(*self, lead.kernel));
+            match scout.follow(&lead)? {
+                Wait::Led(more) => leads.extend(more.into_iter().rev()),
+                Wait::Delivered(it) => found.push((it.delivery.time, it.delivery.id, lead.cause)),
+                Wait::Cancelled | Wait::Pending => {}
+            }
+            scout.drop_kernel();
+        }
+        found.sort_unstable();
+        let trace =
+            |(_, id, cause)| Ok((cause, self.trace_from(Subject::Delivery(id), request, limit)?));
+        found.into_iter().map(trace).collect()
+    }
+
+    /// Each with the delivery that opened it.
+    fn incidents_at_upgrade(&self, kernel: KernelId) -> Result<Vec<(DeliveryId, u64)>, AuditError> {
+        let cursor = self.cursor(kernel, self.history.outline(kernel)?.seam)?;
+        let lists: [fn(u64) -> Query; 2] =
+            [|after| Query::DeadLetters { after }, |after| Query::Stalled { after }];
+        let mut all = Vec::new();
+        for list in lists {
+            let mut after = 0;
+            while let Answer::DeadLetters(page) | Answer::Stalled(page) =
+                cursor.kernel.query(&list(after)).map_err(|fault| cursor.fault(fault))?
+                && let Some(last) = page.last()
+            {
+                after = last.number;
+                all.extend(page.iter().map(|it| (it.delivery, it.number)));
+            }
+        }
+        Ok(all)
     }
 }
 

@@ -24,5 +24,6 @@ mod proofs;
 mod receipts;
 mod record;
 mod shortfalls;
+mod tables;
 mod traces;
 mod upgrades;

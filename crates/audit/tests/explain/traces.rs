@@ -301,3 +301,19 @@ fn the_trace_of_a_wait_for_funds_is_open_only_until_its_deadline() {
         cluster.pass_time(60_000);
     }
 }
+
+#[test]
+fn a_trace_has_a_cancel_even_if_its_outcome_is_found_without_that() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    let ticket = cluster.begin("a", &[probe_actors::Step::NoReturn, Sleep(100_000)]);
+    cluster.drain();
+    let Fate::Saved(request) = *cluster.fate(ticket) else { panic!("it does not run") };
+    let cancel = cluster.submit_to(0, Input::Command(Command::Cancel { request, owner: None }));
+    cluster.wait(cancel).refusal();
+    cluster.pass_time(100_000);
+    let trace = trace_first(&cluster);
+    assert_eq!(
+        (trace.deliveries.len() as u64, trace.deliveries.len() > 2),
+        (cluster.deliveries(), true)
+    );
+}

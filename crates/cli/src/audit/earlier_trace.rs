@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow};
-use crank_audit::{Auditor, Trace};
+use crank_audit::{Auditor, MessageView, Trace};
 use crank_kernel::{DeliveryId, KernelId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,13 +34,15 @@ struct Pending {
 }
 
 impl JoinedTrace {
-    /// Adds what its pending messages have caused after the upgrade, and returns those traces, each with its cause.
+    /// Adds what its pending messages, and cancels and repairs, have caused after the upgrade, and returns those traces, each with its cause.
     pub fn extend(
         &mut self,
         auditor: Auditor<'_>,
         limit: usize,
     ) -> Result<Vec<(DeliveryId, Trace)>> {
         let request = self.request.as_ref().and_then(|request| request.parse().ok());
+        let earlier = parse::<Delivery>(&self.deliveries)?.into_iter().map(|it| it.id.parse());
+        let earlier: Vec<_> = earlier.collect::<Result<_, _>>().map_err(|it| anyhow!("{it}"))?;
         let mut causes = BTreeMap::<_, Vec<_>>::new();
         for Pending { cause, kernel, .. } in parse(&self.pending)? {
             causes.entry(kernel).or_default().push(cause.parse().map_err(|it| anyhow!("{it}"))?);
@@ -51,15 +53,37 @@ impl JoinedTrace {
             self.truncated |= room == 0;
             if room > 0 {
                 let found = auditor.traces_after_upgrade(request, causes, room)?;
-                found.iter().try_for_each(|(cause, sequel)| self.attach(*cause, sequel.clone()))?;
+                for (cause, sequel) in &found {
+                    self.drop_pending(*cause, sequel)?;
+                    self.attach(*cause, sequel.clone())?;
+                }
                 sequels.extend(found);
             }
+        }
+        let room = limit.saturating_sub(self.deliveries.len());
+        for (cause, sequel) in auditor.commands_after_upgrade(request, &earlier, room)? {
+            if sequel.outcome.is_some() {
+                self.drop_wakes(&earlier)?;
+            }
+            self.attach(cause, sequel.clone())?;
+            sequels.push((cause, sequel));
         }
         Ok(sequels)
     }
 
-    /// Puts a trace in the place of the pending message that began it: after all else that its cause has caused.
-    fn attach(&mut self, cause: DeliveryId, sequel: Trace) -> Result<()> {
+    /// A cancel has ended the sleeps and timeouts that these deliveries had begun.
+    fn drop_wakes(&mut self, causes: &[DeliveryId]) -> Result<()> {
+        let wake = serde_json::to_value(MessageView::Wake)?;
+        let is_ended = |it: Pending| {
+            it.message == wake && it.cause.parse().is_ok_and(|it| causes.contains(&it))
+        };
+        let mut pending = parse::<Pending>(&self.pending)?.into_iter();
+        self.pending.retain(|_| !pending.next().is_some_and(is_ended));
+        Ok(())
+    }
+
+    /// Drops the pending message that began a trace.
+    fn drop_pending(&mut self, cause: DeliveryId, sequel: &Trace) -> Result<()> {
         let (cause, first) = (cause.to_string(), &sequel.deliveries[0].delivery);
         let message: serde_json::Value = serde_json::from_str(to_raw_value(&first.message)?.get())?;
         let pending = parse::<Pending>(&self.pending)?.into_iter().enumerate();
@@ -68,7 +92,12 @@ impl JoinedTrace {
         if let Some((place, _)) = candidates.min_by_key(|(_, it)| it.message != message) {
             self.pending.remove(place);
         }
+        Ok(())
+    }
 
+    /// Puts a trace after all else that its cause has caused.
+    fn attach(&mut self, cause: DeliveryId, sequel: Trace) -> Result<()> {
+        let cause = cause.to_string();
         let known = parse::<Delivery>(&self.deliveries)?;
         let parent = known.iter().position(|it| it.id == cause);
         let parent = parent.context("the old program's trace lacks a cause")?;

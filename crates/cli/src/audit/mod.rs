@@ -4,6 +4,7 @@ mod actor;
 mod console;
 mod divergence;
 mod earlier;
+mod earlier_key;
 mod earlier_trace;
 mod proof;
 mod receipts_file;

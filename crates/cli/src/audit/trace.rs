@@ -2,9 +2,10 @@
 
 use anyhow::{Result, bail};
 use crank_audit::{AuditError, Auditor, Branch, Pending, Subject, Trace};
-use crank_kernel::{ActorId, KernelId};
+use crank_kernel::{ActorId, KernelId, Key, RequestId};
 use serde_json::value::{RawValue, to_raw_value};
 
+use super::earlier_key::admitted;
 use super::earlier_trace::JoinedTrace;
 use super::source::{Source, runtime};
 use super::words;
@@ -46,7 +47,7 @@ impl Options {
         let (json, words) = self.source.ask_about(first, "tracing", |auditor| {
             let subject = match (subject, call) {
                 (None, Some((actor, key))) => {
-                    Subject::Request(auditor.request_with_key(actor, &key.into(), principal)?)
+                    Subject::Request(self.request_with_key(auditor, actor, &key.into())?)
                 }
                 _ => subject.expect("the parser requires a request or a key"),
             };
@@ -58,6 +59,25 @@ impl Options {
         })??;
         report.result(&json, words);
         Ok(())
+    }
+
+    /// Looks before an upgrade too, if the history since has no such request.
+    fn request_with_key(
+        &self,
+        auditor: Auditor<'_>,
+        actor: &ActorId,
+        key: &Key,
+    ) -> Result<RequestId> {
+        let absence = match auditor.request_with_key(actor, key, self.principal.as_deref()) {
+            Err(absence @ AuditError::Absent(_)) => absence,
+            found => return Ok(found?),
+        };
+        let mut attempts = auditor.earlier_attempts(actor, key)?;
+        attempts.retain(|it| self.principal.as_ref().is_none_or(|by| *by == it.principal));
+        if attempts.is_empty() {
+            return Err(absence.into());
+        }
+        admitted(&self.source.earlier(auditor)?, &attempts)?.ok_or(absence.into())
     }
 
     /// The trace as JSON and, unless that is what is wanted, in words.

@@ -47,7 +47,8 @@ pub fn direct(
     watchdog: Watchdog<'_>,
 ) -> Result<()> {
     if let Some(Attempt { phase: Phase::Converted(converted), .. }) = exchange.attempt()? {
-        let words = "the --exchange holds a conversion with other flags; choose an empty place";
+        let words =
+            "the --exchange holds an earlier conversion, with other flags; choose an empty place";
         ensure!(is_result_of(&converted, job), words);
         return Ok(());
     }
@@ -63,8 +64,10 @@ pub fn direct(
     }
 }
 
+/// A rehearsal has no result, and must look at the cluster as it is now.
 pub fn is_result_of(converted: &Converted, job: &Job) -> bool {
-    converted.archive == job.archive
+    !job.check
+        && converted.archive == job.archive
         && job.apps.iter().map(|app| Hash::of(app)).eq(converted.apps.iter().copied())
 }
 

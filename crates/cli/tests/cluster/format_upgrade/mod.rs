@@ -4,6 +4,7 @@ mod feeds;
 mod lost_calls;
 mod market;
 mod second_rules;
+mod traces;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -268,6 +269,10 @@ fn separate_machines_keep_their_tokens_and_pruned_history_and_do_without_a_lost_
     passes(cluster_step().arg("--old-archive").arg(&old_store));
     assert!(steps.map(|mut step| step.wait().unwrap().code()) == [Some(0); 4]);
     assert!(read(&old_store) == stored, "the old store has changed");
+    fails(
+        cluster_step().args(["--check", "--old-archive"]).arg(&old_store),
+        "an earlier conversion",
+    );
     [old_store, exchange].iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
 
     for node in cluster.all() {

@@ -1,0 +1,45 @@
+//! Requests from before an upgrade, which an operator mends or cancels after it.
+
+use crank_client::api::Outcome;
+use crank_harness::Cluster;
+use serde_json::{Value, json};
+
+use super::{new_setup, old_setup, passes, upgrade, with_old};
+use crate::events::perform;
+use crate::stage::crank;
+
+#[test]
+fn an_earlier_request_is_found_by_its_key_with_its_later_repair_or_cancel() {
+    let mut old = old_setup("probe", 1, 1).start().unwrap();
+    old.send(&perform("payee", json!([{"Add": i64::MAX}]))).unwrap();
+    old.send(&perform("p", json!([{"Send": ["payee", [{"Add": 5}]]}])).key("payment")).unwrap();
+    let sleep = perform("p", json!([{"Sleep": 3_600_000}])).key("sleep");
+    let sleeper = old.send(&sleep.clone().until_saved()).unwrap().request.unwrap();
+    let letter =
+        |it: &Cluster| crank(it, &["incidents", "list"])["dead_letters"][0]["number"].as_u64();
+    let letter = old.wait_for("the dead letter", letter).unwrap();
+    old.close().unwrap();
+
+    let prepare = |folder: &_| _ = passes(&mut upgrade(&old, old.folder(), folder));
+    let mut new = new_setup(1, 1).start_after(prepare).unwrap();
+    new.send(&perform("payee", json!([{"Add": -i64::MAX}]))).unwrap();
+    crank(&new, &["incidents", "retry", &format!("0:{letter}")]);
+    let count = |it: &Cluster| it.result::<Value>(&perform("payee", json!(["Count"]))).ok();
+    new.wait_for("the repair", |it| count(it).filter(|it| *it == json!(["5"]))).unwrap();
+    crank(&new, &["cancel", &sleeper]);
+    let cancelled = new.send(&sleep).unwrap_err();
+    assert_eq!(cancelled.outcome(), Outcome::Failed);
+    let [export, receipts] = ["export", "receipts"].map(|name| new.folder().join(name));
+    crank(&new, &["history", "export", export.to_str().unwrap()]);
+
+    let [payment, sleep] = ["payment", "sleep"].map(|key| {
+        passes(with_old(&new, &["trace", "--actor", "puppet/p", "--key", key]).arg(&export))
+    });
+    assert_eq!(payment["deliveries"].as_array().unwrap().len(), 4, "{payment}");
+    assert_eq!((&sleep["request"], &sleep["pending"]), (&json!(sleeper), &json!([])), "{sleep}");
+    assert!(sleep["outcome"]["failure"].is_object(), "{sleep}");
+
+    std::fs::write(&receipts, json!(cancelled.problem).to_string()).unwrap();
+    let replay = passes(with_old(&new, &["replay"]).arg(&export).arg("--receipts").arg(receipts));
+    assert_eq!(replay["receipts"], 1, "a client's failure is a receipt");
+}
