@@ -1,9 +1,23 @@
-# A deploy or rollback that is repeated under its key, after a later one, gets 504 `unknown` for ever
+# A deploy that was repeated after a later one got 504 for ever
 
-**Open.** An independent check of the core found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/tokens/overtaken-deploy-unknown-for-ever.py) is expected to fail.
+**Fixed.** An independent check of the core found it.
 
-A deploy or rollback that is repeated under its key, after a later one, gets 504 `unknown` for ever.
+## How it showed
 
-The manual says to send a command again with the same key after a 504, and that it takes effect once or gets 409 `overtaken`.
-Here the repeat says "the module may be active on only some kernels; send it again" in a healthy cluster, however often it is sent.
-Control: the same repeat before the later deploy gets 200.
+A deploy was repeated under its key after a rollback. Nine of nine repeats got 504, and were told to send it again.
+
+## Cause
+
+The key was spent, so kernel 0 did nothing. The node saw that the module was not active, and called that unknown.
+
+## Fix
+
+Once kernel 0 has made the release, a module that is no longer active gets 409 `overtaken`. The answer says that it was released and then replaced. The same holds for a rollback.
+
+## Test
+
+`deploys::a_deploy_that_is_repeated_after_a_later_one_has_a_final_answer`. It was not run without the fix, but the reproduction was.
+
+## Cost
+
+None.

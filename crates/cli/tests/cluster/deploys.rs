@@ -97,6 +97,22 @@ fn a_module_that_does_not_fit_and_a_rollback_to_nowhere_are_refused() {
     assert_eq!(roles(&cluster), json!([["0.1.0", "active", 2]]));
 }
 
+#[test]
+fn a_deploy_that_is_repeated_after_a_later_one_has_a_final_answer() {
+    let mut cluster = setup(1, 2).shape(1, 2, 1).flags(CALM).start().unwrap();
+    let mut deploy = |name: u8| {
+        let key = format!("deploy-{name}");
+        let send = |cluster: &Cluster| {
+            let key = [("idempotency-key", &*key)];
+            let answer = cluster.http(1, (Method::POST, "/v1/apps"), &key, version(name)).ok()?;
+            answer.json::<Value>().ok().filter(|it| it["status"] != 503 && it["status"] != 504)
+        };
+        cluster.wait_for("a final answer", send).unwrap()["code"].clone()
+    };
+    assert_eq!(json!(b"aaba".map(&mut deploy)), json!([null, null, null, "overtaken"]));
+    assert_eq!(role(&cluster, 1, &version(b'b')).unwrap(), "active");
+}
+
 /// The role of a module on a kernel, if it has that module.
 fn role(cluster: &Cluster, kernel: u32, module: &[u8]) -> Option<String> {
     let listed = cluster.get(1, &format!("/v1/kernels/{kernel}/versions")).ok()?;

@@ -115,9 +115,12 @@ async fn install(api: &ApiState, by: &Author, module: Bytes, deadline: Instant) 
     // A module that is only installed has no effect, so a refusal up to the release is a true one.
     let released = async {
         stream::iter(rest).buffer_unordered(at_once).try_collect::<()>().await?;
-        release(api, (by, ""), hash).await
+        api.direct(FIRST, (by, ""), Command::Activate { module: hash }).await.map_err(turned_away)
     };
-    released.await.map_err(|error| error.if_overtaken("the module is installed, but not released"))
+    released
+        .await
+        .map_err(|error| error.if_overtaken("the module is installed, but not released"))?;
+    spread(api, (by, ""), hash).await
 }
 
 /// Whether a kernel has a module, and will keep it for as long as a deploy takes.
@@ -155,7 +158,8 @@ async fn roll_back(
     };
     let kernels = stream::iter(0..api.settings.kernel.kernels);
     kernels.map(is_at_hand).buffer_unordered(KERNELS_AT_ONCE).try_collect::<()>().await?;
-    release(&api, (&by, &note), module).await
+    api.direct(FIRST, (&by, &note), Command::Activate { module }).await.map_err(turned_away)?;
+    spread(&api, (&by, &note), module).await
 }
 
 async fn list_versions(State(api): Shared, kernel: InKernel) -> Answered {
@@ -167,14 +171,16 @@ async fn list_versions(State(api): Shared, kernel: InKernel) -> Answered {
     Ok(Json(json!({"kernel": kernel, "batch": batch, "versions": versions})))
 }
 
-/// Makes a module that every kernel has the active one.
-async fn release(api: &ApiState, by: (&Author, &str), module: Hash) -> Answered {
-    api.direct(FIRST, by, Command::Activate { module }).await.map_err(turned_away)?;
+/// Has every kernel follow the first one's release of a module.
+async fn spread(api: &ApiState, by: (&Author, &str), module: Hash) -> Answered {
     let released = async || {
         let mut versions =
             versions(api, FIRST).await.map_err(|_| unfinished("kernel 0 is away"))?;
         versions.retain(|kept| kept.release.module == module && kept.role == Role::Active);
-        versions.pop().ok_or_else(|| unfinished("another deploy overtook it"))
+        // Its key is spent, so no repeat could end otherwise.
+        let detail = "this module was released, and a later deploy or rollback has replaced it; \
+                      look at `crank apps` before sending it again under a new key";
+        versions.pop().ok_or_else(|| ApiError::from(Problem::new(Code::Overtaken, detail)))
     };
     let Version { app, version, release, .. } = released().await?;
     let step = by.0.of_step();
