@@ -19,6 +19,11 @@ A timer stays on old code only while no later version has its method and reads i
 
 `replaced_code::a_timer_runs_on_the_active_version_if_that_can_take_this_timer`, which also requires the old behaviour under rules 2.
 
+## Independent check
+
+The first fix made the argument into a schema, with and without its nulls. That dropped nulls which were values, and could not express sets, number keys, `f32` or formatted strings.
+The value is now followed through both schemas, and judged only where they differ (`literal::a_value_is_judged_only_where_the_schemas_differ`).
+
 ## Cost
 
 It needs rules 3. A message that stays on old code pays 128 fuel for each byte of the schemas that differ.

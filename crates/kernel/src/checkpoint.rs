@@ -98,6 +98,8 @@ pub(crate) enum Section {
     TaskCancels = 112,
     DroppedCalls = 113,
     ForwardedRequests = 114,
+    AsideMessages = 140,
+    AsideReasons = 141,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

@@ -169,6 +169,17 @@ impl Queue {
         vat.backlog
     }
 
+    /// Moves the last so many messages of a lane before the others. Their numbers stay in order.
+    pub fn move_to_front(&mut self, lane: Lane, count: usize) {
+        let mut order = Vec::from_iter(self.lane(lane).cloned());
+        order.rotate_right(count);
+        let place = self.vat_places.get(&lane.to).and_then(|&vat| self.place_of(vat, lane));
+        let slots = self.lanes[place.expect("the lane has messages")].messages.iter_mut();
+        for ((number, slot), message) in slots.zip(order) {
+            self.messages.replace(&(self.kernel, *number), slot, message);
+        }
+    }
+
     fn place_of(&self, vat: usize, lane: Lane) -> Option<usize> {
         match self.vats[vat].first_lane {
             Some((from, place)) if from == lane.from => Some(place),

@@ -47,6 +47,8 @@ pub(crate) struct Rules {
     pub keeps_old_writes_exact: bool,
     /// Schemas differ if the inside of a map's keys does, or what a member that is left out stands for.
     pub compares_keys_and_defaults: bool,
+    /// A delivery that is held back in a pool's vat stops only what must come after it.
+    pub sets_deliveries_aside: bool,
 
     /// What lost batches may have done is done again only with an operator's consent.
     pub repeats_need_consent: bool,
@@ -79,6 +81,7 @@ impl Rules {
             routes_each_message: version >= 3,
             keeps_old_writes_exact: version >= 3,
             compares_keys_and_defaults: version >= 3,
+            sets_deliveries_aside: version >= 3,
 
             repeats_need_consent: version >= 3,
             counts_imbalance: version >= 3,

@@ -43,6 +43,7 @@ impl Apps {
             for was in &old.types {
                 let is = new.actor_type(&was.name);
                 is.inspect(|is| compare_state(was, is, notes, &mut found));
+                is.inspect(|is| self.compare_retired_methods(was, is, &mut found));
                 if kept.role == Role::Active {
                     compare_interface(was, is, notes, &mut found);
                     is.inspect(|is| self.compare_retired_maps(was, is, &mut found));
@@ -64,6 +65,16 @@ impl Apps {
         for map in was.retired.iter().filter(|it| self.latest_shape(&is.name, it).is_some()) {
             if !is.retired.contains(map) && is.maps.iter().all(|it| it.name != *map) {
                 found.push(format!("{} map `{map}` may still have rows; keep it retired", is.name));
+            }
+        }
+    }
+
+    /// `retired` does not say what a name was, so that code would take a new map for one that it may destroy.
+    fn compare_retired_methods(&self, was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
+        let of = &is.name;
+        for map in is.maps.iter().map(|it| &it.name).filter(|it| was.retired.contains(it)) {
+            if self.rules.keeps_old_writes_exact && self.latest_shape(of, map).is_none() {
+                found.push(format!("{of} map `{map}` has the name of a retired method; rename it"));
             }
         }
     }

@@ -76,7 +76,7 @@ impl Apps {
             && (!matches!(start.manner, Manner::Call(_))
                 || agree(&wanted.result_schema, &own.result_schema, Demand::NoWiderAndWhole))
             && (agree(&wanted.argument_schema, &own.argument_schema, Demand::NoNarrower)
-                || takes_value(&own.argument_schema, argument))
+                || takes_value([&wanted.argument_schema, &own.argument_schema], argument))
     }
 }
 

@@ -9,16 +9,19 @@
 //! A migration may fail on some value. To fail the delivery for that could strand a settlement between its
 //! two commits. So the delivery is *held back*: it stays at the head of its lane, and its vat is paused until
 //! the next release, which may mend the migration or roll it back. A client's request is simply refused.
+//! In a pool's vat the message is set aside instead, so that the other actors go on.
 
 use crank_abi::{Address, Caller, Envelope, Failure, FailureKind};
 
+use crate::api::id::InVat;
 use crate::apps::Target;
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
-use crate::messages::message::{Message, Sender, Start};
+use crate::messages::message::{Body, Message, Sender, Start, Waiter};
 use crate::state::State;
 use crate::streams::parcel::Frame;
-use crate::{Hash, Pause, Problem, Release};
+use crate::tasks::task::open_start;
+use crate::{ActorId, Fault, Hash, Pause, Problem, Release};
 
 impl State {
     /// Makes a module's next release. If it is active already, announces that again.
@@ -86,6 +89,32 @@ impl State {
         })
     }
 
+    /// Sets a message aside that has been held back. If it says that it has not, the whole vat must be paused.
+    #[cold]
+    pub fn set_aside(&mut self, message: &Message, reason: &Pause) -> Result<bool, Fault> {
+        let (vat, actor) = (message.lane.to, self.actor_for(message)?);
+        let rule = actor.as_ref().and_then(|it| self.apps.vat_rule(&it.actor_type));
+        let is_pooled = rule.is_some_and(|it| it.place_in_pool(vat).is_some());
+        let lacks_code = matches!(&message.open()?.body, Body::Start(it) if self.missing_code(message, it).is_some());
+        Ok(self.head.rules()?.sets_deliveries_aside
+            && (is_pooled || self.mail.reason_aside(vat).is_some())
+            && matches!(message.lane.from, Sender::Vat(_) | Sender::Clock)
+            && !lacks_code
+            && self.mail.set_aside(message, actor, reason))
+    }
+
+    /// The actor whose code a message would run.
+    fn actor_for(&self, message: &Message) -> Result<Option<ActorId>, Fault> {
+        let name = |it: Address<'_>| ActorId::new(it.actor_type, it.id);
+        let task = match message.open()?.body {
+            Body::Start(start) => return Ok(Some(name(start.envelope.to))),
+            Body::Reply(Waiter::Task(task, _), _) | Body::Wake(task, _) => task,
+            _ => return Ok(None),
+        };
+        let task = self.tasks.get(&InVat(task, message.lane.to));
+        task.map(|it| Ok(name(open_start(&it.start)?.envelope.to))).transpose()
+    }
+
     /// An app's only module needs no announcement, which keeps a new cluster's streams silent.
     fn announce(&mut self, release: Release) {
         let Some(app) = self.apps.contested_app(release.module) else { return };
@@ -101,6 +130,17 @@ pub(crate) fn unconverted<T>(end: &Result<T, Failure>) -> Option<&Failure> {
 }
 
 impl Crank<'_> {
+    /// Holds a message back if it must come after one that has been set aside, and says so.
+    #[inline]
+    pub fn follows_one_aside(&mut self, message: &Message) -> Result<bool, Fault> {
+        if let Some(reason) = self.state.mail.reason_aside(self.vat)
+            && self.state.mail.must_follow(message.lane, self.state.actor_for(message)?)
+        {
+            self.held_back = Some(Box::new(reason.clone()));
+        }
+        Ok(self.held_back.is_some())
+    }
+
     /// Takes back the run that has just ended, and leaves its message to be delivered again.
     #[cold]
     pub fn hold_back(&mut self, actor: Address<'_>, failure: &Failure) {

@@ -11,18 +11,21 @@
 //! The sum over all vats is counted by [request](backlog).
 
 mod admission;
+mod aside;
 mod backlog;
 mod direct;
 mod levers;
 mod news;
 mod parking;
 mod rests;
+mod saved;
 mod suspects;
 
 use std::collections::BTreeMap;
 
 use crank_abi::VatId;
 
+use self::aside::Aside;
 use self::backlog::Backlog;
 use self::direct::Direct;
 use self::levers::Levers;
@@ -34,7 +37,7 @@ use crate::admission::credits::Credits;
 use crate::admission::limits::Culprits;
 use crate::admission::silence::Silence;
 use crate::api::slots::Slots;
-use crate::checkpoint::{Delta, Listing, Part, Saved};
+use crate::checkpoint::Saved;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Lane, Message, Sender};
 use crate::messages::needs::Needs;
@@ -62,6 +65,7 @@ pub(crate) struct Mail {
     quotas: Quotas,
     levers: Levers,
     run_queue: Queue,
+    aside: Aside,
     direct: Direct,
     suspects: Suspects,
     outboxes: BTreeMap<KernelId, Queue>,
@@ -111,6 +115,7 @@ impl Mail {
             quotas,
             levers,
             run_queue,
+            aside: Aside::restore(saved)?,
             direct: Direct::default(),
             suspects: Suspects::restore(saved)?,
             outboxes,
@@ -196,6 +201,7 @@ impl Mail {
 
     /// Takes out every message that waits for a crank or for a number.
     pub fn drain(&mut self) -> Vec<Message> {
+        self.end_all_aside();
         for queue in self.outboxes.values_mut().chain([&mut self.run_queue]) {
             queue.suspended().collect::<Vec<_>>().into_iter().for_each(|vat| queue.resume(vat));
         }
@@ -324,7 +330,7 @@ impl Mail {
 
     /// Every message that waits for a crank here.
     pub fn queued(&self) -> impl Iterator<Item = &Message> {
-        self.run_queue.messages()
+        self.aside.messages().chain(self.run_queue.messages())
     }
 
     /// Those of them that a peer has sent.
@@ -339,7 +345,8 @@ impl Mail {
 
     /// The messages that wait in one lane of the run queue.
     pub fn queued_in(&self, lane: Lane) -> impl Iterator<Item = &Message> {
-        self.run_queue.lane(lane)
+        let aside = self.aside.messages_for(lane.to).filter(move |it| it.lane == lane);
+        aside.chain(self.run_queue.lane(lane))
     }
 
     pub fn queued_requests(&self) -> u64 {
@@ -384,59 +391,6 @@ impl Mail {
                 self.wake_if_due(sender);
             }
         }
-    }
-}
-
-impl Part for Mail {
-    fn checkpoint(&mut self, delta: &mut Delta) {
-        self.run_queue.checkpoint(delta);
-        self.suspects.checkpoint(delta);
-        self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
-        self.streams.checkpoint(delta);
-        self.backpressure.checkpoint(delta);
-        self.credits.checkpoint(delta);
-        self.silence.checkpoint(delta);
-        self.levers.checkpoint(delta);
-    }
-
-    fn list(&self, listing: &mut Listing) {
-        let Self {
-            id,
-            slots,
-            quotas,
-            levers,
-            run_queue,
-            direct,
-            suspects,
-            outboxes,
-            streams,
-            credits,
-            silence,
-            backpressure,
-            unsettled,
-            backlog,
-            queued_requests,
-            sent_up_to,
-            posted,
-        } = self;
-        run_queue.list(listing);
-        suspects.list(listing);
-        for peer in (0..slots.kernels).map(KernelId).filter(|peer| peer != id) {
-            // An outbox that was never used has no records, and must be like none.
-            outboxes.get(&peer).unwrap_or(&Queue::new(peer, quotas.vat_backlog)).list(listing);
-        }
-        streams.list(listing);
-        credits.list(listing);
-        silence.list(listing);
-        backpressure.list(listing);
-        levers.list(listing);
-        listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));
-        listing.unsaved("Mail::unsettled", || BTreeMap::from_iter(unsettled.unordered(0).copied()));
-        listing.unsaved("Mail::backlog", || backlog.describe());
-        listing.unsaved("Mail::queued_requests", || queued_requests);
-        listing.unsaved("Mail::sent_up_to", || sent_up_to);
-        listing.unsaved("Mail::posted", || posted);
-        listing.unsaved("Mail::direct", || direct);
     }
 }
 

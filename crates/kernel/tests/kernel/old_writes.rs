@@ -116,3 +116,14 @@ fn old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use() {
         assert_eq!(is_held, rules == RULES && copies.contains(&way), "{way}");
     }
 }
+
+#[test]
+fn a_migration_that_asks_for_the_date_fails() {
+    let stage = (RULES, &["trials/old", "trials/new"].map(build_project));
+    let (_, fate) = across_a_rollback(
+        stage,
+        |it| it.call(PURSE, "allow", &"until 2000"),
+        |it| it.call(PURSE, "check", &()),
+    );
+    assert!(fate.refusal().detail.contains("`new Date()`"));
+}

@@ -5,14 +5,14 @@ import { arms } from "./arms.ts";
 import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readValue, writeValue } from "./codec.ts";
-import { drain } from "./engine.ts";
+import { bytes, drain } from "./engine.ts";
 import { hearIfOvertaken, isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
 import { forgetReads, readStored, writeStored } from "./stored.ts";
 import { deliver, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
-import { Ask, begin, cut, ENTRY, paste, readByte, readString, readVarint, seek, tell, view, wipe, writeBytes } from "./wire.ts";
+import { Ask, begin, cut, ENTRY, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, view, wipe, writeBytes } from "./wire.ts";
 
 const enum Entry {
   Deliver = 1,
@@ -174,9 +174,11 @@ function migrate(end: number): Status {
   const value = direction === Direction.Removal ? undefined : readStored(isDown ? after : before, "value");
   seek(end);
   let result: unknown;
+  bytes[TIME_READ] = 0;
   if (direction === Direction.Removal) result = migration.oldWrites.allowRemoval;
   else if (direction === Direction.Merge) result = migration.oldWrites.merge?.(stored, value);
   else result = isDown ? migration.down(value) : migration.up(value);
+  if (bytes[TIME_READ] === 1) throw outsideDelivery("`new Date()`, which is the batch's time,");
   const start = begin(Ask.Return);
   if (direction === Direction.Removal) writeBytes([result === true ? 1 : 0]);
   else if (direction === Direction.Merge && result === undefined) writeBytes([]);

@@ -46,12 +46,15 @@ pub(crate) fn names_with_own_null(schema: &str) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
     while let Some(part) = left.pop() {
         for (name, member) in part["properties"].as_object().into_iter().flatten() {
-            let mut cases = list(&member["anyOf"]).iter().chain([member]);
-            if cases.any(|it| *it == true || it["title"] == OWN_NULL) {
+            if has_own_null(member) {
                 names.insert(name.clone());
             }
         }
         left.extend(part.as_object().into_iter().flat_map(|it| it.values()).chain(list(part)));
     }
     names
+}
+
+pub(super) fn has_own_null(member: &Value) -> bool {
+    list(&member["anyOf"]).iter().chain([member]).any(|it| *it == true || it["title"] == OWN_NULL)
 }

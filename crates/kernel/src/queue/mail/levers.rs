@@ -22,7 +22,7 @@ pub struct Standing {
     pub quotas: Quotas,
     /// The vats with a backlog limit of their own.
     pub limits: Vec<(Vat, u64)>,
-    /// The paused vats, and the backlog that waits for each.
+    /// The vats that are paused or have deliveries set aside, and the backlog that waits for each.
     pub paused: Vec<(Pause, u64)>,
 }
 
@@ -68,6 +68,7 @@ impl Mail {
     pub fn resume(&mut self, vat: VatId) {
         self.levers.pauses.remove(&vat);
         self.run_queue.resume(vat);
+        self.end_aside(vat);
     }
 
     /// Ends a branch's pause, unless it was given to that branch itself.
@@ -84,6 +85,7 @@ impl Mail {
     pub fn resume_held_back(&mut self) {
         let held = self.levers.pauses.range(..).filter(|(_, pause)| pause.principal.is_none());
         held.map(|(vat, _)| *vat).collect::<Vec<_>>().into_iter().for_each(|vat| self.resume(vat));
+        self.end_all_aside();
     }
 
     pub fn quotas(&self) -> Quotas {
@@ -121,7 +123,11 @@ impl Mail {
 
     pub fn standing(&self, rules: u8) -> Standing {
         let Levers { limits, pauses, .. } = &self.levers;
-        let paused = pauses.range(..).map(|(vat, pause)| (pause.clone(), self.backlog(*vat)));
+        let in_part = self.aside.reasons().filter(|it| !pauses.contains(&it.vat.id));
+        let paused = pauses.range(..).map(|(_, pause)| pause).chain(in_part).map(|pause| {
+            let aside: u64 = self.aside.messages_for(pause.vat.id).map(|it| it.weight()).sum();
+            (pause.clone(), aside + self.backlog(pause.vat.id))
+        });
         let limits = limits.range(..).map(|(_, limit)| limit.clone()).collect();
         Standing { rules, quotas: self.quotas, limits, paused: paused.collect() }
     }

@@ -12,6 +12,7 @@ mod limits;
 mod meters;
 mod others;
 mod pages;
+mod pooled;
 mod savings;
 mod second;
 mod third;
@@ -87,6 +88,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'k' => ("socket", version_of::<fees::socket::Purse>()),
         b'l' => ("wide", version_of::<hidden::Wide>()),
         b'm' => ("shadowed", version_of::<hidden::Shadowed>()),
+        b'n' => ("old_pool", version_of::<pooled::old::Purse>()),
+        b'o' => ("new_pool", version_of::<pooled::new::Purse>()),
         b'p' => ("booking", version_of::<booking::open::Purse>()),
         b'q' => ("closed_booking", version_of::<booking::closed::Purse>()),
         b'r' => ("old_trials", version_of::<trials::old::Purse>()),

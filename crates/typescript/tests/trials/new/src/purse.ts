@@ -5,7 +5,7 @@ import { actor, method, type Migration, migrations, Table, view } from "crankwor
 const up = ({ enabled }: { enabled: boolean }) => ({ access: enabled ? "full" : "none" });
 const withTrials: Migration<{ enabled: boolean }, { access: string }> = {
   up,
-  down: ({ access }) => ({ enabled: access === "full" }),
+  down: ({ access }) => ({ enabled: access === "full" || (access === "until 2000" && new Date().getFullYear() < 2000) }),
   oldWrites: { merge: (_stored, written) => up(written) },
 };
 
