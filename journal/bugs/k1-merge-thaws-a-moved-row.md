@@ -14,11 +14,15 @@ New fields stay under their key.
 
 Old code may copy or move a row only if it might remove it (`crank/old_writes/copies.rs`). The kernel knows a copy by its looks: an object or array that equals a row which the crank has read, at any depth in another row, the fields or a message.
 
-A row that is changed on its way, or is written after an await, is not recognised. No rule can tell that from a new row: `{ cents: a.cents - 1 }` may be either. The only sure rule would refuse every write after a read of such a row, which would stop the ordinary transfer that `merge` exists for. With `ALLOW_REMOVAL`, a move is allowed as before.
+A row that is changed on its way, or is written after an await, is not recognised. Nor is one that overwrites a row which was read too, unless the rows exchange their values. No rule can tell that from a new row: `{ cents: a.cents - 1 }` may be either. The only sure rule would refuse every write after a read of such a row, which would stop the ordinary transfer that `merge` exists for. With `ALLOW_REMOVAL`, a move is allowed as before.
 
 ## Test
 
 `old_writes::old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use`. It also requires the old behaviour under rules 2.
+
+## Independent check
+
+To add 1 to rows that held 1 and 2 was taken for a copy. A row that was read and overwritten now counts only if such rows have exchanged their values (`to_add_one_to_each_row_exchanges_nothing`).
 
 ## Cost
 

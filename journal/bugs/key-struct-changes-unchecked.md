@@ -20,6 +20,10 @@ So a module from an earlier SDK is protected only once it has been built again. 
 
 `apps::schema::notes::tests::a_change_inside_a_key_is_seen`, which also requires that the earlier comparison sees nothing.
 
+## Independent check
+
+Keys with a `tag` or a flattened field were not described. `#[data]` now hands over their schemas, and the test has both.
+
 ## Cost
 
 It needs rules 3, and both modules built with this SDK. Describing a module takes one trial for each field name and key struct.

@@ -19,6 +19,10 @@ Without that note, as in a generic type or an earlier SDK's module, a change fro
 
 `apps::schema::notes::tests::a_default_may_change_only_if_no_stored_value_relies_on_it`, which also requires that the earlier comparison sees nothing.
 
+## Independent check
+
+A default of `None` could still change, though values from before the field lack it. And a skipped struct could no longer gain an `Option`. Both are mended, with cases in `notes::tests`.
+
 ## Cost
 
 It needs rules 3. To give an `Option` its first default now takes a migration, since values from before that field was added lack it.

@@ -41,7 +41,7 @@ use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
-pub(crate) use self::schema::{Outline, fingerprints, sorted};
+pub(crate) use self::schema::{Outline, fingerprints, members, sorted};
 use crate::api::id::ModuleTag;
 use crate::api::objection::{Objection, require};
 use crate::api::rules::{OFFER_MS, Rules};
@@ -131,6 +131,7 @@ impl Apps {
 
     pub fn adopt(&mut self, rules: &'static Rules) {
         self.rules = rules;
+        self.kept.iter_mut().for_each(|kept| kept.stand_ins = StandIns::default());
         self.derive();
     }
 

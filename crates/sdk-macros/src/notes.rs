@@ -7,6 +7,13 @@ use syn::{Attribute, Data, DeriveInput, Expr, ExprLit, Field, Lit, Meta, Token, 
 
 /// Has a type tell the SDK the names of its fields, in case it is a map's key.
 pub fn note_field_names(item: &mut DeriveInput) {
+    let is_flat =
+        fields_of(&mut item.data).iter().any(|it| setting(&it.attrs, "flatten").is_some());
+    if is_flat || setting(&item.attrs, "tag").is_some() {
+        let name = item.ident.to_string();
+        let note = quote!(|it: &mut _| ::crankworks::__private::note_buffered(it, #name));
+        item.attrs.push(parse_quote!(#[schemars(transform = #note)]));
+    }
     let is_own =
         ["transparent", "from", "try_from"].iter().all(|it| setting(&item.attrs, it).is_none());
     if is_own && fields_of(&mut item.data).iter().any(|field| field.ident.is_some()) {

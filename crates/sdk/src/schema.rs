@@ -34,7 +34,7 @@ pub use self::examples::{ADVICE, find_example, overhear_objection};
 use self::expected::Place;
 pub use self::flattened::Flattened;
 pub use self::forms::Form;
-pub use self::key_parts::note_field_names;
+pub use self::key_parts::{note_buffered, note_field_names};
 pub use self::nested_maps::note_maps;
 pub use self::overlap::mark_variants;
 use self::rivals::Rivals;
@@ -137,6 +137,7 @@ fn refine((mut root, keys): (Value, Vec<Value>), complain: fn(&[u8]) -> Option<S
             break hidden;
         }
     };
+    key_parts::forget();
     let text = root.to_string();
     let may_be_wide = text.contains("int128") || text.contains("patternProperties");
     let too_wide = || may_be_wide.then(|| unreadable::find(&root, complain))?;

@@ -105,7 +105,7 @@ fn a_deploy_that_is_repeated_after_a_later_one_has_a_final_answer() {
         let send = |cluster: &Cluster| {
             let key = [("idempotency-key", &*key)];
             let answer = cluster.http(1, (Method::POST, "/v1/apps"), &key, version(name)).ok()?;
-            answer.json::<Value>().ok().filter(|it| it["status"] != 503 && it["status"] != 504)
+            serde_json::from_slice::<Value>(&answer.body).ok().filter(|_| answer.status < 500)
         };
         cluster.wait_for("a final answer", send).unwrap()["code"].clone()
     };

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use crank_abi::{Access, ActorType, Manifest, Method};
 
 use super::program::places;
-use super::schema::{Demand, compare, differences};
+use super::schema::{Demand, compare};
 use super::{Apps, Program, Role};
 use crate::{Code, Problem};
 
@@ -107,12 +107,12 @@ impl Apps {
 /// the whole argument, and give a result that they can read, with every field that they know.
 ///
 /// It is transitive, which lets a module's heir answer for it.
-pub(super) fn stands_in(method: &Method, wanted: &Method) -> bool {
+pub(super) fn stands_in(method: &Method, wanted: &Method, notes: bool) -> bool {
     let admits = match (&method.access, &wanted.access) {
         (Access::Only(types), Access::Only(wanted)) => wanted.iter().all(|it| types.contains(it)),
         (access, _) => !matches!(access, Access::Only(_)),
     };
-    let agree = |old, new, demand| differences(old, new, demand).next().is_none();
+    let agree = |old, new, demand| compare(old, new, demand, notes).next().is_none();
     method.kind == wanted.kind
         && admits
         && wanted.grants.iter().all(|app| method.grants.contains(app))

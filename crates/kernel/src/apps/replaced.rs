@@ -7,7 +7,7 @@
 use crank_abi::{Caller, Envelope, Failure, Method};
 
 use super::resolve::unknown_method;
-use super::schema::{Demand, differences, takes_value};
+use super::schema::{Demand, compare, takes_value};
 use super::{Apps, Program, Role, Target};
 use crate::api::id::ModuleTag;
 use crate::api::rules::BYTE_FUEL;
@@ -67,7 +67,7 @@ impl Apps {
         let mut agree = |old: &str, new: &str, demand| {
             old == new || {
                 *fuel += SCHEMA_BYTE_FUEL * (old.len() + new.len() + argument.len()) as u64;
-                differences(old, new, demand).next().is_none()
+                compare(old, new, demand, true).next().is_none()
             }
         };
         own.kind == wanted.kind

@@ -13,7 +13,7 @@ use serde_json::Value;
 use self::case::{Case, SHOWN_MAX, describe, kind_of, weight, whole_weight};
 pub(super) use self::literal::takes_value;
 pub(super) use self::notes::names_with_own_null;
-pub(crate) use self::outline::{Outline, fingerprints, sorted};
+pub(crate) use self::outline::{Outline, fingerprints, members, sorted};
 use self::spread::spread;
 
 mod case;
@@ -82,6 +82,7 @@ pub(super) enum Demand {
 }
 
 /// Each way in which `new` falls short, as ` at .a.b: was .., is now ..`.
+#[cfg(test)]
 pub(super) fn differences(old: &str, new: &str, demand: Demand) -> btree_set::IntoIter<String> {
     compare(old, new, demand, false)
 }
@@ -225,6 +226,14 @@ impl<'a> Search<'a> {
             found.push(self.change(path, &write.describe(), &read.describe()));
         }
         match read.kind {
+            Some("null")
+                if self.reads_notes
+                    && self.demand != Demand::NoWider
+                    && notes::has_own_null(write.schema)
+                    && !notes::has_own_null(read.schema) =>
+            {
+                found.push(self.change(path, "null or undefined", "only one of them"));
+            }
             Some("object") => self.compare_objects(write.schema, read.schema, path, &mut found)?,
             Some("array") => {
                 let length = |case: Case<'_>| list(&case.schema["prefixItems"]).len();
@@ -305,7 +314,8 @@ impl<'a> Search<'a> {
                 if self.reads_notes
                     && matches!(self.demand, Demand::Same | Demand::SameOrMoreFields)
                     && !requires(write, name)
-                    && let Some([meant, read]) = notes::other_default(written, taken)
+                    && let Some([meant, read]) =
+                        notes::other_default(written, taken, self.old_writes)
                 {
                     found.push(self.change(&path, &meant, &read));
                 }

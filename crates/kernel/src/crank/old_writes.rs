@@ -82,7 +82,7 @@ fn check_old_writes(
         merged.extend(value.map(|value| (place.clone(), value)));
     }
     if let Some(shown) = shown {
-        check.copies(&shown.rows, messages)?;
+        check.copies(shown, messages)?;
         if let Some(from) = shown.ambiguous_from
             && shown.is_root_given_back
             && !changes.contains_key(&Place::Root)

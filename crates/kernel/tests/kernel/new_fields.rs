@@ -48,7 +48,7 @@ const OVERWRITES: [&str; 10] = [
 ];
 
 /// Those of them that also put it elsewhere in the crank that read it. No `merge` excuses that.
-const COPIES: [&str; 4] = ["swap", "slow swap backwards", "move and blank", "archive and blank"];
+const COPIES: [&str; 3] = ["swap", "move and blank", "archive and blank"];
 
 /// An old task that sleeps, and so many cards, in a cluster that has just been upgraded.
 fn stage(way: &str, cards: u64) -> (Cluster, Ticket) {

@@ -4,7 +4,7 @@
 //! No complaint names an optional field, so the names of all fields that `#[data]` has seen are tried.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use schemars::Schema;
 use serde_json::{Map, Value, json};
@@ -18,6 +18,7 @@ const ITEMS_MAX: usize = 32;
 const DEPTH_MAX: usize = 8;
 
 thread_local! {
+    static BUFFERED: RefCell<BTreeMap<&'static str, Value>> = const { RefCell::new(BTreeMap::new()) };
     static FIELD_NAMES: RefCell<BTreeSet<String>> = const { RefCell::new(BTreeSet::new()) };
 }
 
@@ -32,8 +33,14 @@ pub fn note_field_names(schema: &mut Schema) {
     }
 }
 
-/// Drops the names from a schema that is not probed.
+/// The same of one with a tag or a flattened field. Serde reads that in a way that gives no complaint about one field.
+pub fn note_buffered(schema: &mut Schema, name: &'static str) {
+    BUFFERED.with_borrow_mut(|all| all.insert(name, schema.as_value().clone()));
+}
+
+/// Drops what was heard while a schema was made.
 pub fn forget() {
+    BUFFERED.take();
     FIELD_NAMES.take();
 }
 
@@ -68,7 +75,13 @@ impl Probe<'_> {
         let is = |kinds: &[&str]| kinds.iter().any(|it| expected.starts_with(it));
         let holds_itself = is(&["struct ", "enum ", "tuple "]) && outer.contains(&expected);
         let inner = &[outer, &[expected]].concat();
-        let mut part = if holds_itself || outer.len() == DEPTH_MAX {
+        let name = expected.rsplit(' ').next().filter(|_| {
+            expected.contains("tagged enum ") || is(&["struct "]) && !is(&["struct variant "])
+        });
+        let buffered = name.and_then(|it| BUFFERED.with_borrow(|all| all.get(it).cloned()));
+        let mut part = if let Some(schema) = buffered {
+            Part { sample: encode(&self.sample(&schema, 0)), schema }
+        } else if holds_itself || outer.len() == DEPTH_MAX {
             Part { schema: json!(true), sample: encode(&()) }
         } else if is(&["struct "]) {
             self.fields(trial, inner)

@@ -26,8 +26,8 @@ const enum Standing {
   Absent,
 }
 
-/** The first byte of the ABI's constant of this name. No actor has so many fields that it would begin so. */
-const AMBIGUOUS_ROOT = 0xba;
+/** The first byte of the ABI's constants of these names. No actor has so many fields that it would begin so. */
+const AMBIGUOUS_ROOT = 0xba, AMBIGUOUS_SCALARS = 0xbb;
 
 /** Where the stored value's length is in the wire, or zero if there is none. */
 let stored = 0;
@@ -38,6 +38,7 @@ let beforeLength = -1;
 let isCreating = false;
 /** Whether they stand for other values, which a newer version has stored. To assign what is there is then a change. */
 let isAmbiguous = false;
+let hasAmbiguousObject = false;
 /** Whether the handler has given a field another value, since `takeChange` last looked. */
 let isSet = false;
 /** Whether it has assigned to a field in this crank, even the value that was there. */
@@ -65,7 +66,8 @@ export function notice(): void {
   stored = readByte() === 1 ? at : 0;
   beforeLength = stored === 0 ? -1 : readVarint();
   if (stored !== 0) beforeStart = skip(beforeLength);
-  isAmbiguous = stored !== 0 && bytes[beforeStart] === AMBIGUOUS_ROOT;
+  isAmbiguous = stored !== 0 && (bytes[beforeStart] === AMBIGUOUS_ROOT || bytes[beforeStart] === AMBIGUOUS_SCALARS);
+  if (isAmbiguous) hasAmbiguousObject = bytes[beforeStart] === AMBIGUOUS_ROOT;
 }
 
 export function isStored(): boolean {
@@ -135,7 +137,7 @@ export function save(waits: boolean): void {
   if (standing === Standing.Destroyed && hasBareChange && scene.type.escrow === undefined) return destroyBare();
   if (standing !== Standing.Live || isOvertaken) return;
   noteBare();
-  if (isAmbiguous && !isAssigned && !isShared) return;
+  if (isAmbiguous && !isAssigned && !(isShared && (hasAmbiguousObject || hasBareChange || hasCoveredChange))) return;
   const start = begin(Ask.SetRoot);
   // A getter could also hide a change that has no undo behind one that has.
   if (waits || hasCoveredChange) scene.onMember = checkPlain;

@@ -18,7 +18,8 @@ pub(crate) fn takes_value(schemas: [&str; 2], bytes: &[u8]) -> bool {
         return false;
     };
     let steps = STEPS_PER_BYTE * (schemas[0].len() + schemas[1].len() + bytes.len());
-    Search::new([written, read], true, Demand::NoNarrower, steps).takes([written, read], &value)
+    let search = Search::new([written, read], true, Demand::NoNarrower, steps);
+    Search { reads_notes: true, ..search }.takes([written, read], &value)
 }
 
 impl<'a> Search<'a> {
@@ -62,6 +63,7 @@ impl<'a> Search<'a> {
                 Cbor::Map(members) => {
                     members.iter().all(|it| self.takes_member([write.schema, read.schema], it))
                 }
+                Cbor::Null => has_own_null(read.schema) || !has_own_null(write.schema),
                 Cbor::Float(it) => read.schema["format"] != "float" || f64::from(*it as f32) == *it,
                 _ => constant(value).is_some_and(|it| {
                     let own = Case {

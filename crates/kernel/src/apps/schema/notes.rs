@@ -21,21 +21,34 @@ pub(super) fn key(keys: &Value) -> Option<&Value> {
 
 /// What a writer means by leaving a member out, and what a reader makes of that, if the two differ.
 ///
-/// A Rust schema has a `default` only if that value is written, so such a member is never left out.
-pub(super) fn other_default(written: &Value, read: &Value) -> Option<[String; 2]> {
+/// A Rust schema has a `default` only if that value is written. But a value that `is_stored` may be older than an optional member.
+pub(super) fn other_default(written: &Value, read: &Value, is_stored: bool) -> Option<[String; 2]> {
     let [meant, taken] = [written, read].map(|member| {
         let noted = member["$comment"].as_str().and_then(|it| it.strip_prefix(LEFT_OUT));
-        noted.map(str::to_owned).or_else(|| member.get("default").map(Value::to_string))
+        let noted = noted.and_then(|it| serde_json::from_str(it).ok());
+        noted.or_else(|| member.get("default").cloned()).map(without_nulls)
     });
     let differs = match (&meant, &taken) {
-        _ if written.get("default").is_some() => false,
+        _ if written.get("default").is_some_and(|it| !(is_stored && it.is_null())) => false,
         (Some(_), Some(_)) => meant != taken,
         // An earlier SDK made no note, so one note alone shows no change.
         (None, Some(_)) => !read["default"].is_null(),
         (_, None) => false,
     };
-    let describe = |it: Option<String>| format!("{} if left out", it.as_deref().unwrap_or("unset"));
-    differs.then(|| [meant, taken].map(describe))
+    differs.then(|| [meant, taken].map(|it| format!("{} if left out", it.unwrap_or_default())))
+}
+
+/// A default may gain optional fields, like any value.
+fn without_nulls(value: Value) -> Value {
+    match value {
+        Value::Object(all) => all
+            .into_iter()
+            .filter(|it| !it.1.is_null())
+            .map(|(name, it)| (name, without_nulls(it)))
+            .collect(),
+        Value::Array(all) => all.into_iter().map(without_nulls).collect(),
+        other => other,
+    }
 }
 
 /// The names of the members, at any depth, for which null is a value: their code can tell it from a member that is left out.

@@ -9,8 +9,8 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 use serde_json::Value;
 
-use self::cbor::{Member, has_next, is_nothing, join, members, name_in, take};
-pub(crate) use self::cbor::{fingerprints, sorted};
+use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
+pub(crate) use self::cbor::{fingerprints, members, sorted};
 use super::case::Case;
 use super::spread::spread;
 use super::{Demand, KEYS, STEPS_PER_BYTE, Search, list, notes};

@@ -53,7 +53,9 @@ impl Spreader<'_> {
                 ("anyOf" | "oneOf" | "prefixItems", Value::Array(all)) => {
                     all.iter_mut().for_each(|it| self.visit(it, depth + 1));
                 }
-                ("items" | "additionalProperties", value) => self.visit(value, depth + 1),
+                ("items" | "additionalProperties" | super::KEYS, value) => {
+                    self.visit(value, depth + 1)
+                }
                 _ => {}
             }
         }

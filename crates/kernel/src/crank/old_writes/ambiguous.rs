@@ -7,12 +7,12 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::{AMBIGUOUS_ROOT, Address, Direction, Failure, FailureKind};
-use minicbor::Decoder;
+use crank_abi::{AMBIGUOUS_ROOT, AMBIGUOUS_SCALARS, Address, Direction, Failure, FailureKind};
 
 use super::{Check, OUTLINE_BYTE_FUEL};
 use crate::Fault;
 use crate::actors::shape::{Shape, unmark};
+use crate::apps::{fingerprints, members};
 use crate::crank::lens::Lens;
 use crate::guest::Halt;
 
@@ -29,9 +29,7 @@ impl Lens<'_> {
         if shape <= own || !self.state.head.rules()?.keeps_old_writes_exact {
             return Ok(None);
         }
-        let mut head = Decoder::new(shown);
-        let Ok(Some(length)) = head.map() else { return Ok(None) };
-        let head = ..head.position();
+        let Some(fields) = members(shown) else { return Ok(None) };
         let mut check = Check { lens: self, fuel, allows_removal: BTreeMap::new() };
         let from = match check.ambiguous_from(shown, stored, (own, shape)) {
             Ok(from) => from,
@@ -39,7 +37,16 @@ impl Lens<'_> {
             Err(halt) => halt.into_failure().map(|_| Some(own))?,
         };
         if from.is_some() {
-            shown.splice(head, [&AMBIGUOUS_ROOT[..], &(length as u16).to_be_bytes()].concat());
+            let stored = members(stored).unwrap_or_default();
+            let hides_nothing = |&[name, value]: &[&[u8]; 2]| {
+                let own = fingerprints(value).pop();
+                own.is_none()
+                    || stored.iter().any(|it| it[0] == name && fingerprints(it[1]).pop() == own)
+            };
+            let head: &[u8] =
+                if fields.iter().all(hides_nothing) { &AMBIGUOUS_SCALARS } else { &AMBIGUOUS_ROOT };
+            *shown = [head, &(fields.len() as u16).to_be_bytes(), &fields.as_flattened().concat()]
+                .concat();
         }
         Ok(from)
     }
@@ -57,18 +64,18 @@ impl Check<'_, '_> {
         for (from, after) in self.after_each_migration(None, stored, shapes)? {
             *self.fuel += OUTLINE_BYTE_FUEL * after.len() as u64;
             let outlines = state.apps.outlines_of_migration(actor.actor_type, None, from);
-            // If the migration only adds fields, old code sees its own as they are.
-            if !outlines
-                .is_some_and(|[old, new]| old.is_within(new) && old.look_alike([&before, &after]))
+            let direction = Direction::Merge { stored: &after };
+            let mut again = self.lens.migrate(None, from, &before, direction, self.fuel)?;
+            // If a migration without a `merge` only adds fields, old code sees its own as they are.
+            if again.is_empty()
+                && !outlines.is_some_and(|[old, new]| {
+                    old.is_within(new) && old.look_alike([&before, &after])
+                })
             {
-                let direction = Direction::Merge { stored: &after };
-                let mut again = self.lens.migrate(None, from, &before, direction, self.fuel)?;
-                if again.is_empty() {
-                    again = self.lens.migrate(None, from, &before, Direction::Up, self.fuel)?;
-                }
-                if !self.are_same(None, from, [&after, &again])? {
-                    return Ok(Some(from));
-                }
+                again = self.lens.migrate(None, from, &before, Direction::Up, self.fuel)?;
+            }
+            if !again.is_empty() && !self.are_same(None, from, [&after, &again])? {
+                return Ok(Some(from));
             }
             before = after;
         }

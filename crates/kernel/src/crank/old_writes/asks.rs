@@ -4,6 +4,7 @@ use crank_abi::{Ask, Rows};
 
 use super::copies::note_row;
 use super::{check_old_writes, has_newer_root, outline_of};
+use crate::actors::{Place, RowName};
 use crate::api::fault::decode_own;
 use crate::crank::lens::Lens;
 use crate::crank::writer::Writer;
@@ -47,7 +48,9 @@ impl Writer<'_, '_> {
             }
             _ => decode_own::<Rows<'_>>(answer)?.rows,
         };
-        let read = &mut self.crank.work.effects.shown.get_or_insert_default().rows;
+        let Shown { rows: read, places, .. } =
+            &mut **self.crank.work.effects.shown.get_or_insert_default();
+        places.extend(rows.iter().map(|(key, _)| Place::Row(RowName::new(map, key))));
         rows.into_iter().map(|(key, shown)| note_row(read, lens, (map, key), shown)).sum()
     }
 

@@ -3,6 +3,7 @@
 //! A copy lacks what its writer could not see, and a `merge` at its new key would give it another row's. So old code may copy a
 //! row only if it might also remove it. The kernel cannot follow a value through a guest, and knows a copy by its looks: an object
 //! or array that equals a row which this crank has read, in a message, or in a place that had fewer such before.
+//! A row that was read and overwritten has merely been updated, unless such rows have exchanged their values.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use crate::apps::fingerprints;
 use crate::crank::lens::Lens;
 use crate::guest::Halt;
 use crate::messages::message::{Body, Message};
-use crate::tasks::shown::ReadRows;
+use crate::tasks::shown::{ReadRows, Shown};
 
 /// Notes a row that the code has just been shown, and returns the fuel for that.
 pub(super) fn note_row(
@@ -39,11 +40,12 @@ pub(super) fn note_row(
 
 impl<'a> Check<'a, '_> {
     /// Fails if the crank has copied a row, and would so leave behind what a newer version has stored in it.
-    pub(super) fn copies(&mut self, read: &'a ReadRows, messages: &[Message]) -> Result<(), Halt> {
+    pub(super) fn copies(&mut self, shown: &'a Shown, messages: &[Message]) -> Result<(), Halt> {
+        let read = &shown.rows;
         if read.is_empty() {
             return Ok(());
         }
-        for (fingerprint, targets) in self.targets(read, messages)? {
+        for (fingerprint, targets) in self.targets(shown, messages)? {
             let sources = read[&fingerprint].iter();
             for (place, stored) in
                 sources.filter(|(it, _)| targets.iter().any(|to| to.as_ref() != Some(it)))
@@ -58,7 +60,7 @@ impl<'a> Check<'a, '_> {
     /// For each row's fingerprint, the places that have gained it. A message is no place.
     fn targets(
         &mut self,
-        read: &ReadRows,
+        Shown { rows: read, places, .. }: &Shown,
         messages: &[Message],
     ) -> Result<BTreeMap<Hash, Vec<Option<Place>>>, Halt> {
         let (lens, mut changes, mut targets) =
@@ -72,10 +74,18 @@ impl<'a> Check<'a, '_> {
         for write in lens.state.actors.written().filter(|it| !matches!(it.place, Place::Timer(_))) {
             changes.entry(write.place).or_insert((write.before, None)).1 = write.after;
         }
+        let mut updates = Vec::new();
         for (place, (before, after)) in changes {
             let Some(after) = after.map(|it| it.read()).transpose()? else { continue };
             *self.fuel += OUTLINE_BYTE_FUEL * after.len() as u64;
             let (has, map) = (count(fingerprints(unmark(after).1)), map_of(&place));
+            if let Some(before) = before.filter(|_| places.contains(&place)) {
+                let was = seen_parts(lens, map, &self.as_given(map, unmark(before.read()?))?).pop();
+                let change =
+                    was.zip(fingerprints(unmark(after).1).pop()).filter(|(was, is)| was != is);
+                updates.extend(change.map(|(was, is)| (was, is, place)));
+                continue;
+            }
             let had = match before.filter(|_| !has.is_empty()) {
                 Some(it) => count(seen_parts(lens, map, &self.as_given(map, unmark(it.read()?))?)),
                 None => BTreeMap::new(),
@@ -83,6 +93,9 @@ impl<'a> Check<'a, '_> {
             for (fingerprint, _) in has.iter().filter(|(it, count)| had.get(it) < Some(count)) {
                 targets.entry(*fingerprint).or_default().push(Some(place.clone()));
             }
+        }
+        for (fingerprint, place) in exchanged(updates).filter(|(it, _)| read.contains_key(it)) {
+            targets.entry(fingerprint).or_default().push(Some(place));
         }
         for message in messages {
             let Body::Start(start) = message.open()?.body else { continue };
@@ -99,4 +112,34 @@ impl<'a> Check<'a, '_> {
 fn seen_parts(lens: Lens<'_>, map: Option<&str>, given: &[u8]) -> Vec<Hash> {
     let known = outline_of(lens, map).and_then(|it| it.without_unknown(given));
     fingerprints(known.as_deref().unwrap_or(given))
+}
+
+/// Of changes from one value to another, those that are on a cycle or follow from one, each with its new value.
+fn exchanged(updates: Vec<(Hash, Hash, Place)>) -> impl Iterator<Item = (Hash, Place)> {
+    let (mut from, mut arrivals) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
+    for (was, is, place) in updates {
+        from.entry(was).or_default().push((is, place));
+        *arrivals.entry(is).or_default() += 1;
+    }
+    let mut ends = Vec::from_iter(from.keys().copied().filter(|it| !arrivals.contains_key(it)));
+    while let Some(end) = ends.pop() {
+        for (is, _) in from.remove(&end).unwrap_or_default() {
+            let left = arrivals.entry(is).or_default();
+            *left -= 1;
+            ends.extend((*left == 0).then_some(is));
+        }
+    }
+    from.into_values().flatten()
+}
+
+#[test]
+fn to_add_one_to_each_row_exchanges_nothing() {
+    let count = |changes: [[u8; 2]; 3]| {
+        exchanged(changes.map(|[was, is]| (Hash::of(&[was]), Hash::of(&[is]), Place::Root)).into())
+            .count()
+    };
+    assert_eq!(
+        [[[1, 2], [2, 3], [3, 4]], [[1, 2], [2, 3], [3, 1]], [[1, 2], [2, 1], [3, 4]]].map(count),
+        [0, 3, 2]
+    );
 }

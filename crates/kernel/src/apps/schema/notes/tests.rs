@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use crankworks::__private::schema;
 use crankworks::{Data, data};
+use serde_json::json;
 
 use crate::apps::schema::{Demand, compare};
 
@@ -26,6 +27,9 @@ macro_rules! lots {
 
             keys! {
                 pub struct Lot { symbol: String, $($fields)* }
+                #[serde(tag = "kind")]
+                pub enum Kind { Cash, Share(Lot) }
+                pub struct Flat { venue_id: u8, #[serde(flatten)] lot: Lot }
                 pub enum Asset { Cash, Share { symbol: String, $($fields)* } }
             }
         }
@@ -53,6 +57,8 @@ fn a_change_inside_a_key_is_seen() {
         })*};
     }
     check!(Lot in BTreeMap<K, u64>, Vec<BTreeMap<(bool, K, K), u8>>, BTreeMap<Option<K>, u8>, BTreeMap<Vec<K>, u8>, Tagged<BTreeMap<K, u8>>);
+    check!(Kind in BTreeMap<K, u64>);
+    check!(Flat in BTreeMap<K, u64>);
     check!(Asset in BTreeMap<K, u64>, BTreeMap<(first::Asset, K), u8>, Tagged<BTreeMap<K, u8>>);
     assert_eq!(fits::<BTreeMap<(String, u64), u8>, BTreeMap<(String, u16), u8>>(), [true, false]);
     assert_eq!(fits::<BTreeMap<first::Lot, u8>, BTreeMap<more::Lot, u8>>(), [true, true]);
@@ -84,6 +90,8 @@ macro_rules! cards {
 cards! {
     unlimited: Option<u64> = None, #[serde(skip_serializing_if = "Option::is_none")];
     limited: Option<u64> = Some(100), #[serde(skip_serializing_if = "Option::is_none")];
+    written_none: Option<u64> = None,;
+    written_some: Option<u64> = Some(100),;
     five: u64 = 5, #[serde(skip_serializing_if = "is_usual")];
     six: u64 = 6, #[serde(skip_serializing_if = "is_usual")];
     written_five: u64 = 5,;
@@ -93,6 +101,7 @@ cards! {
 #[test]
 fn a_default_may_change_only_if_no_stored_value_relies_on_it() {
     assert_eq!(fits::<unlimited::Card, limited::Card>(), [true, false]);
+    assert_eq!(fits::<written_none::Card, written_some::Card>(), [true, false], "it may be new");
     assert_eq!(fits::<five::Card, six::Card>(), [true, false]);
     assert_eq!(fits::<five::Card, written_six::Card>(), [true, false]);
     assert_eq!(
@@ -102,4 +111,19 @@ fn a_default_may_change_only_if_no_stored_value_relies_on_it() {
     );
     assert_eq!(fits::<five::Card, written_five::Card>(), [true, true]);
     assert_eq!(fits::<written_five::Card, written_six::Card>(), [true, true]);
+}
+
+#[test]
+fn a_null_counts_only_where_code_can_tell_it_from_nothing() {
+    let fits = |members: [serde_json::Value; 2]| {
+        let [old, new] =
+            members.map(|it| json!({"type": "object", "properties": {"it": it}}).to_string());
+        compare(&old, &new, Demand::SameOrMoreFields, true).count() == 0
+    };
+    assert!(fits(
+        ["{}", r#"{"language":null}"#].map(|it| json!({"$comment": format!("If left out: {it}")}))
+    ));
+    assert!(!fits(
+        ["undefined", "null or undefined"].map(|it| json!({"type": "null", "title": it}))
+    ));
 }

@@ -12,7 +12,7 @@ const SORT_DEPTH_MAX: u64 = 16;
 /// A key and its value, as CBOR.
 pub(super) type Member<'v> = [&'v [u8]; 2];
 
-pub(super) fn members(object: &[u8]) -> Option<Vec<Member<'_>>> {
+pub(crate) fn members(object: &[u8]) -> Option<Vec<Member<'_>>> {
     let (mut from, mut members) = (Decoder::new(object), Vec::new());
     let mut left = from.map().ok()?;
     while has_next(&mut from, &mut left)? {

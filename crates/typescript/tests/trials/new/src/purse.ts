@@ -2,10 +2,10 @@
 
 import { actor, method, type Migration, migrations, Table, view } from "crankworks";
 
-const up = ({ enabled }: { enabled: boolean }) => ({ access: enabled ? "full" : "none" });
-const withTrials: Migration<{ enabled: boolean }, { access: string }> = {
+const up = ({ enabled, owners }: { enabled: boolean; owners: string[] }) => ({ owners, access: enabled ? "full" : "none" });
+const withTrials: Migration<{ enabled: boolean; owners: string[] }, { access: string; owners: string[] }> = {
   up,
-  down: ({ access }) => ({ enabled: access === "full" || (access === "until 2000" && new Date().getFullYear() < 2000) }),
+  down: ({ access, owners }) => ({ owners, enabled: access === "full" || (access === "until 2000" && new Date().getFullYear() < 2000) }),
   oldWrites: { merge: (_stored, written) => up(written) },
 };
 
@@ -13,6 +13,7 @@ const withTrials: Migration<{ enabled: boolean }, { access: string }> = {
 @migrations(withTrials)
 export class Purse {
   access = "none";
+  owners: string[] = [];
 
   @method allow(access: string): void {
     this.access = access;

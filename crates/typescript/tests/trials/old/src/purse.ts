@@ -5,13 +5,14 @@ import { actor, method, Table } from "crankworks";
 @actor
 export class Purse {
   enabled = false;
+  owners: string[] = [];
 
   @method disable(): void {
     this.enabled = false;
   }
 
   @method check(): boolean {
-    return this.enabled;
+    return this.owners.length > 0 || this.enabled;
   }
 }
 
