@@ -11,3 +11,8 @@ Takes: Tidewater, a limit on memory, and one burst of handlers that wait. No fau
 Cause, in part: `Changes::remove` (crates/kernel/src/checkpoint/changes.rs) keeps each ended task that a checkpoint held until the next checkpoint, and
 `Keeper::is_due` (crates/node/src/replica/keeper.rs) asks for none for lack of memory. But four more checkpoints of each kernel freed only about 110 MiB
 of 733, and the refusals went on. The rest was not traced. It may be the allocator's, since crates/server/src/memory.rs goes by the resident size.
+
+## What was tried
+
+A leader ordered a checkpoint every ten seconds while memory was short, and the allocator counted its live bytes. Those fell from 430 to 148 MiB after the burst, but the resident size stayed at 661 MiB, and so did the refusals.
+So the rest is free memory that the allocator keeps. The next thing to try is to have each thread collect its own heap while memory is short.

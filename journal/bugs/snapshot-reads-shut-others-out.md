@@ -1,10 +1,8 @@
-# One firm that reads many things at the day's close at once has every other firm's read of that close refused with 429
+# One firm's reads of a snapshot had all others refused
 
-**Open.** An independent check of the guards found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/guards/snapshot-reads-shut-others-out.py) is expected to fail.
+**Fixed.** An independent check of the guards found it. Half of one firm's reads of the close got 429 for another's.
 
-One firm that reads many things at the day's close at once has every other firm's read of that close refused with 429.
-
-Promise: D105 (if a principal has filled a queue, only it is refused).
-Takes: Tidewater, default limits, and one firm with 2,000 reads of a snapshot open, at about half of its rate. No fault.
-Cause: crates/server/src/past_reads/parent.rs. `PastReads::read` has one queue of 256 places for the node, which knows no principal, and a principal may
-have 5,000 requests open. One child serves that queue in order, so costly views also make everybody wait behind them.
+- **The cause.** The node had one queue of 256 reads, which knew no principal.
+- **The fix.** Each principal may have 256, and principals take `Turns`.
+- **The test.** `a_principal_does_not_wait_behind_the_backlog_of_another`.
+- **The cost.** None.

@@ -47,6 +47,7 @@ mod settings;
 mod stderr;
 mod timeouts;
 mod trial;
+mod turns;
 mod upgrading;
 
 pub use cluster::trust::Security;

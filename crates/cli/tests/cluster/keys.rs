@@ -54,7 +54,11 @@ fn the_rust_client_of_format_5_gets_no_202_that_it_would_take_for_a_result() {
         .unwrap();
         BufReader::new(socket).lines().map(Result::unwrap).filter(|line| line.starts_with('{'))
     };
-    for (mut answers, status) in [(send(""), 504), (send("crank-referrals: 1\r\n"), 202)] {
+    for (mut answers, status) in [
+        (send(""), 504),
+        (send("x-forwarded-for: 127.0.0.1\r\n"), 504),
+        (send("crank-referrals: 1\r\n"), 202),
+    ] {
         let answer = answers.next().unwrap();
         assert!(answer.contains(&format!("\"status\":{status}")), "{answer}");
     }

@@ -13,13 +13,15 @@ use crate::mishaps::{Mishap, Mishaps};
 const DAY_S: u32 = 86_400;
 const BRIEF: [&str; 2] = ["--request-timeout-ms", "4000"];
 
-/// The lines of a feed at node 1, until it ends or has looked quiet for a minute.
+/// The lines of a feed at the last node, which has an index, until it ends or has looked quiet for a minute.
 fn open(cluster: &Cluster, feed: &str) -> impl Iterator<Item = String> + use<> {
-    let mut socket = TcpStream::connect(cluster.node(1).url.replace("http://", "")).unwrap();
+    let node = cluster.node(cluster.all().len() as u64);
+    let mut socket = TcpStream::connect(node.url.replace("http://", "")).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    write!(socket, "GET /v1/feeds/puppet/{feed} HTTP/1.0\r\nhost: localhost\r\n\r\n").unwrap();
+    // A node whose clock has just jumped ends its connections, as after a suspension. There are no lines then.
+    let _ = write!(socket, "GET /v1/feeds/puppet/{feed} HTTP/1.0\r\nhost: localhost\r\n\r\n");
     let mut frames = 0;
-    BufReader::new(socket).lines().map(Result::unwrap).take_while(move |line| {
+    BufReader::new(socket).lines().map_while(Result::ok).take_while(move |line| {
         frames += u32::from(line.is_empty());
         frames < 9
     })
@@ -39,7 +41,7 @@ fn a_feed_ends_at_a_node_that_hears_no_leader() {
     emit(&cluster, "p");
     let mut lines = open(&cluster, "p");
     assert!(lines.any(|line| line.starts_with("data: {\"cursor\"")));
-    cluster.kill(&[2, 3]).unwrap();
+    cluster.kill(&[1, 2]).unwrap();
     assert!(lines.any(is_refusal));
 }
 

@@ -197,7 +197,7 @@ async fn perform(
     let earlier_use = request.earlier_use(api, kernel);
     let mut operation = request.into_operation(pass);
     if let Some(search) = earlier_use {
-        Box::pin(search.settle(api, &mut operation, came + wait)).await?;
+        Box::pin(search.settle(api, pass, &mut operation, came + wait)).await?;
     }
     // The token may have been revoked while any of that was awaited.
     pass.check()?;
@@ -226,7 +226,7 @@ async fn read_at(
     let Operation::Read(query, _) = request.into_operation(pass) else {
         unreachable!("it is a read")
     };
-    let reply = PastReads::read(api, snapshot, kernel, query).await;
+    let reply = PastReads::read(api, pass.principal(), snapshot, kernel, query).await;
     pass.check().and_then(|()| interpret(kernel, reply))
 }
 

@@ -12,11 +12,17 @@ use crank_kernel::{
 };
 use crank_node::{Freshness, Operation, Reply};
 use parking_lot::RwLock;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
-use super::ApiState;
 use super::key::GivenKey;
 use super::lookup::{Untold, find};
+use super::{ApiState, Pass};
+
+/// The bytes of the calls that wait for a search, which the node's door does not count yet. An allowance bounds its own.
+static ROOM: Semaphore = Semaphore::const_new(128 << 20);
+/// What such a call takes besides its argument.
+const SEARCH_BYTES: usize = 2 << 10;
 
 /// The kernels that have forgotten no key yet, each with a time until which that is sure to hold.
 #[derive(Default)]
@@ -47,10 +53,13 @@ impl EarlierUse {
     pub async fn settle(
         self,
         api: &ApiState,
+        pass: &Pass,
         call: &mut Operation,
         deadline: Instant,
     ) -> Result<(), Problem> {
         let Operation::Call(request, _) = call else { unreachable!("only calls have keys") };
+        let is_unbounded = !pass.allowance().is_limited();
+        let _room = is_unbounded.then(|| take_room(request.argument.len())).transpose()?;
         for key in &self.spellings {
             request.key = key.clone();
             if self.is_kept(api, request, deadline).await? {
@@ -82,7 +91,7 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => return Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         };
-        match find(api, (kernel, latest), key, deadline).await {
+        match find(api, (kernel, latest), call, deadline).await {
             Ok(KeyState::Finished(it)) if it.batch <= latest => {
                 let detail = "this key was used longer ago than the key window; /v1/keys has that \
                               call's answer, and a new call needs a new key";
@@ -97,4 +106,18 @@ impl EarlierUse {
             }
         }
     }
+}
+
+fn take_room(argument_bytes: usize) -> Result<SemaphorePermit<'static>, Problem> {
+    let detail = "too many calls wait for their keys to be looked up; retry, or use UUIDv7 keys";
+    let room = ROOM.try_acquire_many((SEARCH_BYTES + argument_bytes) as u32);
+    room.map_err(|_| Problem::new(Code::Overloaded, detail))
+}
+
+#[test]
+fn calls_that_wait_for_a_search_have_a_bound_in_bytes() {
+    let held = Vec::from_iter((0..1000).map_while(|_| take_room(1 << 20).ok()));
+    assert_eq!(take_room(1 << 20).unwrap_err().code, Code::Overloaded);
+    drop(held);
+    assert!(take_room(1 << 20).is_ok());
 }

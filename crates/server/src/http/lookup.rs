@@ -7,13 +7,11 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use crank_index::{KeyState, Unanswered};
 use crank_kernel::{
-    ActorId, BatchIndex, Code, Finished, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query,
-    Request,
+    ActorId, BatchIndex, Code, Finished, KernelId, NAME_BYTES_MAX, Problem, Query, Request,
 };
 use crank_node::{Freshness, Operation, Reply};
 use crank_trust::Need;
 use serde::Deserialize;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::actors::FAILURES;
@@ -24,9 +22,10 @@ use super::route::{Route, shared, text};
 use super::{ApiState, Pass, Shared, request_scope};
 use crate::indexer::{Answer, Question};
 use crate::timeouts::indexer::RETRY_PAUSE;
+use crate::turns::Turns;
 
 /// Look-ups that are being put to an index.
-static ASKING: Semaphore = Semaphore::const_new(32);
+static ASKING: Turns = Turns::new(32);
 
 /// How many nodes index a kernel at most, unless its replicas are moving.
 pub const INDEXES_MAX: usize = 4;
@@ -84,11 +83,11 @@ async fn look_up(
     for key in given.quoted.into_iter().chain([given.key]) {
         if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_))) {
             request.key = key;
-            state = find(&api, (kernel, latest), request.digest(), deadline).await;
+            state = find(&api, (kernel, latest), &request, deadline).await;
         }
         while matches!(state, Err(Untold::Gap(_))) && Instant::now() + RETRY_PAUSE < deadline {
             sleep(RETRY_PAUSE).await;
-            state = find(&api, (kernel, latest), request.digest(), deadline).await;
+            state = find(&api, (kernel, latest), &request, deadline).await;
         }
     }
     if matches!(state, Ok(KeyState::Unused)) {
@@ -122,14 +121,18 @@ async fn look_up(
 pub async fn find(
     api: &ApiState,
     (kernel, at_least): (KernelId, BatchIndex),
-    key: KeyDigest,
+    call: &Request,
     deadline: Instant,
 ) -> Result<KeyState, Untold> {
     let mut why = "no index has answered in time".to_owned();
+    let (key, mut gaps) = (call.digest(), 0);
     for turn in 0.. {
+        // An index that is only busy or behind may have the batches that the others lack.
+        let gaps_before = std::mem::take(&mut gaps);
         let ask = async {
             sleep(RETRY_PAUSE * (turn as u32).saturating_sub(1)).await;
-            let (_turn, node) = (ASKING.acquire().await, api.indexes.choose(kernel, turn));
+            let (_turn, node) =
+                (ASKING.take(&call.principal).await, api.indexes.choose(kernel, turn));
             api.indexes.ask(node, Question::Key { kernel, at_least, key }, turn).await
         };
         match timeout_at(deadline, ask).await {
@@ -138,10 +141,11 @@ pub async fn find(
                 why = unanswered.to_string();
                 match unanswered {
                     Unanswered::EarlierFormat(_) => return Err(Untold::EarlierFormat(why)),
-                    Unanswered::Gap(_) | Unanswered::Unreadable(_) if turn + 1 >= INDEXES_MAX => {
-                        return Err(Untold::Gap(why));
-                    }
+                    Unanswered::Gap(_) | Unanswered::Unreadable(_) => gaps = gaps_before + 1,
                     _ => {}
+                }
+                if gaps >= INDEXES_MAX {
+                    return Err(Untold::Gap(why));
                 }
             }
             Ok(Err(silence)) => why = silence,

@@ -12,11 +12,15 @@ use super::actors::Action;
 pub struct OldClient(Option<BTreeSet<u64>>);
 
 impl OldClient {
-    /// That client does not name itself, but it sends these headers in this order, and no others.
+    /// That client streams its lines, and says nothing of itself or its wishes. A proxy may add headers of its own.
     pub fn recognised_by(headers: &HeaderMap) -> Self {
-        let names = headers.keys().filter(|name| **name != header::AUTHORIZATION);
-        let is_old = names.eq(&[header::HOST, header::CONTENT_TYPE, header::TRANSFER_ENCODING])
-            && headers[header::CONTENT_TYPE] == "application/x-ndjson";
+        let is_telling = |name: &str| {
+            matches!(name, "user-agent" | "accept" | "prefer" | "content-length")
+                || name.starts_with("crank-")
+        };
+        let is_old =
+            headers.get(header::CONTENT_TYPE).is_some_and(|it| it == "application/x-ndjson")
+                && !headers.keys().any(|name| is_telling(name.as_str()));
         Self(is_old.then(BTreeSet::new))
     }
 

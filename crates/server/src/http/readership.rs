@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use crank_kernel::{ActorId, Answer, App, Code, FEED_GUARD, KernelId, Problem, Query};
+use crank_kernel::{ActorId, Answer, App, Code, FEED_GUARD, Problem, Query};
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
 use futures_util::future::join_all;
@@ -24,11 +24,11 @@ const READS_AT_ONCE: usize = 64;
 /// Beyond so many, actors are asked again.
 const VERDICTS_MAX: usize = 4096;
 
-/// What the actors of one kernel have said about the client of one stream.
+/// What actors have said about the client of one stream.
+#[derive(Default)]
 pub struct Readership {
-    kernel: KernelId,
     unguarded_types: HashSet<String>,
-    verdicts: HashMap<ActorId, bool>,
+    verdicts: HashMap<ActorId, Result<bool, ApiError>>,
 }
 
 enum Leave {
@@ -38,22 +38,12 @@ enum Leave {
 }
 
 impl Readership {
-    pub fn new(kernel: KernelId) -> Self {
-        Self { kernel, unguarded_types: HashSet::new(), verdicts: HashMap::new() }
-    }
-
     /// Fails if the actor has the view, and that fails or does not let the client in.
-    pub async fn require(
-        &self,
-        api: &ApiState,
-        pass: &Pass,
-        actor: &ActorId,
-    ) -> Result<(), ApiError> {
-        self.ask(api, pass, actor).await.map(drop)
+    pub async fn require(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<(), ApiError> {
+        Self::ask(api, pass, actor).await.map(drop)
     }
 
-    /// Asks those actors that have not been asked. Fails if one of them says neither yes nor no, since to pass over
-    /// its events would leave a gap.
+    /// Asks those actors that have not been asked. Fails if one of them cannot answer now.
     pub async fn learn(
         &mut self,
         api: &ApiState,
@@ -64,33 +54,38 @@ impl Readership {
             self.verdicts.clear();
         }
         loop {
-            actors.retain(|it| !self.admits(it) && !self.verdicts.contains_key(it));
+            actors.retain(|it| {
+                !self.unguarded_types.contains(&it.actor_type) && !self.verdicts.contains_key(it)
+            });
             if actors.is_empty() {
                 return Ok(());
             }
-            let asks =
-                Vec::from_iter(actors.iter().take(READS_AT_ONCE).map(|it| self.ask(api, pass, it)));
+            let asks = Vec::from_iter(
+                actors.iter().take(READS_AT_ONCE).map(|it| Self::ask(api, pass, it)),
+            );
             let answers = join_all(asks).await;
             for (&actor, leave) in actors.iter().zip(answers) {
-                match leave {
-                    Ok(Leave::NotNeeded) => {
-                        _ = self.unguarded_types.insert(actor.actor_type.clone())
-                    }
-                    Err(trouble) if trouble.status() != StatusCode::FORBIDDEN => {
-                        return Err(trouble.about(&format!("`{FEED_GUARD}` of {actor}")));
-                    }
-                    verdict => _ = self.verdicts.insert(actor.clone(), verdict.is_ok()),
+                if matches!(leave, Ok(Leave::NotNeeded)) {
+                    self.unguarded_types.insert(actor.actor_type.clone());
                 }
+                let verdict = match leave {
+                    Ok(_) => Ok(true),
+                    Err(refusal) if refusal.status() == StatusCode::FORBIDDEN => Ok(false),
+                    Err(trouble) if trouble.will_pass() => return Err(trouble),
+                    Err(failure) => Err(failure.about(&format!("`{FEED_GUARD}` of {actor}"))),
+                };
+                self.verdicts.insert(actor.clone(), verdict);
             }
         }
     }
 
-    /// Whether an actor is known to let the client read its events.
-    pub fn admits(&self, actor: &ActorId) -> bool {
-        self.unguarded_types.contains(&actor.actor_type) || self.verdicts.get(actor) == Some(&true)
+    /// Whether an actor is known to let the client read its events. Fails if its guard has said neither yes nor no.
+    pub fn admits(&self, actor: &ActorId) -> Result<bool, ApiError> {
+        let is_unguarded = self.unguarded_types.contains(&actor.actor_type);
+        self.verdicts.get(actor).cloned().unwrap_or(Ok(is_unguarded))
     }
 
-    async fn ask(&self, api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<Leave, ApiError> {
+    async fn ask(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<Leave, ApiError> {
         // An auditor has every event in the history anyway.
         if pass.meets(Need::Audit).is_ok() {
             return Ok(Leave::NotNeeded);
@@ -102,8 +97,9 @@ impl Readership {
             argument: Bytes::from_static(CBOR_NULL),
         };
         let read = Operation::Read(view, Freshness::Linearizable);
-        let asked = Instant::now();
-        let reply = api.inbox.perform(self.kernel, read, api.settings.request_timeout).await;
+        // A split actor emits on other kernels than its own.
+        let (kernel, asked) = (api.kernel_of_named(actor).await?, Instant::now());
+        let reply = api.inbox.perform(kernel, read, api.settings.request_timeout).await;
         let says_true = match &reply {
             Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
                 if problem.code == Code::UnknownMethod =>
@@ -116,7 +112,7 @@ impl Readership {
             }
             _ => Some(false),
         };
-        interpret(self.kernel, reply)?;
+        interpret(kernel, reply)?;
         let is_given = match says_true {
             Some(says_true) => says_true,
             None => {

@@ -5,7 +5,6 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use crank_kernel::{ActorId, RequestId};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::answer::unknown_request;
@@ -14,12 +13,13 @@ use super::lookup::{INDEXES_MAX, not_indexed};
 use super::{ApiState, Pass, Shared};
 use crate::cluster::desk::{Question, Relayed, Response};
 use crate::timeouts::indexer::RETRY_PAUSE;
+use crate::turns::Turns;
 
 /// Where a node tells its peers what a request has called. Clients cannot reach it.
 pub const PATH: &str = "/v1/node/handlers/{request}";
 
 /// Questions that are being put to an index.
-static ASKING: Semaphore = Semaphore::const_new(16);
+static ASKING: Turns = Turns::new(16);
 
 type Handler = Option<(ActorId, String)>;
 
@@ -31,15 +31,16 @@ pub async fn check(
     deadline: Instant,
 ) -> Result<(), ApiError> {
     let late = |_| not_indexed(request.kernel, "none says which method this request has called");
-    let handler = timeout_at(deadline, find(api, request)).await.map_err(late)?;
+    let handler = timeout_at(deadline, find(api, pass, request)).await.map_err(late)?;
     handler.map_or(Ok(()), |(actor, method)| pass.reaches(&actor, &method))
 }
 
 /// An index of an earlier release, or what that has written, names no method. So that counts only once all have been asked.
-async fn find(api: &ApiState, request: RequestId) -> Handler {
+async fn find(api: &ApiState, pass: &Pass, request: RequestId) -> Handler {
     let path = &PATH.replace("{request}", &request.to_string());
     first_named(|turn| async move {
-        let (_asking, node) = (ASKING.acquire().await, api.indexes.choose(request.kernel, turn));
+        let (_asking, node) =
+            (ASKING.take(pass.principal()).await, api.indexes.choose(request.kernel, turn));
         match api.indexes.ask_desk(node, Question::Get(path.clone()), turn).await? {
             Response::Relayed(Relayed { status: 200, body, .. }) => {
                 serde_json::from_slice(&body).ok()

@@ -396,7 +396,11 @@ impl Stream {
         tokio::spawn(async move {
             let lapsed =
                 |_| Problem::new(Code::Forbidden, "this token has expired or been revoked");
-            match search.settle(&api, &mut call, deadline).await.and(pass.check().map_err(lapsed)) {
+            match search
+                .settle(&api, &pass, &mut call, deadline)
+                .await
+                .and(pass.check().map_err(lapsed))
+            {
                 Ok(()) => {
                     let (operation, patience) = (Packed::new(call), deadline - Instant::now());
                     let reply_to = ReplyTo::Line(outlet.id(), line);

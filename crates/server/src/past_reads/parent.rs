@@ -17,7 +17,11 @@ use super::{PAST_READS_SUBCOMMAND, Read, Step, Unread, frame};
 use crate::http::{ApiState, gentle_child, get_from_node};
 use crate::indexer::{Answer, Question};
 use crate::timeouts::past_reads::{IDLE_LIMIT, STEP_LIMIT};
+use crate::turns::Turns;
 
+/// One read is with the child, and the next is ready for it.
+static TURNS: Turns = Turns::new(2);
+/// For each principal.
 const WAITING_MAX: usize = 256;
 const QUESTIONS_AT_ONCE: usize = 32;
 const INDEXES_ASKED_MAX: usize = 4;
@@ -32,6 +36,7 @@ impl PastReads {
     /// If the replay outlasts the request, it goes on, and the client's next try finds it done.
     pub async fn read(
         api: &Arc<ApiState>,
+        principal: &str,
         snapshot: SnapshotCut,
         kernel: KernelId,
         query: Query,
@@ -40,15 +45,22 @@ impl PastReads {
             return refusal(Code::Unavailable, "this node has --explain-mib 0; ask another");
         }
         let queue = api.past_reads.0.get_or_init(|| {
-            let (sender, receiver) = mpsc::channel(WAITING_MAX);
+            let (sender, receiver) = mpsc::channel(1);
             tokio::spawn(work(Arc::downgrade(api), receiver));
             sender
         });
-        let (answer, answered) = oneshot::channel();
-        if queue.try_send((Read { snapshot, kernel, query }, answer)).is_err() {
-            return refusal(Code::Overloaded, "this node has too many reads of snapshots; retry");
+        if TURNS.wanted_by(principal) >= WAITING_MAX {
+            return refusal(
+                Code::Overloaded,
+                "this principal has too many reads of snapshots; retry",
+            );
         }
-        let reply = timeout(api.settings.request_timeout, answered).await.ok().and_then(Result::ok);
+        let answered = async {
+            let (_turn, (answer, answered)) = (TURNS.take(principal).await, oneshot::channel());
+            queue.send((Read { snapshot, kernel, query }, answer)).await.ok()?;
+            answered.await.ok()
+        };
+        let reply = timeout(api.settings.request_timeout, answered).await.ok().flatten();
         reply.unwrap_or_else(|| {
             refusal(Code::Overloaded, "the snapshot is still being loaded; retry")
         })

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::{new_setup, old_setup, passes, tidewater, upgrade};
 use crate::feeds::{Market, feed, quantities};
-use crate::stage::{CALM, body};
+use crate::stage::{CALM, body, post};
 
 #[test]
 fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
@@ -26,4 +26,17 @@ fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
     let problem = body(&earlier.unwrap(), 410);
     assert_eq!(problem["code"], "not_indexed");
     assert!(problem["detail"].as_str().unwrap().contains("crank trace"), "{problem}");
+}
+
+#[test]
+fn a_key_that_was_stored_with_its_quotes_does_not_run_again() {
+    let mut old = old_setup("tidewater", 1, 2).start().unwrap();
+    let settle = format!("contract/{}/settle", Market::open(&old).contract(1));
+    let (key, trade) = ([("idempotency-key", "\"k\"")], r#"{"qty": 1, "price": 1}"#);
+    let first = body(&post(&old, 1, &settle, &key, trade), 200);
+    old.close().unwrap();
+    let prepare =
+        |folder: &Path| drop(passes(upgrade(&old, old.folder(), folder).args(tidewater())));
+    let new = new_setup(1, 2).flags(CALM).start_after(prepare).unwrap();
+    assert_eq!(body(&post(&new, 1, &settle, &key, trade), 200)["request"], first["request"]);
 }

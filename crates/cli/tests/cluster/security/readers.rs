@@ -1,10 +1,11 @@
 //! A guard or a bound holds on every way to the same data.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 
-use crank_client::Request;
+use crank_client::{Method, Request};
 use crank_harness::Cluster;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Tls, Token, connect, document, refusal};
 use crate::events::{frames, perform, puppets};
@@ -39,17 +40,65 @@ fn a_token_learns_only_of_the_requests_that_it_could_have_made() {
     }
 }
 
+fn start_diaries(kernels: u32) -> Cluster {
+    let app = crank_project::app_in("crates/cli/tests/cluster/security/diary");
+    setup(1, kernels)
+        .shape(1, kernels, 1)
+        .without_app()
+        .app(app)
+        .flags(["--secure"])
+        .start()
+        .unwrap()
+}
+
+#[test]
+fn a_guard_that_can_return_something_must_return_true() {
+    let cluster = start_diaries(1);
+    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
+    let status = |actor| eve.get(&cluster, 1, &format!("/v1/feeds/{actor}?follow=false")).status;
+    assert_eq!(["club/eve", "club/ada", "wall/ada"].map(status), [200, 403, 200]);
+}
+
+#[test]
+fn a_kernels_stream_does_not_pass_over_an_actor_whose_guard_breaks() {
+    let cluster = start_diaries(1);
+    for club in ["eve", "broken", "eve"] {
+        cluster.send(&Request::call("club", club, "write")).unwrap();
+    }
+    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
+    let stream = eve.get(&cluster, 1, "/v1/events?kernel=0&follow=false").body;
+    let stream = String::from_utf8_lossy(&stream);
+    assert!(stream.contains("event: error") && stream.contains("club/broken"), "{stream}");
+    assert_eq!(stream.matches("written").count(), 1, "{stream}");
+    let rest = format!("/v1/events?kernel=0&follow=false&{}", stream.split('`').nth(1).unwrap());
+    assert_eq!(frames(&eve.get(&cluster, 1, &rest).body).len(), 1);
+}
+
 #[test]
 fn an_actor_that_guards_its_feed_guards_its_events_in_the_kernels_stream() {
-    let app = crank_project::app_in("crates/cli/tests/cluster/security/diary");
-    let cluster =
-        setup(1, 1).shape(1, 1, 1).without_app().app(app).flags(["--secure"]).start().unwrap();
+    let cluster = start_diaries(1);
     for owner in ["ada", "eve"] {
         cluster.send(&Request::call("diary", owner, "write")).unwrap();
     }
     let eve = Token::new(&cluster, "--principal eve --scope diary/*/*");
     let heard = frames(&eve.get(&cluster, 1, "/v1/events?kernel=0&follow=false").body);
     assert_eq!(Vec::from_iter(heard.iter().map(|event| &event["id"])), ["eve"]);
+}
+
+#[test]
+fn the_events_of_a_branch_are_guarded_by_its_home() {
+    let mut cluster = start_diaries(2);
+    let [hall, fan] =
+        [(0, "hall"), (1, "fan")].map(|(kernel, it)| cluster.id_on(kernel, it, "x").unwrap());
+    cluster.send(&Request::call("hall", &hall, "spread")).unwrap();
+    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
+    let path = "/v1/events?kernel=1&follow=false";
+    let booked = |cluster: &Cluster| {
+        cluster.send(&Request::call("fan", &fan, "buy").args(&hall).unwrap()).unwrap();
+        Some(frames(&cluster.get(1, path).unwrap().body)).filter(|events| !events.is_empty())
+    };
+    let events = cluster.wait_for("the branch to emit", booked).unwrap();
+    assert_eq!(frames(&eve.get(&cluster, 1, path).body), events);
 }
 
 /// Opens a stream and reads only its status line. Gives nothing if it is refused.
@@ -109,23 +158,42 @@ fn no_route_may_be_cached_or_tells_a_client_of_an_actor_outside_its_scopes() {
         _ => part,
     };
     let document = document(&cluster);
-    let reads =
-        document["paths"].as_object().unwrap().iter().filter(|(_, it)| it["get"].is_object());
-    for (template, _) in reads {
-        let path = Vec::from_iter(template.split('/').map(fill)).join("/");
-        let mut tries = std::iter::repeat_with(|| token.get(&cluster, 1, &path));
-        let response = tries.find(|it| it.status != 429).unwrap();
-        assert!(response.headers["cache-control"].to_str().unwrap().contains("no-store"), "{path}");
-        // Where an actor would live follows from its name alone.
-        if response.status < 300 && !path.starts_with("/v1/route/") {
-            let all = format!("{path} {}", String::from_utf8_lossy(&response.body));
-            assert!(
-                !all.contains("puppet/hidden")
-                    && !all.contains(":\"hidden\"")
-                    && !all.contains("[\"hidden\"")
-                    && !all.contains(&request),
-                "{all}"
-            );
+    let lines = [
+        json!({"type": "puppet", "id": "hidden", "view": "peek"}),
+        json!({"type": "puppet", "id": "hidden", "method": "perform", "args": [{"Add": 1}]}),
+    ];
+    let (peek, mut tried) =
+        (Request::view("puppet", "hidden", "peek").args(&["Count"]).unwrap(), BTreeSet::new());
+    let before: Value = cluster.result(&peek).unwrap();
+    for (template, methods) in document["paths"].as_object().unwrap() {
+        for name in methods.as_object().unwrap().keys() {
+            let method: Method = name.to_uppercase().parse().unwrap();
+            let path = Vec::from_iter(template.split('/').map(fill)).join("/");
+            let sent = match &**template {
+                _ if method == Method::GET => String::new(),
+                "/v1/batch" => format!("{}\n{}\n", lines[0], lines[1]),
+                _ if path.starts_with("/v1/actors/") => lines[1]["args"].to_string(),
+                _ => "{}".to_owned(),
+            };
+            let send = || token.send(&cluster, 1, (method.clone(), &path), &sent);
+            let response = std::iter::repeat_with(send).find(|it| it.status != 429).unwrap();
+            let all = format!("{method} {path} {}", String::from_utf8_lossy(&response.body));
+            let caching = response.headers["cache-control"].to_str().unwrap();
+            assert!(caching.contains("no-store"), "{all}");
+            if path == "/v1/batch" {
+                assert_eq!(all.matches("\"status\":403").count(), lines.len(), "{all}");
+            } else if method != Method::GET {
+                assert_eq!(response.status, 403, "{all}");
+            }
+            // Where an actor would live follows from its name alone.
+            if response.status < 300 && !path.starts_with("/v1/route/") {
+                let signs = ["puppet/hidden", ":\"hidden\"", "[\"hidden\"", &request];
+                assert!(!signs.iter().any(|sign| all.contains(sign)), "{all}");
+            }
+            tried.insert(&**name);
         }
     }
+    assert!(tried.is_superset(&["get", "post", "delete"].into()), "{tried:?}");
+    assert_eq!(cluster.result::<Value>(&peek).unwrap(), before);
+    assert_eq!(cluster.get(1, &format!("/v1/requests/{request}")).unwrap().status, 202);
 }

@@ -335,3 +335,24 @@ fn wanted(map: &Map, kernel: KernelId) -> Wanted {
 fn unavailable(why: impl std::fmt::Display) -> Problem {
     Problem::new(Code::Unavailable, format!("the control plane cannot change the map now: {why}"))
 }
+
+#[tokio::test]
+async fn readers_of_the_latest_map_share_one_read_and_hold_up_no_amendment() {
+    use futures_util::FutureExt;
+
+    let (inbox, mail) = Inbox::new(crank_node::Shard::whole().shards);
+    let (peer, url, zone, release, own, latest) = Default::default();
+    let profile = crank_control::Profile { peer, url, zone, release, rules: 1 };
+    let kernel = crank_kernel::Settings::new(1);
+    let charter = crank_control::Charter { name: "test".into(), id: 7, kernel };
+    let incarnations = Incarnations::new(crank_node::NodeId(1), own, latest, inbox.clone());
+    let map = Map::found(charter, vec![profile], 1);
+    let control = Control::new(map, incarnations, inbox, Duration::from_secs(600));
+
+    let readers = futures_util::future::join_all((0..10).map(|_| control.latest()));
+    let all = futures_util::future::join(readers, control.amend(|_| Ok(Vec::new())));
+    assert!(all.now_or_never().is_none(), "nobody answers");
+    let mut reads = std::collections::VecDeque::new();
+    mail[0].take(Duration::ZERO, false, &mut reads);
+    assert_eq!(reads.len(), 2, "one for the readers, and one for the amendment");
+}

@@ -115,7 +115,7 @@ async fn open(
     };
     let (cursor, last_sent) = (first.after, Instant::now());
     Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
-        let readership = Readership::new(kernel);
+        let readership = Readership::default();
         Listener {
             api,
             pass,
@@ -169,19 +169,27 @@ impl Listener {
         self.readership.learn(&self.api, &self.pass, emitters).await?;
         self.api.guard.ready().await;
         self.pass.check()?;
-        let mut chunk = Vec::new();
+        let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");
-            self.cursor = frame.cursor;
-            if self.wants(&frame) && self.readership.admits(&frame.actor) {
-                chunk.extend_from_slice(&frame.text);
-                self.told = Some(frame.cursor);
+            match self.wants(&frame).then(|| self.readership.admits(&frame.actor)) {
+                Some(Ok(true)) => {
+                    chunk.extend_from_slice(&frame.text);
+                    self.told = Some(frame.cursor);
+                }
+                Some(Err(failure)) => {
+                    let words = format!("only `after={}` passes over the next event", frame.cursor);
+                    ending = Err(failure.about(&words));
+                    break;
+                }
+                Some(Ok(false)) | None => {}
             }
+            self.cursor = frame.cursor;
         }
         if !chunk.is_empty() {
             self.send(self.outbox.chunk(chunk)?).await;
         }
-        Ok(())
+        ending
     }
 
     fn wants(&self, Frame { actor, topic, .. }: &Frame) -> bool {

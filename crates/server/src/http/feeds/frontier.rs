@@ -29,7 +29,7 @@ impl Frontier {
         if let Some((_, ends)) = last.as_ref().filter(|(until, _)| asked < *until) {
             return ends.clone();
         }
-        let ends = ends(api, true).await.map(Arc::from);
+        let ends = ends(api, None).await.map(Arc::from);
         let pause = if ends.is_ok() { FRONTIER_PAUSE } else { FRONTIER_RETRY_PAUSE };
         last.insert((Instant::now() + pause, ends)).1.clone()
     }
@@ -38,22 +38,25 @@ impl Frontier {
 /// Where each kernel's last batch ends. All that anyone had an answer of lies before these places.
 ///
 /// No cursor gets past the idlest kernel, so one that has long been idle logs a batch first. Or else cursors would expire there.
-pub async fn ends(api: &Arc<ApiState>, is_shared: bool) -> Result<Vec<Place>, ApiError> {
-    let ends = ends_as_they_are(api, is_shared).await?;
+pub async fn ends(api: &Arc<ApiState>, principal: Option<&str>) -> Result<Vec<Place>, ApiError> {
+    let ends = ends_as_they_are(api, principal).await?;
     let now = ends.iter().map(|end| end.time).fold(wall_time(), Ord::max);
     let idle = ends.iter().filter(|end| now.0 - end.time.0 > IDLE_MAX_MS);
     let tick =
         |end: &Place| api.inbox.perform(end.kernel, Operation::Command(Command::Tick), HURRY_LIMIT);
     let ticks = Vec::from_iter(idle.map(tick));
-    if join_all(ticks).await.is_empty() { Ok(ends) } else { ends_as_they_are(api, is_shared).await }
+    if join_all(ticks).await.is_empty() { Ok(ends) } else { ends_as_they_are(api, principal).await }
 }
 
-async fn ends_as_they_are(api: &Arc<ApiState>, is_shared: bool) -> Result<Vec<Place>, ApiError> {
+async fn ends_as_they_are(
+    api: &Arc<ApiState>,
+    principal: Option<&str>,
+) -> Result<Vec<Place>, ApiError> {
     let last_page = async |kernel| {
         let at_least = api.latest_batch(kernel).await?;
         Ok::<_, ApiError>(PageWanted { kernel, at_least, after: Place::END })
     };
     let wanted =
         try_join_all((0..api.settings.kernel.kernels).map(KernelId).map(last_page)).await?;
-    last_places(api, wanted, is_shared).await
+    last_places(api, wanted, principal).await
 }

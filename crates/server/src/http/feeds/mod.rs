@@ -95,15 +95,16 @@ async fn open(
     let (is_now, follows) = (after.as_deref() == Some("now"), follow != Some(false));
     let given = after.as_deref().filter(|_| !is_now).map(str::parse::<Cursor>).transpose();
     let given = given.map_err(|error| Problem::new(Code::BadCursor, error.to_string()))?;
-    let home = api.kernel_of_named(&actor).await?;
+    api.kernel_of_named(&actor).await?;
     let mut places = Places::default();
     pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
-    Readership::new(home).require(&api, &pass, &actor).await?;
+    Readership::require(&api, &pass, &actor).await?;
 
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
     let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
     let needs_ends = is_now || !follows || suspect.is_some();
-    let ends = if needs_ends { frontier::ends(&api, false).await? } else { Vec::new() };
+    let ends =
+        if needs_ends { frontier::ends(&api, Some(pass.principal())).await? } else { Vec::new() };
     let end = ends.iter().copied().fold(Place::START, Ord::max);
     if suspect.is_some_and(|place| place > end)
         || given.is_some_and(|it| it.place().kernel.0 >= api.settings.kernel.kernels)

@@ -8,8 +8,7 @@ use std::time::Duration;
 use crank_index::{Audience, Cursor, Entry, Forked, Merge, Page, Place, Unanswered, rfc3339};
 use crank_kernel::{BatchIndex, Code, DeliveryId, Event, KernelId, Problem};
 use crank_node::excerpt::decode_event;
-use futures_util::future::join_all;
-use tokio::sync::Semaphore;
+use futures_util::future::{OptionFuture, join_all};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::http::ApiState;
@@ -19,9 +18,10 @@ use crate::http::guard::{Outbox, Places};
 use crate::http::lookup::not_indexed;
 use crate::indexer::{Answer, PageWanted, Question};
 use crate::timeouts::indexer::{LAG_MAX_MS, RETRY_PAUSE, ROUND_PAUSE, ROUND_PAUSE_A_NODE};
+use crate::turns::Turns;
 
 /// Rounds that are under way for single clients. The hub's do not wait for these.
-static ROUNDS: Semaphore = Semaphore::const_new(16);
+static ROUNDS: Turns = Turns::new(16);
 /// A slow client leaves much time between two rounds, so time alone does not show that a kernel's indexes fail.
 const ATTEMPTS_MIN: usize = 4;
 /// About how much is read ahead for a single client.
@@ -55,7 +55,8 @@ pub struct Reader {
 struct Sources {
     api: Arc<ApiState>,
     kernels: Vec<Source>,
-    is_shared: bool,
+    /// Whose turns it takes, unless it reads for everybody.
+    principal: Option<String>,
     /// How many nodes the last round asked.
     nodes: u32,
 }
@@ -75,9 +76,10 @@ struct Source {
 pub async fn last_places(
     api: &Arc<ApiState>,
     mut wanted: Vec<PageWanted>,
-    is_shared: bool,
+    principal: Option<&str>,
 ) -> Result<Vec<Place>, ApiError> {
-    let mut sources = Sources { is_shared, ..Sources::new(Arc::clone(api)) };
+    let mut sources =
+        Sources { principal: principal.map(str::to_owned), ..Sources::new(Arc::clone(api)) };
     let mut ends = Vec::new();
     loop {
         for page in sources
@@ -112,14 +114,14 @@ impl Reader {
     }
 
     /// All that it reads counts as unread by one client, until the next round.
-    pub fn charged_to(self, outbox: Outbox) -> Self {
+    pub fn charged_to(mut self, outbox: Outbox) -> Self {
+        self.sources.principal = Some(outbox.principal().to_owned());
         let client = Some((outbox, Places::default()));
         Self { merge: self.merge.holding(READ_AHEAD_BYTES), client, ..self }
     }
 
     /// From its cursor on, it reads for these feeds, on behalf of all who follow them.
     pub fn share(&mut self, audience: Audience) {
-        self.sources.is_shared = true;
         if audience != self.audience {
             self.audience = audience;
             self.merge.restart(self.cursor());
@@ -251,7 +253,7 @@ impl Reader {
 impl Sources {
     fn new(api: Arc<ApiState>) -> Self {
         let kernels = vec![Source::default(); api.settings.kernel.kernels as usize];
-        Self { api, kernels, is_shared: false, nodes: 0 }
+        Self { api, kernels, principal: None, nodes: 0 }
     }
 
     /// From now on, it takes no page from an index that is behind. Fails if some kernel's leader cannot be heard.
@@ -270,7 +272,7 @@ impl Sources {
         audience: &Audience,
         (page_bytes, awaited): (usize, Place),
     ) -> Result<Vec<Result<Page, Place>>, ApiError> {
-        let _turn = if self.is_shared { None } else { Some(ROUNDS.acquire().await) };
+        let _turn = OptionFuture::from(self.principal.as_deref().map(|it| ROUNDS.take(it))).await;
         let (began, mut by_node) = (Instant::now(), BTreeMap::<_, (Vec<_>, usize)>::new());
         for page in wanted {
             let source = &self.kernels[page.kernel.0 as usize];

@@ -32,6 +32,10 @@ impl Outbox {
         Self { visit, pass }
     }
 
+    pub fn principal(&self) -> &str {
+        self.pass.principal()
+    }
+
     /// Counts so many bytes as unread until the result is dropped. Fails if too much is unread already.
     pub fn hold(&self, bytes: usize) -> Result<Places, ApiError> {
         let mut held = Places::default();

@@ -1,6 +1,6 @@
 // Actors that let nobody read their events, unless they are Eve's.
 
-import { actor, ctx, method, view } from "crankworks";
+import { actor, ctx, internal, method, overlapping, view } from "crankworks";
 
 @actor
 export class Diary {
@@ -29,5 +29,28 @@ export class Club {
 export class Wall {
   @view static authorize_feed(): void {
     // It forbids nobody.
+  }
+}
+
+@actor({ split: true })
+export class Hall {
+  @method spread(): void {
+    ctx.escrow.split();
+  }
+
+  @internal @overlapping async book(): Promise<void> {
+    await ctx.escrow.apply({ booked: 1n });
+    ctx.emit("booked", null);
+  }
+
+  @view static authorize_feed(): boolean {
+    return true;
+  }
+}
+
+@actor
+export class Fan {
+  @method @overlapping async buy(hall: string): Promise<void> {
+    await ctx.nearest(Hall, hall).book();
   }
 }
