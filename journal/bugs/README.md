@@ -404,149 +404,212 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Since 96095e44
 
-- [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning. **Open.**
-- [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster. **Open.**
-- [cache-serves-stale-reads](cache-serves-stale-reads.md): Through Varnish with its stock settings, a read gives the old value after a confirmed call, and a look-up says that a confirmed call was never admitted. **Open.**
-- [cancel-never-ends-after-forward](cancel-never-ends-after-forward.md): A request that was forwarded to another kernel cannot be cancelled while its handler makes one call after another. **Open.**
-- [check-passes-false-books](check-passes-false-books.md): `crank snapshot tuesday --check --keys keys.json` says "the tables follow from the history, which a majority has signed" of folders whose books are false. **Open.**
-- [clean-stop-drops-open-calls](clean-stop-drops-open-calls.md): A node that gets SIGTERM hangs up, with no answer, on every call that needs more than about a second longer. **Open.**
-- [clients-return-to-silent-node](clients-return-to-silent-node.md): A paused vat sends a client back to a frozen node. **Open.**
-- [clock-step-stops-feeds](clock-step-stops-feeds.md): Feeds stop in silence when all clocks step back. **Open.**
-- [close-called-given-up](close-called-given-up.md): A stale replica says that a confirmed close does not exist. **Open.**
-- [close-called-refused](close-called-refused.md): `take_snapshot(close=True)` in Python and `takeSnapshot` in TypeScript fail with the outcome `refused`, which means that no attempt had any effect, though the day has been closed: the close is in the list. **Open.**
-- [close-ignores-half-trade-after-vouch](close-ignores-half-trade-after-vouch.md): After a forced recovery has cut a transfer in two, `crank snapshot --close` succeeds and says "No trade was open", while the incident of that transfer is still listed and the `balances` table holds 300 more cash than there ever was. **Open.**
-- [close-ignores-raised-cash](close-ignores-raised-cash.md): A close succeeds with cash that a forced recovery has made. **Open.**
-- [close-misses-a-destroy](close-misses-a-destroy.md): A close succeeds, says "No trade was open", and its `balances` lack 1,000 of the 2,000 cash. **Open.**
-- [close-unwritable-after-moves](close-unwritable-after-moves.md): An earlier close cannot be written out once most of one kernel's replicas have moved to other nodes. **Open.**
+- [abandoned-move-displaces-node](abandoned-move-displaces-node.md): The copy of a move that was given up displaced the node. **Fixed in part.**
+- [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning.
+- [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
+- [cache-serves-stale-reads](cache-serves-stale-reads.md): A caching proxy served old reads.
+- [cancel-never-ends-after-forward](cancel-never-ends-after-forward.md): A request that was forwarded to another kernel cannot be cancelled while its handler makes one call after another.
+- [check-passes-false-books](check-passes-false-books.md): The check of a snapshot passed false books. **Fixed in part.**
+- [clean-stop-drops-open-calls](clean-stop-drops-open-calls.md): A node that gets SIGTERM hangs up, with no answer, on every call that needs more than about a second longer.
+- [clients-return-to-silent-node](clients-return-to-silent-node.md): A paused vat sends a client back to a frozen node.
+- [clock-step-stops-feeds](clock-step-stops-feeds.md): Feeds stop in silence when all clocks step back.
+- [close-called-given-up](close-called-given-up.md): A replica that was behind was taken as proof that a close did not exist.
+- [close-called-refused](close-called-refused.md): A close whose answer was lost was reported as refused.
+- [close-ignores-half-trade-after-vouch](close-ignores-half-trade-after-vouch.md): A close ignored a trade that a forced recovery had cut in two.
+- [close-ignores-raised-cash](close-ignores-raised-cash.md): A close ignored an amount that a recovery had raised.
+- [close-misses-a-destroy](close-misses-a-destroy.md): A close lacked the amounts of a destroyed actor.
+- [close-misses-half-trade-from-before-switch](close-misses-half-trade-from-before-switch.md): A close missed a half trade from before the switch of the rules.
+- [close-takes-first-credit-for-opening](close-takes-first-credit-for-opening.md): A close took a half trade for an opening balance.
+- [close-unwritable-after-moves](close-unwritable-after-moves.md): An earlier close could not be written out after its machines were replaced.
 - [cold-start-collapse](cold-start-collapse.md): A load that is easy once a firm is split shuts that firm for tens of seconds if it comes while the firm is whole. **Open.**
-- [console-shows-running-call-as-done](console-shows-running-call-as-done.md): The console takes a 202 for a result. **Open.**
-- [copy-with-same-address-shuts-kernels](copy-with-same-address-shuts-kernels.md): Copies of the data folders that start with the live nodes' own `--advertise` shut every kernel of the live cluster, until a forced recovery. **Open.**
-- [crashes-leak-log-files](crashes-leak-log-files.md): A crash can leave a node's spare log files on its disk for good. **Open.**
-- [destroyed-actor-stays-listed](destroyed-actor-stays-listed.md): `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good. **Open.**
-- [dev-restore-ignored](dev-restore-ignored.md): The manual's rehearsal of a restore, `crank dev --restore EXPORT`, passes without reading the export if the folder has been used before. **Open.**
-- [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): An earlier close cannot be restored without the lost cluster. **Open.**
-- [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before `crank upgrade` cannot be found by its key in any way. **Open.**
-- [events-skip-authorize-feed](events-skip-authorize-feed.md): `/v1/events` skips `authorize_feed`. **Open.**
-- [export-builds-on-rot](export-builds-on-rot.md): Exporting again to a place whose earlier export has a damaged file exits with 0, and the backup cannot be restored. **Open.**
-- [failed-call-loses-receipt](failed-call-loses-receipt.md): `crank call --json` and `crank lookup --json` print a failed call's answer without its `kernel`, `batch` and `hash`, which the node sent. **Open.**
-- [feed-guard-passes-falsy](feed-guard-passes-falsy.md): An `authorize_feed` that gives `undefined` for a stranger lets that stranger read the feed. **Open.**
-- [feed-readers-fill-memory](feed-readers-fill-memory.md): One firm that opens its own feed a few dozen times, and reads slowly, makes a node take gigabytes. **Open.**
-- [feed-stays-at-cut-off-node](feed-stays-at-cut-off-node.md): A feed at a node that is cut off looks quiet. **Open.**
-- [fetches-all-cut-off](fetches-all-cut-off.md): With over 128 calls open from one node to one healthy server, most stall. **Open.**
-- [forward-escapes-isolation](forward-escapes-isolation.md): Two withdrawals of 100 from a wallet of 100 both get 200, and leave -100, although both of the wallet's methods are `#[isolated]`. **Open.**
-- [fresh-snapshot-needs-first-batch](fresh-snapshot-needs-first-batch.md): While the shared store is away, the close that was taken a second ago cannot be read, nor a call of a second ago traced: 503, "cannot read batch 1 of kernel 0 from the shared store". **Open.**
-- [full-disk-revives-revoked-token](full-disk-revives-revoked-token.md): A token that was revoked while the disks were full works again after a restart. **Open.**
-- [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 after a gateway's 502 hides a charge from the actor, which pays twice. **Open.**
-- [infinite-result-is-null](infinite-result-is-null.md): An infinite result comes as `null`. **Open.**
-- [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then. **Open.**
-- [joined-undos-in-wrong-order](joined-undos-in-wrong-order.md): Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money. **Open.**
-- [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind. **Open.**
-- [k10-one-gap-ends-all-backups](k10-one-gap-ends-all-backups.md): After one gap in the history, no backup has anything later. **Open.**
-- [k113-late-repeat-runs-again](k113-late-repeat-runs-again.md): A call under a text key is repeated after the key window, and runs again, though a look-up of that key still gives its first answer. **Open.**
-- [k126-old-majority-goes-on](k126-old-majority-goes-on.md): A kernel goes on without confirmed batches, in silence, although the shared store and another kernel both know of them. **Open.**
-- [k13-null-becomes-undefined](k13-null-becomes-undefined.md): After a rollback, old TypeScript code turns a stored `null` into `undefined`, in an added field `limit?: number | null`. **Open.**
-- [k14-text-key-pays-twice](k14-text-key-pays-twice.md): After a restore, a lost request under a text key pays twice. **Open.**
-- [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): After a forced recovery, a request from a fast clock runs twice. **Open.**
+- [console-shows-running-call-as-done](console-shows-running-call-as-done.md): The console takes a 202 for a result.
+- [copy-with-same-address-shuts-kernels](copy-with-same-address-shuts-kernels.md): Copies that advertised the live nodes' addresses shut every kernel.
+- [crashes-leak-log-files](crashes-leak-log-files.md): A crash left log files that nothing ever freed.
+- [dead-letter-debits-successor](dead-letter-debits-successor.md): The retry of a destroyed actor's failed timer debits its successor.
+- [default-changes-value-of-added-field](default-changes-value-of-added-field.md): A deploy still changes a stored value: a card with no limit gets one of 100, if it was stored before `limit` was added. **Open.**
+- [destroy-hides-events](destroy-hides-events.md): A kernel's stream left out a destroyed actor's events in silence.
+- [destroyed-actor-stays-listed](destroyed-actor-stays-listed.md): `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good.
+- [destroyer-debits-successor](destroyer-debits-successor.md): Somebody opens a till with 500 and has 400: the handler that destroyed its predecessor woke up and debited it, with a 200. **Open.**
+- [dev-restore-ignored](dev-restore-ignored.md): A rehearsal of a restore passed without reading the export.
+- [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
+- [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
+- [events-skip-authorize-feed](events-skip-authorize-feed.md): A kernel's stream showed events that `authorize_feed` refused.
+- [export-builds-on-rot](export-builds-on-rot.md): A second export built on a damaged file of the first.
+- [export-strips-signatures](export-strips-signatures.md): An export that added nothing erased the signatures.
+- [failed-call-loses-receipt](failed-call-loses-receipt.md): A failed call was printed without its receipt.
+- [feed-guard-passes-falsy](feed-guard-passes-falsy.md): An `authorize_feed` that gives `undefined` for a stranger lets that stranger read the feed.
+- [feed-readers-fill-memory](feed-readers-fill-memory.md): Slow readers of a feed filled a node's memory.
+- [feed-stays-at-cut-off-node](feed-stays-at-cut-off-node.md): A feed at a node that is cut off looks quiet.
+- [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
+- [forward-escapes-isolation](forward-escapes-isolation.md): Two withdrawals of 100 from a wallet of 100 both get 200, and leave -100, although both of the wallet's methods are `#[isolated]`.
+- [fresh-snapshot-needs-first-batch](fresh-snapshot-needs-first-batch.md): A fresh snapshot could not be read while the store was away.
+- [full-disk-revives-revoked-token](full-disk-revives-revoked-token.md): A token that was revoked while the disks were full works again after a restart.
+- [gap-ends-repeated-export](gap-ends-repeated-export.md): No export could continue one whose end lay in a lost segment.
+- [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 hid a charge whose answer a gateway had lost.
+- [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
+- [infinite-result-is-null](infinite-result-is-null.md): An infinite result comes as `null`.
+- [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then.
+- [join-still-loses-update](join-still-loses-update.md): Two arms of a join in an isolated method each add 100, the call gets 200, and the till has gained 100. **Open.**
+- [joined-undos-in-wrong-order](joined-undos-in-wrong-order.md): Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money.
+- [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind. **Fixed in part.**
+- [k10-one-gap-ends-all-backups](k10-one-gap-ends-all-backups.md): One lost segment ended all backups (K10).
+- [k113-late-repeat-runs-again](k113-late-repeat-runs-again.md): A text key ran again after the key window (K113). **Fixed in part.**
+- [k121-request-arrives-after-its-undo](k121-request-arrives-after-its-undo.md): K121: another server gets a request after its undo. **Open.**
+- [k123-repeat-gets-429](k123-repeat-gets-429.md): K123: a repeat of a saved call gets 429. **No bug.**
+- [k126-old-majority-goes-on](k126-old-majority-goes-on.md): A kernel goes on without confirmed batches, in silence, although the shared store and another kernel both know of them.
+- [k128-disk-changes-under-a-node](k128-disk-changes-under-a-node.md): A machine that resumes from a snapshot has forgotten its promises. **Open.**
+- [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
+- [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
+- [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new. **Fixed in part.**
 - [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Open.**
-- [k19-absent-row-keeps-undo](k19-absent-row-keeps-undo.md): A `failed` request gives a wallet 100, with no incident. **Open.**
-- [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields. **Open.**
-- [k20-credit-before-debit](k20-credit-before-debit.md): A signed close succeeds, says "No trade was open", passes `--check`, and its `balances` lack 100 cash. **Open.**
-- [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`. **Open.**
+- [k19-absent-row-keeps-undo](k19-absent-row-keeps-undo.md): A `failed` request gives a wallet 100, with no incident.
+- [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields. **Fixed in part.**
+- [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
+- [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`.
+- [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Fixed in part.**
 - [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit. **Open.**
-- [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own. **Open.**
-- [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Open.**
-- [k35-old-clients-after-upgrade](k35-old-clients-after-upgrade.md): After `crank upgrade`, the old `crank call` exits with 0 for a call that has not ended, and which then fails. **Open.**
-- [k36-nested-error-keeps-writes](k36-nested-error-keeps-writes.md): A Rust method returns an `Err` inside a tuple, a list or a struct. **Open.**
-- [k39-messages-fill-memory](k39-messages-fill-memory.md): One principal's messages fill a node's memory. **Open.**
+- [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails. **Open.**
+- [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own. **Fixed in part.**
+- [k27-late-notice-hides-demotion](k27-late-notice-hides-demotion.md): A late notice might make a demoted member say that it serves. **No bug.**
+- [k28-app-failure-passes-for-notice](k28-app-failure-passes-for-notice.md): An app's failure could pass for the kernel's notice.
+- [k29-forgotten-message-listed-twice](k29-forgotten-message-listed-twice.md): After two forced recoveries, one payment had two incidents.
+- [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Fixed in part.**
+- [k35-old-clients-after-upgrade](k35-old-clients-after-upgrade.md): An upgrade changed what quoted keys and a 202 meant to old clients (K35).
+- [k36-nested-error-keeps-writes](k36-nested-error-keeps-writes.md): A Rust method returns an `Err` inside a tuple, a list or a struct.
+- [k39-messages-fill-memory](k39-messages-fill-memory.md): Requests that sent much at a reply filled a node's memory.
+- [k4-overlapping-method-loses-update](k4-overlapping-method-loses-update.md): An overlapping method that reads, waits and writes loses an update. **No bug.**
 - [k40-one-token-stops-all-growth](k40-one-token-stops-all-growth.md): One token stores rows in its own actor until the node is short of memory. **Open.**
+- [k43-old-map-has-no-bound](k43-old-map-has-no-bound.md): A node that cannot learn of a revocation or a removal goes on without it (K43, K114, K115). **Open.**
 - [k45-one-crank-holds-its-kernel](k45-one-crank-holds-its-kernel.md): One call, within its fuel, holds its whole kernel for many seconds. docs/limits.md says "about 100 ms". **Open.**
-- [k5-call-lands-in-quicker-cluster](k5-call-lands-in-quicker-cluster.md): With addresses of two clusters, a call lands in the quicker one. **Open.**
-- [k52-one-task-kills-every-replica](k52-one-task-kills-every-replica.md): One request whose handler adds rows step by step kills all three nodes, and kills them again after each restart. **Open.**
-- [k56-repaired-halt-comes-back](k56-repaired-halt-comes-back.md): A replica halts for a divergence that was repaired long before. **Open.**
-- [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one. **Open.**
-- [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): The books balance and no amount is on its way, yet every close fails with `trades_open`, also after a restart. **Open.**
+- [k48-forged-history-passes-audit](k48-forged-history-passes-audit.md): A history that a former majority has forged passes an audit with old keys. **Open.**
+- [k5-call-lands-in-quicker-cluster](k5-call-lands-in-quicker-cluster.md): A call went to the quicker of two clusters (K5). **Fixed in part.**
+- [k52-one-task-kills-every-replica](k52-one-task-kills-every-replica.md): One task that went on growing killed every replica. **Fixed in part.**
+- [k56-repaired-halt-comes-back](k56-repaired-halt-comes-back.md): A replica halts for a divergence that was repaired long before.
+- [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one. **Fixed in part.**
+- [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
 - [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): One dead kernel stops all feeds, closes and deploys. **Open.**
-- [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another. **Open.**
-- [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Open.**
-- [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there. **Open.**
-- [k84-repeated-202-moves](k84-repeated-202-moves.md): A repeated 202 names another batch after a restart. **Open.**
-- [kept-row-sends-undo](kept-row-sends-undo.md): A `failed` request makes money: a wallet with 30 refuses a charge of 100, and then has 130. **Open.**
-- [key-struct-changes-unchecked](key-struct-changes-unchecked.md): A deploy check does not look inside the keys of a Rust map, so confirmed amounts vanish in silence. **Open.**
-- [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed. **Open.**
-- [listing-tasks-stops-a-kernel](listing-tasks-stops-a-kernel.md): One firm that asks for its own list of tasks, which is empty, stops a kernel for everybody. **Open.**
-- [lists-of-actors-fill-the-door](lists-of-actors-fill-the-door.md): One firm's lists of actors have others' calls refused. **Open.**
-- [lone-replica-refuses-min-batch](lone-replica-refuses-min-batch.md): When a kernel loses its majority, the replica that is left refuses `?min_batch=N` with 503, although it has long released batch N. **Open.**
-- [long-time-limit-breaks-waits](long-time-limit-breaks-waits.md): With `--request-timeout-ms 20000`, the Rust client with no timeout gives up a saved call of 40 s on a healthy cluster. **Open.**
-- [long-view-argument-fails](long-view-argument-fails.md): A read with an argument of 54 KB fails in Python and TypeScript. **Open.**
-- [lost-output-exits-with-0](lost-output-exits-with-0.md): On a full disk, `crank token new > crank.token`, `crank call --json >> answers.ndjson`, `crank history export --json > report.json` and `crank incidents list > open.txt` write nothing, say nothing of it, and exit with 0. **Open.**
+- [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another.
+- [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
+- [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder can take its node's place. **Fixed in part.**
+- [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**
+- [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Open.**
+- [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
+- [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`. **Open.**
+- [k81-hidden-wait-builds-unmarked](k81-hidden-wait-builds-unmarked.md): A TypeScript method that waits behind `any`, or inside a package, builds with no mark. **Open.**
+- [k82-timer-cancel-fails-after-split](k82-timer-cancel-fails-after-split.md): To cancel a timer fails its handler once the actor has split or merged. **Open.**
+- [k84-repeated-202-moves](k84-repeated-202-moves.md): A repeated 202 names another batch after a restart. **Fixed in part.**
+- [kept-field-sends-undo](kept-field-sends-undo.md): A Rust step whose only change is a field inside `keep_on_failure` sends its undo. **Fixed in part.**
+- [kept-row-sends-undo](kept-row-sends-undo.md): A `failed` request makes money: a wallet with 30 refuses a charge of 100, and then has 130.
+- [key-struct-changes-unchecked](key-struct-changes-unchecked.md): The deploy check did not look inside the keys of a Rust map.
+- [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed.
+- [listing-tasks-stops-a-kernel](listing-tasks-stops-a-kernel.md): Lists of tasks stopped a kernel.
+- [lists-of-actors-fill-the-door](lists-of-actors-fill-the-door.md): One firm's lists of actors have others' calls refused.
+- [lone-replica-refuses-min-batch](lone-replica-refuses-min-batch.md): When a kernel loses its majority, the replica that is left refuses `?min_batch=N` with 503, although it has long released batch N.
+- [long-time-limit-breaks-waits](long-time-limit-breaks-waits.md): With `--request-timeout-ms 20000`, the Rust client with no timeout gives up a saved call of 40 s on a healthy cluster.
+- [long-view-argument-fails](long-view-argument-fails.md): A read with an argument of 54 KB fails in Python and TypeScript.
+- [look-ups-shut-out-text-keys](look-ups-shut-out-text-keys.md): One principal's look-ups held up all calls under text keys.
+- [loopback-name-starts-in-silence](loopback-name-starts-in-silence.md): A node whose name meant loopback started in silence.
+- [lost-output-exits-with-0](lost-output-exits-with-0.md): On a full disk, `crank token new > crank.token`, `crank call --json >> answers.ndjson`, `crank history export --json > report.json` and `crank incidents list > open.txt` write nothing, say nothing of it, and exit with 0.
 - [memory-stays-short-after-a-burst](memory-stays-short-after-a-burst.md): A node goes on refusing growth after a burst has ended. **Open.**
-- [missing-snapshot-blocks-revocation](missing-snapshot-blocks-revocation.md): A firm that keeps reading its own cash at a snapshot which does not exist stops the cluster's control: its token cannot be revoked, and the day cannot be closed. **Open.**
-- [moved-store-loses-history](moved-store-loses-history.md): Moving the shared store as the manual says, while the cluster serves, leaves a gap that no node can fill. **Open.**
-- [nested-maps-share-their-rows](nested-maps-share-their-rows.md): Two fields of a Rust actor that each hold a `Map` inside a struct are one map, so a write to one overwrites the other's confirmed rows. **Open.**
-- [netting-settles-after-deadline](netting-settles-after-deadline.md): In the manual's example of settlement instructions, one firm without cash stops a whole batch. **Open.**
-- [new-default-changes-stored-value](new-default-changes-stored-value.md): A deploy that changes how new Rust actors begin also changes a confirmed value of existing ones, if serde leaves that value out. **Open.**
-- [old-handler-debits-successor](old-handler-debits-successor.md): A handler of a destroyed firm takes 100 from the next firm of that name: it was opened with 5,000, and has 4,900. **Open.**
-- [old-machine-displaces-moved-node](old-machine-displaces-moved-node.md): After a node has been moved to a new machine, the folder that was left on the old one displaces it, and confirmed calls can be gone in silence. **Open.**
-- [old-write-to-fields-is-dropped](old-write-to-fields-is-dropped.md): After a rollback, a confirmed write to an actor's fields is dropped in silence, if old code cannot tell it from what it was shown. **Open.**
-- [old-write-undone-by-new-field](old-write-undone-by-new-field.md): After a rollback, old code's own confirmed write is put back in silence, if an added optional field is set inside the same field of the actor. **Open.**
-- [other-app-writes-into-feed](other-app-writes-into-feed.md): An app with no grant puts an event `settled` into the feed of another app's actor. **Open.**
+- [migration-sees-1970](migration-sees-1970.md): `new Date()` gave 1970 in a migration.
+- [missing-snapshot-blocks-revocation](missing-snapshot-blocks-revocation.md): Reads of a missing snapshot held up revocations.
+- [moved-store-loses-history](moved-store-loses-history.md): Moving the shared store lost history.
+- [moved-store-passes-too-soon](moved-store-passes-too-soon.md): An export from a moved store passed before the nodes had filled it.
+- [nested-maps-share-their-rows](nested-maps-share-their-rows.md): Two fields of a Rust actor that each hold a `Map` inside a struct are one map, so a write to one overwrites the other's confirmed rows.
+- [netting-settles-after-deadline](netting-settles-after-deadline.md): In the manual's example of settlement instructions, one firm without cash stops a whole batch.
+- [new-default-changes-stored-value](new-default-changes-stored-value.md): A new default changed a stored value that serde had left out.
+- [null-still-becomes-undefined](null-still-becomes-undefined.md): After a rollback, old TypeScript code still turns a stored `null` into `undefined`, if it has the field as `limit?: number`. **Open.**
+- [old-client-behind-proxy](old-client-behind-proxy.md): Behind a proxy, the client of format 5 took a running call for a success.
+- [old-handler-debits-successor](old-handler-debits-successor.md): A handler of a destroyed firm takes 100 from the next firm of that name: it was opened with 5,000, and has 4,900.
+- [old-machine-displaces-moved-node](old-machine-displaces-moved-node.md): A folder that a move had left behind displaced the running node.
+- [old-majority-of-earlier-build-goes-on](old-majority-of-earlier-build-goes-on.md): Old disks from before an upgrade asked nobody.
+- [old-undo-hits-successor](old-undo-hits-successor.md): An undo from before `crank rules 3` reaches a successor that was made afterwards.
+- [old-write-still-dropped](old-write-still-dropped.md): After a rollback, old code's confirmed write is still dropped in silence, if the migration only adds a field. **Open.**
+- [old-write-to-fields-is-dropped](old-write-to-fields-is-dropped.md): Old code's write to a field was dropped if it equalled what that code was shown.
+- [old-write-undone-by-new-field](old-write-undone-by-new-field.md): Old code's own write was put back if a new optional field was set beside it.
+- [other-app-writes-into-feed](other-app-writes-into-feed.md): An app could put events into another app's feeds.
 - [overload-collapses-goodput](overload-collapses-goodput.md): Offered three times what it can settle for 20 s, a cluster answers in time only a fraction of what it can, leaves a third of the attempts unanswered instead of refused, and hands leaderships round. **Open.**
-- [overtaken-deploy-unknown-for-ever](overtaken-deploy-unknown-for-ever.md): A deploy or rollback that is repeated under its key, after a later one, gets 504 `unknown` for ever. **Open.**
-- [parquet-answer-has-no-status](parquet-answer-has-no-status.md): In `crank history parquet`, the row that `answered` a forwarded request has no `status`, `result`, `failure`, actor or method. **Open.**
-- [paused-firm-takes-new-trades](paused-firm-takes-new-trades.md): After `crank vat pause firm/bob --note "default declared"`, the manual's own example, new trades with that firm are still admitted. **Open.**
-- [payment-to-unopened-actor](payment-to-unopened-actor.md): A payment to a firm that was never opened, or was closed, gets 200. **Open.**
-- [polls-and-look-ups-ignore-scopes](polls-and-look-ups-ignore-scopes.md): A token reads the results of calls that its scopes do not take in, if a wider token of the same principal made them. **Open.**
-- [proxy-retry-called-refused](proxy-retry-called-refused.md): A call that took effect is called refused if a proxy has repeated it. **Open.**
-- [python-threads-give-up](python-threads-give-up.md): A Python client that hundreds of threads share gives up healthy calls. **Open.**
-- [queued-call-never-admitted](queued-call-never-admitted.md): A look-up says 404 of a call that is saved and still queued. **Open.**
-- [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet. **Open.**
-- [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes runs again if it comes by another route. **Open.**
-- [readyz-ignores-control-replica](readyz-ignores-control-replica.md): Replacing disks one at a time, just as the manual says, loses every disk of the control plane. **Open.**
-- [rehearsal-passes-unseen](rehearsal-passes-unseen.md): `crank upgrade cluster --check` passes without looking at anything if its exchange was used by an earlier upgrade. **Open.**
-- [repair-after-restore-pays-twice](repair-after-restore-pays-twice.md): After a restore, no repair is ever refused with `may_repeat`, so the retry of a dead letter pays an outside server a second time. **Open.**
-- [repair-counts-undone-debit](repair-counts-undone-debit.md): After a forced recovery, the manual's repair makes money: a debit that lost batches had undone is answered as if it still stood. **Open.**
-- [repair-of-plain-await-pays-twice](repair-of-plain-await-pays-twice.md): After a forced recovery, the repair of a lost call pays a second time, and is not refused with `may_repeat`. **Open.**
-- [repair-repeats-transfer](repair-repeats-transfer.md): After a forced recovery, the manual's first repair of a lost call makes its transfer a second time, and is not refused. **Open.**
-- [repeated-address-stops-failover](repeated-address-stops-failover.md): A repeated address stops failover in Python and TypeScript. **Open.**
-- [repeated-cancel-refunds-twice](repeated-cancel-refunds-twice.md): After a forced recovery has lost a cancel, the client cancels again, and the escrow is refunded twice. **Open.**
-- [rerun-accepts-unsigned-close](rerun-accepts-unsigned-close.md): A second run of `crank snapshot` accepts a close that is not signed. **Open.**
-- [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A method that an app has retired, or has rolled back, still runs for every new call from another app. **Open.**
-- [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node. **Open.**
-- [rust-twins](rust-twins.md): `old-write-to-fields-is-dropped` and `unset-field-pauses-old-task` show in Rust too. **Open.**
-- [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows. **Open.**
-- [slow-answer-never-heard](slow-answer-never-heard.md): An outside answer that takes over half of the timeout is never heard. **Open.**
-- [snapshot-history-open-to-all](snapshot-history-open-to-all.md): `crank snapshot DEST --history FOLDER` writes a secure cluster's whole history where every user of the machine can read it. **Open.**
-- [snapshot-reads-shut-others-out](snapshot-reads-shut-others-out.md): One firm that reads many things at the day's close at once has every other firm's read of that close refused with 429. **Open.**
-- [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the shared store exits with 0 and `"short": []`, though one kernel's uploads stopped long ago. **Open.**
-- [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green. **Open.**
-- [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster. **Open.**
-- [timer-stays-on-old-code](timer-stays-on-old-code.md): A deploy gets 200, but a timer that sets itself again runs the old code for ever, though the new version has its method and can take it unchanged. **Open.**
-- [trace-of-expired-transfer-never-ends](trace-of-expired-transfer-never-ends.md): The trace of a transfer that expired, or was cancelled while it waited for funds, ends for ever with "still on its way ...: the end of a sleep or wait". **Open.**
-- [trace-omits-confirmed-cancel](trace-omits-confirmed-cancel.md): A cancel gets 200 and ends its request, but the request's trace has no cancel in it: not who gave it, nor its note. **Open.**
-- [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): The trace of a request from before `crank upgrade` leaves out the repairs and the cancel that came after it, and exits with 0. **Open.**
-- [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls. **Open.**
-- [ts-ended-call-called-running](ts-ended-call-called-running.md): The TypeScript client reports ended calls as running, beside others that time out. **Open.**
-- [ts-first-rows-break-views](ts-first-rows-break-views.md): Every view of a TypeScript actor that begins with rows fails with 422 until some method has run on it. **Open.**
-- [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo. **Open.**
-- [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In a TypeScript actor, `==` says that two equal strings differ, if one was joined with `+` from a part of over 512 characters. **Open.**
-- [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In a TypeScript actor, a closure sees the next round's variables if its round of a loop ends with `continue` or a caught exception. **Open.**
-- [ts-negative-bigint-compares-backwards](ts-negative-bigint-compares-backwards.md): In a TypeScript actor, `<`, `<=`, `>` and `>=` give the opposite answer for a negative `i64` and a negative `number`. **Open.**
-- [ts-number-rounds-long-integer](ts-number-rounds-long-integer.md): A TypeScript `number` or `unknown` rounds an integer of more than 64 bits in silence, though it refuses or keeps a smaller one. **Open.**
-- [ts-private-fields-stored-as-nothing](ts-private-fields-stored-as-nothing.md): A TypeScript object with `#private` fields is stored as `{}` in an `unknown`, with 200, although it has getters and a `toJSON`. **Open.**
-- [ts-record-misses-its-key](ts-record-misses-its-key.md): A TypeScript method adds to an entry of a record, under a key that it has joined from two strings. **Open.**
-- [ts-response-json-stalls](ts-response-json-stalls.md): `response.json()` runs out of fuel on 150 KB. **Open.**
-- [ts-set-keeps-duplicates](ts-set-keeps-duplicates.md): A TypeScript method drops repeated instructions with a `Set` of `payee + text`. **Open.**
-- [ts-state-never-readable](ts-state-never-readable.md): A TypeScript actor can store, with 200, fields that it can never read again. **Open.**
-- [ts-union-comes-back-as-another](ts-union-comes-back-as-another.md): A TypeScript value of a union comes back as another alternative, if that one only adds members that may be null. **Open.**
-- [ts-wake-up-is-lost](ts-wake-up-is-lost.md): A TypeScript `waitUntil` sleeps to its timeout although its condition holds, if its own handler has changed a field and changed it back in that crank. **Open.**
-- [undo-dropped-after-destroy](undo-dropped-after-destroy.md): A request ends as `failed`, with no incident, and has made or lost money: 100 became 200 in one case, and 0 in the other. **Open.**
-- [undo-hits-successor](undo-hits-successor.md): An undo of a destroyed actor runs on the next actor of that name. **Open.**
-- [undo-overtaken-at-split-actor](undo-overtaken-at-split-actor.md): A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had. **Open.**
-- [undo-sent-after-success](undo-sent-after-success.md): A charge is refunded after its request got 200. **Open.**
-- [unread-lists-fill-memory](unread-lists-fill-memory.md): One firm that lists contracts, and does not read the answers, makes a node take 3 GB. **Open.**
-- [unset-field-pauses-old-task](unset-field-pauses-old-task.md): Adding an optional field pauses a vat, although that field is set nowhere and the only migration loses nothing. **Open.**
-- [upgrade-moves-kernels-to-lost-disks](upgrade-moves-kernels-to-lost-disks.md): `crank upgrade` reports success, but a kernel that had three sound replicas is in only one new folder, and stays shut. **Open.**
-- [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After `crank upgrade`, the continuous backup cannot be restored until every kernel has taken a new checkpoint. **Open.**
-- [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One small request makes each kernel hold about 340 MiB of tasks, where a request may have 85, for as long as its transfers wait. **Open.**
-- [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances. **Open.**
-- [younger-takes-second-asset](younger-takes-second-asset.md): A younger transfer gets the shares that an older one lacks and waits for. **Open.**
+- [overtaken-deploy-unknown-for-ever](overtaken-deploy-unknown-for-ever.md): A deploy that was repeated after a later one got 504 for ever.
+- [parquet-answer-has-no-status](parquet-answer-has-no-status.md): In the Parquet tables, the answer to a forwarded request had no status.
+- [paused-firm-takes-new-trades](paused-firm-takes-new-trades.md): After `crank vat pause firm/bob --note "default declared"`, the manual's own example, new trades with that firm are still admitted.
+- [payment-to-unopened-actor](payment-to-unopened-actor.md): A payment to a firm that was never opened, or was closed, gets 200.
+- [polls-and-look-ups-ignore-scopes](polls-and-look-ups-ignore-scopes.md): A narrow token read the results of its principal's other calls.
+- [proxy-retry-at-waiting-node](proxy-retry-at-waiting-node.md): Python and TypeScript say `refused` of a call that took effect, if a proxy repeats it at a node that has no cluster yet (D18, D2, N98). **Open.**
+- [proxy-retry-called-refused](proxy-retry-called-refused.md): A call that a proxy had repeated was reported as refused.
+- [python-threads-give-up](python-threads-give-up.md): A Python client that hundreds of threads share gives up healthy calls.
+- [queued-call-never-admitted](queued-call-never-admitted.md): A look-up says 404 of a call that is saved and still queued.
+- [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet.
+- [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
+- [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
+- [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
+- [rehearsal-passes-unseen](rehearsal-passes-unseen.md): A rehearsal passed unseen if its exchange held an earlier upgrade.
+- [repair-after-restore-pays-twice](repair-after-restore-pays-twice.md): After a restore no repair was refused, so a retry paid twice.
+- [repair-counts-undone-debit](repair-counts-undone-debit.md): A debit that lost batches had undone was answered as if it stood.
+- [repair-of-plain-await-pays-twice](repair-of-plain-await-pays-twice.md): The repair of an awaited call paid twice, and was not refused.
+- [repair-repeats-at-a-branch](repair-repeats-at-a-branch.md): A repair paid again at a branch that had opened since the loss.
+- [repair-repeats-transfer](repair-repeats-transfer.md): The first repair of a lost call made its transfer again.
+- [repeated-address-stops-failover](repeated-address-stops-failover.md): A repeated address stops failover in Python and TypeScript.
+- [repeated-cancel-refunds-twice](repeated-cancel-refunds-twice.md): A cancel that was lost and repeated refunded twice.
+- [rerun-accepts-unsigned-close](rerun-accepts-unsigned-close.md): A second run wrote a close that no majority had signed.
+- [restore-forgets-last-close](restore-forgets-last-close.md): After a restore, a close was compared with the cluster's first day.
+- [restored-gap-stops-backup-and-feeds](restored-gap-stops-backup-and-feeds.md): A cluster that was restored past a gap sent no latest batches to its store. **Fixed in part.**
+- [retired-method-frees-new-map](retired-method-frees-new-map.md): A retired method's name counted as a retired map.
+- [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
+- [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it. **Open.**
+- [rollback-refuses-update-in-place](rollback-refuses-update-in-place.md): After a rollback, a timer that adds 1 to each row pauses its vat as a "copy", though it moves nothing and the migration has the manual's `merge`. **Open.**
+- [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node.
+- [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
+- [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.
+- [second-undo-of-destroy-fails](second-undo-of-destroy-fails.md): A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone. **Open.**
+- [slow-answer-never-heard](slow-answer-never-heard.md): An answer after half of the timeout was never heard.
+- [snapshot-history-open-to-all](snapshot-history-open-to-all.md): The folder of `crank snapshot --history` was open to all users.
+- [snapshot-reads-shut-others-out](snapshot-reads-shut-others-out.md): One firm's reads of a snapshot had all others refused.
+- [sound-join-stalls](sound-join-stalls.md): An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client. **Open.**
+- [split-actor-blocks-event-stream](split-actor-blocks-event-stream.md): A guarded actor's branch stopped its kernel's stream of events.
+- [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the store passed as whole though a kernel had stopped uploading.
+- [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green.
+- [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
+- [text-keys-pass-the-door](text-keys-pass-the-door.md): Calls that waited for a search of their keys filled a node's memory.
+- [timer-stays-on-old-code](timer-stays-on-old-code.md): A timer that set itself again ran the old code for ever.
+- [timer-still-on-rolled-back-code](timer-still-on-rolled-back-code.md): After a rollback, a timer that sets itself again still runs the faulty code for ever, if its argument has a random id, a set or a map with integer keys. **Open.**
+- [trace-of-expired-transfer-never-ends](trace-of-expired-transfer-never-ends.md): The trace of a transfer that expired, or was cancelled while it waited for funds, ends for ever with "still on its way ...: the end of a sleep or wait".
+- [trace-omits-confirmed-cancel](trace-omits-confirmed-cancel.md): A trace left out a cancel if it found the outcome without it.
+- [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
+- [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline. **Fixed in part.**
+- [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
+- [ts-burst-over-tls-collapses](ts-burst-over-tls-collapses.md): A TypeScript client with a short timeout gives up a whole burst of calls over TLS.
+- [ts-constructor-rows-run-out-of-fuel](ts-constructor-rows-run-out-of-fuel.md): A TypeScript constructor that adjusts its rows runs out of fuel. **Fixed in part.**
+- [ts-default-closure-sees-old-parameter](ts-default-closure-sees-old-parameter.md): A closure in a default value never sees another parameter change.
+- [ts-ended-call-called-running](ts-ended-call-called-running.md): The TypeScript client reports ended calls as running, beside others that time out.
+- [ts-first-rows-break-views](ts-first-rows-break-views.md): Every view of a TypeScript actor that begins with rows fails with 422 until some method has run on it.
+- [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo.
+- [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was. **Open.**
+- [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
+- [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
+- [ts-negative-bigint-compares-backwards](ts-negative-bigint-compares-backwards.md): In TypeScript, a negative `bigint` compared backwards with a negative `number`.
+- [ts-number-rounds-long-integer](ts-number-rounds-long-integer.md): A TypeScript `number` or `unknown` rounds an integer of more than 64 bits in silence, though it refuses or keeps a smaller one.
+- [ts-private-fields-stored-as-nothing](ts-private-fields-stored-as-nothing.md): A TypeScript object with `#private` fields is stored as `{}` in an `unknown`, with 200, although it has getters and a `toJSON`.
+- [ts-record-misses-its-key](ts-record-misses-its-key.md): In TypeScript, a record did not find a key that it had just been given.
+- [ts-response-json-stalls](ts-response-json-stalls.md): `response.json()` runs out of fuel on 150 KB. **Fixed in part.**
+- [ts-row-still-never-readable](ts-row-still-never-readable.md): A TypeScript row that grows after a wait can never be read.
+- [ts-set-keeps-duplicates](ts-set-keeps-duplicates.md): In TypeScript, a `Set` did not find an equal long string.
+- [ts-state-never-readable](ts-state-never-readable.md): A TypeScript actor can store, with 200, fields that it can never read again.
+- [ts-table-shows-in-new-object](ts-table-shows-in-new-object.md): A table shows in the value of a new TypeScript object.
+- [ts-undo-steps-run-out-of-fuel](ts-undo-steps-run-out-of-fuel.md): A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields. **Open.**
+- [ts-union-comes-back-as-another](ts-union-comes-back-as-another.md): A TypeScript value of a union comes back as another alternative, if that one only adds members that may be null.
+- [ts-wake-up-is-lost](ts-wake-up-is-lost.md): A TypeScript `waitUntil` sleeps to its timeout although its condition holds, if its own handler has changed a field and changed it back in that crank.
+- [ts-wake-up-lost-on-first-call](ts-wake-up-lost-on-first-call.md): A TypeScript wait sleeps on in an actor's first call.
+- [undo-dropped-after-destroy](undo-dropped-after-destroy.md): A request ends as `failed`, with no incident, and has made or lost money: 100 became 200 in one case, and 0 in the other.
+- [undo-hits-successor](undo-hits-successor.md): An undo of a destroyed actor runs on the next actor of that name.
+- [undo-overtaken-at-split-actor](undo-overtaken-at-split-actor.md): A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had.
+- [undo-sent-after-success](undo-sent-after-success.md): A charge is refunded after its request got 200.
+- [undone-destroy-strands-handlers](undone-destroy-strands-handlers.md): A request that is `failed` makes another lose 100: that one stalls with "till/b does not exist", though the till does. **Open.**
+- [unread-lists-fill-memory](unread-lists-fill-memory.md): Unread lists of actors filled a node's memory.
+- [unset-field-pauses-old-task](unset-field-pauses-old-task.md): An optional field that was set nowhere paused the vat of an old task.
+- [upgrade-moves-kernels-to-lost-disks](upgrade-moves-kernels-to-lost-disks.md): An upgrade moved replicas to stand-ins, whose data it threw away.
+- [upgrade-pauses-task-that-only-reads](upgrade-pauses-task-that-only-reads.md): An upgrade pauses the vat of an old task that only reads an array in its actor's fields. **Open.**
+- [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After an upgrade, a backup that passed its replay could not be restored.
+- [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
+- [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.
+- [witness-of-abandoned-move-displaces-nodes](witness-of-abandoned-move-displaces-nodes.md): A node that starts late makes all three running replicas of a kernel exit and ask to be emptied, for copies that were deleted. **Open.**
+- [younger-takes-second-asset](younger-takes-second-asset.md): A younger transfer gets the shares that an older one lacks and waits for.

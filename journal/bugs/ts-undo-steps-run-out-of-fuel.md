@@ -1,0 +1,12 @@
+# A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields
+
+**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/ts-undo-steps-run-out-of-fuel.py) is expected to fail.
+
+A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields.
+
+It touches no field. Built by 96095e44, the method has fuel for over 2,400 rows, and built anew for 23.
+Likewise, an isolated method that reads 70 rows, waits and then makes 1,500 calls now runs out of fuel or memory. It could make over 2,100.
+Takes: plain use, and the rebuild that the changelog asks for.
+Promise: "One crank has the fuel for about 3,500 calls" in docs/guide/typescript.md, and that apps keep working after an upgrade.
+Cause: `undoBy` in crates/typescript/sdk/undo.ts encodes all fields at each step (`snapshot`). `beginWait` in runtime/arms.ts copies 64 reads for each call.
+Control: the same 50 rows at an actor with small fields, and the same calls from an overlapping method.
