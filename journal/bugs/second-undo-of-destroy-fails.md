@@ -1,6 +1,6 @@
 # A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/second-undo-of-destroy-fails.py) is expected to fail.
+**Fixed.** An independent check found it.
 
 A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone.
 
@@ -9,3 +9,7 @@ Takes: plain use. One step destroys its actor and names two undos: one opens the
 Promise: D21, D22, B3.
 Cause: `premise_of_undo` in crates/kernel/src/crank/premises.rs gives each undo of that step `IsVacant`, which the first makes false.
 Control: a till with no row, whose step has one undo.
+
+**Fix.** The undo of a `destroy` also fits the actor that an earlier undo of the same step has brought back.
+
+**Test.** `a_destroy_that_is_undone_in_several_calls_leaves_the_actor_and_its_handlers_as_they_were`.

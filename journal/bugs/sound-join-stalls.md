@@ -1,6 +1,6 @@
 # An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/sound-join-stalls.py) is expected to fail.
+**Fixed.** An independent check found it.
 
 An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client.
 
@@ -11,3 +11,7 @@ Promise: N30 ("An isolated method's own writes cause no conflict").
 Cause: `check_write` in crates/sdk/src/arms.rs, and `write` in crates/typescript/sdk/runtime/arms.ts. They take any read before
 a wait for a stale one, and fail the second arm after the first has committed.
 Control: the same arms awaited in turn.
+
+**Fix.** An arm now conflicts only if it overwrites what it had read and another has written since. [That rule and its limits](k3-join-loses-update.md) replace the first.
+
+**Test.** `an_arm_conflicts_only_if_it_overwrites_what_another_has_written`.

@@ -1,6 +1,6 @@
 # A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/ts-undo-steps-run-out-of-fuel.py) is expected to fail.
+**Fixed.** An independent check found it.
 
 A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields.
 
@@ -10,3 +10,7 @@ Takes: plain use, and the rebuild that the changelog asks for.
 Promise: "One crank has the fuel for about 3,500 calls" in docs/guide/typescript.md, and that apps keep working after an upgrade.
 Cause: `undoBy` in crates/typescript/sdk/undo.ts encodes all fields at each step (`snapshot`). `beginWait` in runtime/arms.ts copies 64 reads for each call.
 Control: the same 50 rows at an actor with small fields, and the same calls from an overlapping method.
+
+**Fix.** A step encodes the fields only if the handler has one of their objects in hand, and a crank encodes at most 32 KiB for that. A wait no longer copies its arm's reads.
+
+**Test.** `a_typescript_step_does_not_pay_for_fields_that_it_leaves_alone`.

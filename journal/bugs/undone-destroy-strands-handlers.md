@@ -1,6 +1,6 @@
 # A request that is `failed` makes another lose 100: that one stalls with "till/b does not exist", though the till does
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/undone-destroy-strands-handlers.py) is expected to fail.
+**Fixed.** An independent check found it.
 
 A request that is `failed` makes another lose 100: that one stalls with "till/b does not exist", though the till does.
 
@@ -9,3 +9,7 @@ Takes: plain use, in Rust or TypeScript. A handler waits at an actor. Another re
 Promise: B3 and D3 (a failed request leaves no effect), N32.
 Cause: crates/kernel/src/tasks/lives.rs. The undo of a `destroy` gives the life back to undos, but tasks stay `Outlived` for good.
 Control: the same handler, with no failed request beside it.
+
+**Fix.** The undo of a `destroy` names the handlers that were waiting, and takes their marks off.
+
+**Test.** `a_destroy_that_is_undone_in_several_calls_leaves_the_actor_and_its_handlers_as_they_were`.
