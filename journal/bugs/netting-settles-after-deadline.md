@@ -15,3 +15,6 @@ deadline only after it has tried that entry.
 **Test.** `entries_behind_500_that_are_short_settle_or_expire_in_time`.
 
 **Cost.** Trades are netted only against the others of their 500.
+
+A cycle still tries one transfer for each entry that is short, so it can be long. The reproduction's one run after the fix gave no verdict for that reason:
+its control, behind 499 such entries, took 38 s on a busy machine. That of [the same cause](instructions-outlive-deadline.md) no longer shows.
