@@ -688,3 +688,34 @@ Two independent checks read the changes to these tests in 4070f568..2d88825a, an
 - ea05f3f6, cli incidents `dead_letters_and_stalled_tasks_are_listed`: stricter; one check is added.
 - ae557af8, node tests' `Group`: as strict; the backlog is off unless a test sets it.
 - 33575216, server `addresses_that_cannot_work_together_are_refused`: stricter; `Ok(())` became `Ok(None)`, which also forbids a warning, and one case is added.
+
+## The fixes to undos, pauses and clients
+
+An independent check read the changes to these tests. Model-labelled.
+
+- kernel `new_fields::an_old_task_is_held_back_until_...` (32257927): **weaker** than in 2d88825a. "slow swap backwards" has left `COPIES`, so a bare `merge` must now let that swap go, and the freeze stays on the wrong card. That is the open part of K1, and what 4070f568 demanded. It is the price of not taking an update in place for a copy. Three ways stay held, and not four as said above.
+- kernel `cancels::a_trade_can_be_cancelled_until_its_second_firm_has_been_asked`: as strict. The contract's kernel is cut off until it has admitted the trade, so that it has not heard of the pause. No assertion changed.
+- kernel `cuts::transfer`: as strict. The pause now follows the admission. The same assertions still require the books 90 and 100, and an open call.
+- kernel `lost_batches::a_reply_to_a_lost_task_decides_no_new_trade_...`: as strict. Each seller is paused after its trade's admission, and it now also asserts that both trades wait.
+- kernel `lost_books::slow_trade` (three tests): as strict. The pause follows the admission. The set-up does not assert that the trade waits, but the third test could not get its stall otherwise.
+- kernel `lost_books::the_second_leg_of_a_lost_trade_...`: as strict; the same change of order, and the same books are required.
+- kernel `pauses::the_pause_of_a_whole_firm_pauses_no_vat_of_another_kernel`: as strict; only renamed.
+- kernel `undo::undos_that_do_not_fit_...`: stricter; it also requires the stall's words.
+- kernel `successors`: as strict; two tests are added, and none changed.
+- kernel `awaits::a_send_to_its_own_actor_arrives_...`: rightly changed. It demanded that a forward write after a stale read, which is `forward-escapes-isolation`. It now requires a conflict, and an exact count that shows that the send arrived.
+- kernel `lost_destroys::a_change_that_is_taken_back_after_a_destroy_...`: rightly changed. `failed` with an undo that was never made is `undo-dropped-after-destroy`. It now requires a stall, and one incident with one failed undo. The successor's seats are checked as before.
+- kernel `stormy_shops::an_undo_leaves_alone_the_successor_...`: rightly changed, from `failed` to `stalled` for the same reason; the check of the successor is the same.
+- cli `closes::a_trade_that_stays_open_fails_a_close_and_is_listed`: rightly changed. A trade with a paused firm is now refused, so it pauses a branch. All assertions are kept. They now concern a split seller, and no longer a whole one.
+- cli `levers::the_hottest_firm_is_found_paused_and_resumed_...`: rightly changed. Its lane came from trades that were admitted after the pause, which was the bug. It now pauses again until it catches one under way. Only the set-up repeats, within the same limit, and the checks of the books cover every round. It does depend on a race.
+- cli `client_cases`: stricter; three cases are added to the nine. The stand-in reads a body to its end, which changes no expected outcome.
+- cli `stuck_feeds::a_feed_ends_at_a_node_that_hears_no_leader`: stricter. It reads at a node that has an index, which the bug needs. No case is left for a node without one.
+- cli `stuck_feeds::open`: rightly changed, and a little more lenient. A broken connection now ends the lines, where it used to panic. Every caller requires some line, so silence still fails. Only `the_cursor_of_a_quiet_feed_...` tries again, after its clock has jumped by two days.
+- cli `testing/purse.ts.txt` (67528d5b): rightly changed. It demanded that old code drop a stored null, which is K13. The blank card now has no owner, like its Rust twin, and no assertion changed.
+- sim `outside`: stricter. No payment may be made twice, and a second sweep forces a loss. Seeds and limits are the same, though the new draws give each seed another run.
+- sim `Operator::face_loss` (every seed with a reopening): stricter in what it judges. Half of the operators now refuse every repeat, so only half as many seeds try consent. The new draw changes the operator's later choices. No judge or limit was relaxed.
+- sim `planted/checkpoint-omits-lanes` and `rejoin-trusts-own-members`: as strict; the same bugs, planted in code that has moved.
+- cli `keys::the_rust_client_of_format_5_...`: stricter; one more case.
+- cli `security::readers::no_route_may_be_cached_...`: stricter; it tries every method, with the same checks of each GET.
+- storage `a_store_that_was_moved_gets_what_was_pruned_after_the_copy`: stricter; the fetch is first cut short, and the final comparison is the same.
+- typescript `stores::a_condition_holds_once_...`: stricter; it tries a new actor as well as a stored one.
+- typescript `trials` and kernel `bank` (apps for tests): as strict; they gain a field, a branch and statements that only new cases fill or take.

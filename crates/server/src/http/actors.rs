@@ -204,7 +204,7 @@ async fn perform(
     let patience = wait.saturating_sub(came.elapsed());
     let mut reply = api.inbox.perform_for(arrival, kernel, operation, patience).await;
     if first_receipt::is_missing_from(&reply) {
-        reply = Box::pin(first_receipt::restore(api, reply)).await;
+        reply = Box::pin(first_receipt::restore(api, pass.principal(), reply)).await;
     }
     api.metrics.reply(&reply, came.elapsed());
     pass.allowance().charge_for_refusal(&reply);

@@ -91,7 +91,7 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => return Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         };
-        match find(api, (kernel, latest), call, deadline).await {
+        match find(api, (kernel, latest), (&call.principal, call.digest()), deadline).await {
             Ok(KeyState::Finished(it)) if it.batch <= latest => {
                 let detail = "this key was used longer ago than the key window; /v1/keys has that \
                               call's answer, and a new call needs a new key";

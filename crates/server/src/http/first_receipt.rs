@@ -16,10 +16,10 @@ pub fn is_missing_from(reply: &Reply) -> bool {
 }
 
 /// If no index answers in time, the reply stays as it is. That is true too, and the client must hear that its call is saved.
-pub async fn restore(api: &ApiState, reply: Reply) -> Reply {
+pub async fn restore(api: &ApiState, principal: &str, reply: Reply) -> Reply {
     let Reply::Saved(request, ..) = reply else { return reply };
     let deadline = Instant::now() + RECEIPT_PATIENCE;
-    match find(api, (request.kernel, request.batch), request.key, deadline).await {
+    match find(api, (request.kernel, request.batch), (principal, request.key), deadline).await {
         Ok(KeyState::Running(first, hash)) if first == request => {
             Reply::Saved(request, request.batch, hash)
         }

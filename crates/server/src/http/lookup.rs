@@ -7,7 +7,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use crank_index::{KeyState, Unanswered};
 use crank_kernel::{
-    ActorId, BatchIndex, Code, Finished, KernelId, NAME_BYTES_MAX, Problem, Query, Request,
+    ActorId, BatchIndex, Code, Finished, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query,
+    Request,
 };
 use crank_node::{Freshness, Operation, Reply};
 use crank_trust::Need;
@@ -83,17 +84,19 @@ async fn look_up(
     for key in given.quoted.into_iter().chain([given.key]) {
         if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_))) {
             request.key = key;
-            state = find(&api, (kernel, latest), &request, deadline).await;
+            state = find(&api, (kernel, latest), (&request.principal, request.digest()), deadline)
+                .await;
         }
         while matches!(state, Err(Untold::Gap(_))) && Instant::now() + RETRY_PAUSE < deadline {
             sleep(RETRY_PAUSE).await;
-            state = find(&api, (kernel, latest), &request, deadline).await;
+            state = find(&api, (kernel, latest), (&request.principal, request.digest()), deadline)
+                .await;
         }
     }
     if matches!(state, Ok(KeyState::Unused)) {
         // The index is asked again, since the request may have left the queue meanwhile.
         let batch = api.batch_without_queued(kernel, &request, deadline).await?;
-        state = find(&api, (kernel, batch), request.digest(), deadline).await;
+        state = find(&api, (kernel, batch), (&request.principal, request.digest()), deadline).await;
     }
     let state = state.map_err(|untold| untold.into_error(kernel))?;
     if let KeyState::Running(id, _) | KeyState::Finished(Finished { request: id, .. }) = state
@@ -121,18 +124,17 @@ async fn look_up(
 pub async fn find(
     api: &ApiState,
     (kernel, at_least): (KernelId, BatchIndex),
-    call: &Request,
+    (principal, key): (&str, KeyDigest),
     deadline: Instant,
 ) -> Result<KeyState, Untold> {
     let mut why = "no index has answered in time".to_owned();
-    let (key, mut gaps) = (call.digest(), 0);
+    let mut gaps = 0;
     for turn in 0.. {
         // An index that is only busy or behind may have the batches that the others lack.
         let gaps_before = std::mem::take(&mut gaps);
         let ask = async {
             sleep(RETRY_PAUSE * (turn as u32).saturating_sub(1)).await;
-            let (_turn, node) =
-                (ASKING.take(&call.principal).await, api.indexes.choose(kernel, turn));
+            let (_turn, node) = (ASKING.take(principal).await, api.indexes.choose(kernel, turn));
             api.indexes.ask(node, Question::Key { kernel, at_least, key }, turn).await
         };
         match timeout_at(deadline, ask).await {

@@ -256,8 +256,9 @@ impl Stream {
         };
         for LineReply { line, kernel, reply } in replies.extract_if(.., lacks_it) {
             let (api, outlet) = (Arc::clone(&self.api), self.outlet.clone());
+            let principal = self.pass.principal().to_owned();
             tokio::spawn(async move {
-                let reply = first_receipt::restore(&api, reply).await;
+                let reply = first_receipt::restore(&api, &principal, reply).await;
                 outlet.send(LineReply { line, kernel, reply });
             });
         }
