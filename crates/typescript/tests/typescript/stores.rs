@@ -117,5 +117,6 @@ fn a_row_that_grows_after_a_wait_stays_readable() {
     let module = module();
     let mut archive = Actor::new(&module, "archive");
     while archive.call("append", NONE).result().is_ok() {}
+    assert_eq!(archive.replies, 1, "the read has failed, and not the write");
     assert!(archive.call("count", NONE).result().unwrap().as_u64() >= Some(1000));
 }
