@@ -429,7 +429,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [default-changes-value-of-added-field](default-changes-value-of-added-field.md): A deploy still changes a stored value: a card with no limit gets one of 100, if it was stored before `limit` was added. **Open.**
 - [destroy-hides-events](destroy-hides-events.md): A kernel's stream left out a destroyed actor's events in silence.
 - [destroyed-actor-stays-listed](destroyed-actor-stays-listed.md): `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good.
-- [destroyer-debits-successor](destroyer-debits-successor.md): Somebody opens a till with 500 and has 400: the handler that destroyed its predecessor woke up and debited it, with a 200. **Open.**
+- [destroyer-debits-successor](destroyer-debits-successor.md): Somebody opens a till with 500 and has 400: the handler that destroyed its predecessor woke up and debited it, with a 200.
 - [dev-restore-ignored](dev-restore-ignored.md): A rehearsal of a restore passed without reading the export.
 - [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
 - [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
@@ -449,7 +449,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
 - [infinite-result-is-null](infinite-result-is-null.md): An infinite result comes as `null`.
 - [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then.
-- [join-still-loses-update](join-still-loses-update.md): Two arms of a join in an isolated method each add 100, the call gets 200, and the till has gained 100. **Open.**
+- [join-still-loses-update](join-still-loses-update.md): Two arms of a join in an isolated method each add 100, the call gets 200, and the till has gained 100.
 - [joined-undos-in-wrong-order](joined-undos-in-wrong-order.md): Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money.
 - [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind. **Fixed in part.**
 - [k10-one-gap-ends-all-backups](k10-one-gap-ends-all-backups.md): One lost segment ended all backups (K10).
@@ -498,6 +498,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [k81-hidden-wait-builds-unmarked](k81-hidden-wait-builds-unmarked.md): A TypeScript method that waits behind `any`, or inside a package, builds with no mark. **Open.**
 - [k82-timer-cancel-fails-after-split](k82-timer-cancel-fails-after-split.md): To cancel a timer fails its handler once the actor has split or merged. **Open.**
 - [k84-repeated-202-moves](k84-repeated-202-moves.md): A repeated 202 names another batch after a restart. **Fixed in part.**
+- [k92-languages-leave-different-parts](k92-languages-leave-different-parts.md): K92: Rust and TypeScript leave different rows at the parts of a split actor. **No bug.**
 - [kept-field-sends-undo](kept-field-sends-undo.md): A Rust step whose only change is a field inside `keep_on_failure` sends its undo. **Fixed in part.**
 - [kept-row-sends-undo](kept-row-sends-undo.md): A `failed` request makes money: a wallet with 30 refuses a charge of 100, and then has 130.
 - [key-struct-changes-unchecked](key-struct-changes-unchecked.md): The deploy check did not look inside the keys of a Rust map.
@@ -560,11 +561,11 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node.
 - [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
 - [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.
-- [second-undo-of-destroy-fails](second-undo-of-destroy-fails.md): A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone. **Open.**
+- [second-undo-of-destroy-fails](second-undo-of-destroy-fails.md): A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone.
 - [slow-answer-never-heard](slow-answer-never-heard.md): An answer after half of the timeout was never heard.
 - [snapshot-history-open-to-all](snapshot-history-open-to-all.md): The folder of `crank snapshot --history` was open to all users.
 - [snapshot-reads-shut-others-out](snapshot-reads-shut-others-out.md): One firm's reads of a snapshot had all others refused.
-- [sound-join-stalls](sound-join-stalls.md): An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client. **Open.**
+- [sound-join-stalls](sound-join-stalls.md): An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client.
 - [split-actor-blocks-event-stream](split-actor-blocks-event-stream.md): A guarded actor's branch stopped its kernel's stream of events.
 - [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the store passed as whole though a kernel had stopped uploading.
 - [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green.
@@ -583,7 +584,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-ended-call-called-running](ts-ended-call-called-running.md): The TypeScript client reports ended calls as running, beside others that time out.
 - [ts-first-rows-break-views](ts-first-rows-break-views.md): Every view of a TypeScript actor that begins with rows fails with 422 until some method has run on it.
 - [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo.
-- [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was. **Open.**
+- [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was. **Fixed in part.**
 - [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
 - [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
 - [ts-negative-bigint-compares-backwards](ts-negative-bigint-compares-backwards.md): In TypeScript, a negative `bigint` compared backwards with a negative `number`.
@@ -595,7 +596,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-set-keeps-duplicates](ts-set-keeps-duplicates.md): In TypeScript, a `Set` did not find an equal long string.
 - [ts-state-never-readable](ts-state-never-readable.md): A TypeScript actor can store, with 200, fields that it can never read again.
 - [ts-table-shows-in-new-object](ts-table-shows-in-new-object.md): A table shows in the value of a new TypeScript object.
-- [ts-undo-steps-run-out-of-fuel](ts-undo-steps-run-out-of-fuel.md): A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields. **Open.**
+- [ts-undo-steps-run-out-of-fuel](ts-undo-steps-run-out-of-fuel.md): A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields.
 - [ts-union-comes-back-as-another](ts-union-comes-back-as-another.md): A TypeScript value of a union comes back as another alternative, if that one only adds members that may be null.
 - [ts-wake-up-is-lost](ts-wake-up-is-lost.md): A TypeScript `waitUntil` sleeps to its timeout although its condition holds, if its own handler has changed a field and changed it back in that crank.
 - [ts-wake-up-lost-on-first-call](ts-wake-up-lost-on-first-call.md): A TypeScript wait sleeps on in an actor's first call.
@@ -603,7 +604,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-hits-successor](undo-hits-successor.md): An undo of a destroyed actor runs on the next actor of that name.
 - [undo-overtaken-at-split-actor](undo-overtaken-at-split-actor.md): A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had.
 - [undo-sent-after-success](undo-sent-after-success.md): A charge is refunded after its request got 200.
-- [undone-destroy-strands-handlers](undone-destroy-strands-handlers.md): A request that is `failed` makes another lose 100: that one stalls with "till/b does not exist", though the till does. **Open.**
+- [undone-destroy-strands-handlers](undone-destroy-strands-handlers.md): A request that is `failed` makes another lose 100: that one stalls with "till/b does not exist", though the till does.
 - [unread-lists-fill-memory](unread-lists-fill-memory.md): Unread lists of actors filled a node's memory.
 - [unset-field-pauses-old-task](unset-field-pauses-old-task.md): An optional field that was set nowhere paused the vat of an old task.
 - [upgrade-moves-kernels-to-lost-disks](upgrade-moves-kernels-to-lost-disks.md): An upgrade moved replicas to stand-ins, whose data it threw away.
