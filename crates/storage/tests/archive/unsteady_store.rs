@@ -273,7 +273,7 @@ fn a_store_that_was_moved_gets_what_was_pruned_after_the_copy() {
     };
     // As soon as anything has been fetched, the store shows that it lacks the rest.
     let copied = held();
-    for operations in (0..100).take_while(|_| held() == copied) {
+    for operations in (0..10_000).step_by(10).take_while(|_| held() == copied) {
         let (store, mount_point) = (depot.disk.clone(), MemoryStore::default());
         let mount =
             Mount { store, mount_point, operations_left: Arc::new((operations + 3).into()) };
