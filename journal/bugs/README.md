@@ -409,6 +409,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
 - [cache-serves-stale-reads](cache-serves-stale-reads.md): A caching proxy served old reads.
 - [cancel-never-ends-after-forward](cancel-never-ends-after-forward.md): A request that was forwarded to another kernel cannot be cancelled while its handler makes one call after another.
+- [cancel-of-two-forwarding-callees](cancel-of-two-forwarding-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees each poll by a call and then a forward to themselves. **Open.**
 - [check-passes-false-books](check-passes-false-books.md): The check of a snapshot passed false books. **Fixed in part.**
 - [clean-stop-drops-open-calls](clean-stop-drops-open-calls.md): A node that gets SIGTERM hangs up, with no answer, on every call that needs more than about a second longer.
 - [clients-return-to-silent-node](clients-return-to-silent-node.md): A paused vat sends a client back to a frozen node.
@@ -528,6 +529,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [old-write-still-dropped](old-write-still-dropped.md): After a rollback, old code's confirmed write is still dropped in silence, if the migration only adds a field. **Open.**
 - [old-write-to-fields-is-dropped](old-write-to-fields-is-dropped.md): Old code's write to a field was dropped if it equalled what that code was shown.
 - [old-write-undone-by-new-field](old-write-undone-by-new-field.md): Old code's own write was put back if a new optional field was set beside it.
+- [oldest-undo-strands-the-others](oldest-undo-strands-the-others.md): A failed request stalls with two undos that no retry can make, though all three would succeed newest first. **Open.**
 - [other-app-writes-into-feed](other-app-writes-into-feed.md): An app could put events into another app's feeds.
 - [overload-collapses-goodput](overload-collapses-goodput.md): Offered three times what it can settle for 20 s, a cluster answers in time only a fraction of what it can, leaves a third of the attempts unanswered instead of refused, and hands leaderships round. **Open.**
 - [overtaken-deploy-unknown-for-ever](overtaken-deploy-unknown-for-ever.md): A deploy that was repeated after a later one got 504 for ever.
@@ -538,6 +540,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [proxy-retry-at-waiting-node](proxy-retry-at-waiting-node.md): Python and TypeScript say `refused` of a call that took effect, if a proxy repeats it at a node that has no cluster yet (D18, D2, N98). **Open.**
 - [proxy-retry-called-refused](proxy-retry-called-refused.md): A call that a proxy had repeated was reported as refused.
 - [python-threads-give-up](python-threads-give-up.md): A Python client that hundreds of threads share gives up healthy calls.
+- [python-threads-wait-at-frozen-node](python-threads-wait-at-frozen-node.md): When one node of three freezes, some of 400 threads that share a Python client give up with `unknown`, though the other two nodes serve. **Open.**
 - [queued-call-never-admitted](queued-call-never-admitted.md): A look-up says 404 of a call that is saved and still queued.
 - [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
@@ -562,6 +565,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
 - [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.
 - [second-undo-of-destroy-fails](second-undo-of-destroy-fails.md): A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone.
+- [short-change-outlives-deadline](short-change-outlives-deadline.md): A transfer that is short of one asset takes no place in its line and outlives its deadline, while a branch holds rights to another asset. **Open.**
 - [slow-answer-never-heard](slow-answer-never-heard.md): An answer after half of the timeout was never heard.
 - [snapshot-history-open-to-all](snapshot-history-open-to-all.md): The folder of `crank snapshot --history` was open to all users.
 - [snapshot-reads-shut-others-out](snapshot-reads-shut-others-out.md): One firm's reads of a snapshot had all others refused.
