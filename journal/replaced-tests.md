@@ -719,3 +719,6 @@ An independent check read the changes to these tests. Model-labelled.
 - storage `a_store_that_was_moved_gets_what_was_pruned_after_the_copy`: stricter; the fetch is first cut short, and the final comparison is the same.
 - typescript `stores::a_condition_holds_once_...`: stricter; it tries a new actor as well as a stored one.
 - typescript `trials` and kernel `bank` (apps for tests): as strict; they gain a field, a branch and statements that only new cases fill or take.
+
+`split_firms::a_restored_cluster_finishes_the_trades..` had a trade admitted with a firm that was already paused, which is now refused. The trade is now admitted first, behind a cut.
+No demand changed. Nobody else has read that change.

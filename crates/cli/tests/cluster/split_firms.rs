@@ -294,7 +294,17 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
         (format!("firm/{payee}"), 2),
     ];
     let paused = paused.map(|(vat, kernel)| (vat, old.node(nodes[kernel]).url.clone()));
-    paused.iter().for_each(|(vat, _)| drop(crank(&old, &["vat", "pause", vat])));
+    // The sale is admitted before the payee's pause, and reaches its firms after it.
+    network.cut(nodes.iter().flat_map(|&from| nodes.map(|to| (from, to))));
+    let sale = actors::settle(&distant, Trade { qty: 1, price: PRICE }).key("sale");
+    let headers = [("prefer", "respond-async"), ("idempotency-key", "sale")];
+    let trade = json!({"qty": 1, "price": PRICE}).to_string();
+    let saved = post(&old, nodes[0], &format!("contract/{distant}/settle"), &headers, &trade);
+    let replying = body(&saved, 202)["request"].as_str().unwrap().to_owned();
+    crank(&old, &["vat", "pause", &paused[2].0, "--url", &paused[2].1]);
+    network.heal();
+    old.wait_until_serving().unwrap();
+    paused[..2].iter().for_each(|(vat, _)| drop(crank(&old, &["vat", "pause", vat])));
 
     // The first firm holds its cash while the second recalls its shares, from a paused branch too.
     let recalling = begin(&old, &mut market, 0, SHARES * 9 / 10);
@@ -307,8 +317,6 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
     old.wait_for("the other branches to return their rights", awaits_one).unwrap();
     // The first firm's paused branch is to decide a trade, and is the first to be merged.
     let deciding = begin(&old, &mut market, 2, 7);
-    let sale = actors::settle(distant, Trade { qty: 1, price: PRICE }).key("sale");
-    let replying = old.send(&sale.clone().until_saved()).unwrap().request.unwrap();
     for buyer in [&market.firms[2], &payer] {
         let holds = |old: &Cluster| {
             let has: Balance = old.result(&actors::balance(buyer)).unwrap();
