@@ -302,7 +302,7 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
     let saved = post(&old, nodes[0], &format!("contract/{distant}/settle"), &headers, &trade);
     let replying = body(&saved, 202)["request"].as_str().unwrap().to_owned();
     crank(&old, &["vat", "pause", &paused[2].0, "--url", &paused[2].1]);
-    network.heal();
+    network.heal(false);
     old.wait_until_serving().unwrap();
     paused[..2].iter().for_each(|(vat, _)| drop(crank(&old, &["vat", "pause", vat])));
 
