@@ -1,10 +1,9 @@
-# Python and TypeScript say `refused` of a call that took effect, if a proxy repeats it at a node that has no cluster yet (D18, D2, N98)
+# A call that a proxy had repeated at a node with no cluster was reported as refused
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/clients/proxy-retry-at-waiting-node.py) is expected to fail.
+**Fixed.** An independent check of the clients found it.
 
-Python and TypeScript say `refused` of a call that took effect, if a proxy repeats it at a node that has no cluster yet (D18, D2, N98).
-
-Takes: nginx with `proxy_next_upstream error timeout non_idempotent`, a node that dies as its answer leaves, and a new or
-wiped node behind the same proxy, which waits for its seeds and says 503 `no_cluster`.
-Cause: `has_passed_a_proxy` in each client needs a `Crank-Cluster` header, and crates/server/src/http/waiting.rs sends
-neither that nor `crank-direct`. It is what proxy-retry-called-refused left open. Control: the proxy does not repeat calls.
+- **How it showed.** The first node died as its answer left, nginx repeated the call at a new node, and Python and TypeScript said `refused`.
+- **The cause.** A client looked for signs of a proxy only in a response that named a cluster, which a waiting node cannot do.
+- **The fix.** Any error without the option `crank-direct` has passed a proxy, and a waiting node now sends that option too. Through a proxy, `wrong_cluster`, `token_expired` and `token_revoked` count as `unknown` as well, since each can meet the second copy alone.
+- **The test.** Five rows of the table in `client_cases.rs`, which the three clients and the command line all run.
+- **The cost.** Behind a proxy, a call with a lapsed token is `unknown`. It still ends at once.

@@ -5,4 +5,4 @@
 - **The cause.** A refusal speaks only for the copy that its node got.
 - **The fix.** Errors and batches carry a `Connection` option, which proxies remove. Without it, a 429 or 503 counts as `unknown`.
 - **The test.** The table in `client_cases.rs`, which the three clients and the command line all run.
-- **The cost.** More outcomes are `unknown` behind a proxy. A proxy that passes the option on, or a token that lapses between the copies, is not noticed.
+- **The cost.** More outcomes are `unknown` behind a proxy. A proxy that passes the option on, against RFC 9110, is not noticed. [Other refusals](proxy-retry-at-waiting-node.md) followed.

@@ -1,10 +1,9 @@
-# When one node of three freezes, some of 400 threads that share a Python client give up with `unknown`, though the other two nodes serve
+# Threads that shared a Python client gave up at a frozen node
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/clients/python-threads-wait-at-frozen-node.py) is expected to fail.
+**Fixed.** An independent check of the clients found it.
 
-When one node of three freezes, some of 400 threads that share a Python client give up with `unknown`, though the other two nodes serve.
-
-Promise: a call's result does not depend on the calls beside it. It is a variant of `python-threads-give-up`.
-Takes: the client's defaults, more threads than its 128 connections, and a frozen node. The control has 40 threads.
-Cause, by reading: `Nodes.attempt` picks its node before it waits for a turn. It may wait nearly 15 s, and then spends
-15 s more on the node that the client has already left.
+- **How it showed.** One node of three froze, and some of 400 threads ended `unknown`, though the other two served.
+- **The cause.** An attempt chose its node before it waited for one of the 128 connections. It then spent 15 s more on a node that the client had left.
+- **The fix.** The node is chosen once the attempt has its turn.
+- **The test.** `test_calls_that_waited_for_a_turn_avoid_a_node_that_fell_silent`.
+- **The cost.** None.

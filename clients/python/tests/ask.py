@@ -11,6 +11,8 @@ if __name__ == "__main__":
             client.call("t", "i", "m")
         elif sys.argv[2] == "long read":
             client.read("t", "i", "v", "x" * 70_000)
+        elif sys.argv[2] == "feed":
+            list(Client(sys.argv[1], timeout_s=5).feed("t", "i"))
         elif sys.argv[2] == "close":
             client.take_snapshot(close=True)
         else:

@@ -60,7 +60,8 @@ class Attempts(unittest.TestCase):
                 )
                 status, body = replies[len(got) - 1]
                 if status:
-                    self.wfile.write(f"HTTP/1.0 {status} X\r\n\r\n{body}".encode())
+                    head = f"HTTP/1.0 {status} X\r\nconnection: crank-direct"
+                    self.wfile.write(f"{head}\r\n\r\n{body}".encode())
 
             do_GET = do_POST
 

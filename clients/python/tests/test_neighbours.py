@@ -1,10 +1,12 @@
 """How a call ends does not depend on the calls beside it."""
 
 import threading
+import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
 from crankworks import Client
 from test_attempts import HANG_UP, StandIn, line, problem
@@ -65,3 +67,18 @@ class Neighbours(unittest.TestCase):
         with Client(self.serve(reply)) as client, ThreadPoolExecutor(300) as threads:
             results = threads.map(lambda _: client.call("t", "i", "m").result, range(300))
             self.assertEqual(sum(results), 300)
+
+    @mock.patch("crankworks._connections.CONNECTIONS_MAX", 1)
+    def test_calls_that_waited_for_a_turn_avoid_a_node_that_fell_silent(self) -> None:
+        asked: list[object] = []
+
+        def reply(request: BaseHTTPRequestHandler) -> tuple[int, str]:
+            asked.append(request.server)
+            while len(asked) == 1 and len(client._nodes._connections._pool().requests) < 5:
+                time.sleep(0.01)
+            return HANG_UP if request.server is asked[0] else (200, line(0))
+
+        client = Client([self.serve(reply), self.serve(reply)], timeout_s=180)
+        with client, ThreadPoolExecutor(5) as threads:
+            list(threads.map(lambda _: client.call("t", "i", "m"), range(5)))
+        self.assertEqual(asked.count(asked[0]), 1)

@@ -3,6 +3,8 @@
 import { parse } from "./json.js";
 
 const OUTCOMES = ["refused", "failed", "stalled", "unknown"] as const;
+/** Besides 429 and 503, the refusals that a copy of a request can get just after another was admitted. */
+const REFUSED_NOW = ["wrong_cluster", "token_expired", "token_revoked"];
 
 /**
  * What became of a request. `refused` and `failed` left no effect. `stalled` waits for an operator.
@@ -85,7 +87,8 @@ export function running(request?: string): Problem {
 /** Whether another attempt may fare better. */
 export function willPass(problem: Problem): boolean {
   const isMisdirected = problem.code === "wrong_cluster";
-  return problem.outcome === "unknown" || [0, 429, 503].includes(problem.status) || isMisdirected;
+  const isUnknown = problem.outcome === "unknown" && problem.status !== 401;
+  return isUnknown || [0, 429, 503].includes(problem.status) || isMisdirected;
 }
 
 /** Whether a node has more to do than it can. A full one also ends calls that wait with an early timeout. */
@@ -108,7 +111,7 @@ export function objectIn<T>(text: string, ...members: (keyof T & string)[]): T {
 export function problemIn(text: string, isProxied = false): Problem {
   const problem = objectIn<Problem>(text, "outcome");
   // The proxy may have sent the request to another node first. This speaks only for one copy.
-  if (isProxied && [429, 503].includes(problem.status)) return { ...problem, outcome: "unknown" };
+  if (isProxied && ([429, 503].includes(problem.status) || REFUSED_NOW.includes(problem.code))) return { ...problem, outcome: "unknown" };
   return OUTCOMES.includes(problem.outcome) ? problem : unanswered(text.slice(0, 200));
 }
 

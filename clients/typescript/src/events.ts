@@ -67,7 +67,8 @@ export class Events<T = unknown> implements AsyncIterable<Event<T>> {
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Event<T>> {
     const { kernel, type, id, topic, follow = true, signal } = this.options;
-    for (let effort: Effort | undefined; ;) {
+    for (let effort: Effort | undefined, streamsInVain = 0; ;) {
+      let [hasOpened, hasServed] = [false, false];
       const url = this.nodes.current;
       const wanted = query({ kernel, after: this.cursor, type, id, topic, follow });
       const target = this.path + wanted;
@@ -76,13 +77,20 @@ export class Events<T = unknown> implements AsyncIterable<Event<T>> {
         for await (const frame of this.nodes.attempt(message, SILENCE_LIMIT_MS, "\n\n")) {
           if (frame === END) return;
           const event = this.#take(frame);
-          effort = undefined;
+          // Even a stream that is stuck begins with a frame.
+          hasServed = hasOpened || event !== undefined;
+          hasOpened = true;
           if (event) yield event;
         }
         throw new Setback(unanswered(`${url} cut the stream short`));
       } catch (thrown) {
         const problem = problemOf(thrown);
         this.nodes.blame(url, problem);
+        if (hasOpened) {
+          streamsInVain = !hasServed && problem.status !== 0 ? streamsInVain + 1 : 0;
+          // A single one may have been quiet and well, until its node stopped.
+          if (streamsInVain <= 1) effort = undefined;
+        }
         await (effort ??= new Effort(this.timeoutMs)).pause(problem, signal);
       }
     }

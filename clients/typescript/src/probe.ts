@@ -20,7 +20,7 @@ export function clusterOf(response: IncomingMessage): string | undefined {
 
 /** A node sends a `Connection` option with each error and batch, and proxies remove that. */
 export function hasPassedAProxy(response: IncomingMessage): boolean {
-  return clusterOf(response) !== undefined && !response.headers.connection?.includes("crank-direct");
+  return !response.headers.connection?.includes("crank-direct");
 }
 
 /** What the addresses have said so far. */

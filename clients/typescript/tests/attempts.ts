@@ -28,7 +28,7 @@ async function serve(replies: Reply[], timeoutMs = 180_000, cluster = "a") {
   const server = createServer(async (request, response) => {
     if (request.url === "/healthz") return void response.writeHead(200, { "crank-cluster": cluster }).end();
     const [status, body] = replies[got.push({ request, body: await text(request) }) - 1]!;
-    if (status >= 200) response.writeHead(status).end(body);
+    if (status >= 200) response.writeHead(status, { connection: "crank-direct" }).end(body);
     else if (status === HANG_UP[0]) request.socket.destroy();
   });
   server.keepAliveTimeout = 0;

@@ -301,9 +301,10 @@ impl Problem {
         })
     }
 
-    /// A proxy may have sent the request to another node first. A refusal that will pass speaks only for the last copy.
+    /// A proxy may have sent the request to another node first. A refusal that depends on the node or the moment speaks only for the last copy.
     pub(crate) fn through_a_proxy(self) -> Self {
-        let is_in_doubt = matches!(self.status, 429 | 503) && !self.is_of_the_address();
+        let is_in_doubt = (matches!(self.status, 429 | 503) && !self.is_of_the_address())
+            || matches!(&*self.code, "wrong_cluster" | "token_expired" | "token_revoked");
         Self { outcome: if is_in_doubt { Outcome::Unknown } else { self.outcome }, ..self }
     }
 
@@ -321,7 +322,7 @@ impl Problem {
     pub fn is_transient(&self) -> bool {
         match self.outcome {
             Outcome::Refused => matches!(self.status, 429 | 503) || self.is_of_the_address(),
-            Outcome::Unknown => true,
+            Outcome::Unknown => self.status != 401,
             Outcome::Failed | Outcome::Stalled => false,
         }
     }

@@ -199,7 +199,7 @@ impl Endpoint {
 /// Whether a node's probe or error lacks the `Connection` option that it sends with those, and that proxies remove.
 pub(crate) fn has_passed_a_proxy(headers: &HeaderMap) -> bool {
     let mut options = headers.get_all(header::CONNECTION).iter().filter_map(|it| it.to_str().ok());
-    headers.contains_key(CLUSTER) && !options.any(|it| it.contains("crank-direct"))
+    !options.any(|it| it.contains("crank-direct"))
 }
 
 /// Adds to the commonest failure of a handshake what to do about it.

@@ -9,7 +9,7 @@ use hyper::body::Incoming;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::api::Problem;
 use crate::paths::escape;
@@ -20,6 +20,8 @@ use crate::{Client, Endpoint, Error, TransportError};
 const SILENCE_LIMIT: Duration = Duration::from_secs(25);
 /// A node opens a stream, or says why not, within ten seconds by default.
 const OPENING_LIMIT: Duration = Duration::from_secs(15);
+/// The pause after a node has ended a stream that it never served.
+const IN_VAIN_PAUSE: Duration = Duration::from_millis(250);
 /// The last frame of a stream that is complete.
 const END: &[u8] = b": end\n\n";
 
@@ -72,6 +74,8 @@ pub struct Events {
     stream: Option<Stream>,
     /// The task that opens the next stream. It outlives a `next` that is dropped, or slow attempts would begin anew for ever.
     opening: JoinSet<Result<Stream, Error>>,
+    /// Since when nodes have ended every stream without having served it.
+    in_vain_since: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -80,6 +84,9 @@ struct Stream {
     unread: BytesMut,
     /// Whether the node has said that there is no more to come.
     is_complete: bool,
+    has_opened: bool,
+    /// Whether it has given an event, or more than the frame with which even one that is stuck begins.
+    has_served: bool,
     /// Since when a chunk has been awaited, by this `next` or by those that were dropped.
     silent_since: Option<Instant>,
     /// The connection, which ends with this.
@@ -90,17 +97,28 @@ impl Client {
     /// The events that one kernel's actors emit, as far as this client's token may hear them.
     pub fn events(&self, kernel: u32) -> Events {
         let path = format!("/v1/events?kernel={kernel}");
-        Events { client: self.clone(), path, cursor: None, stream: None, opening: JoinSet::new() }
+        Events::new(self.clone(), path)
     }
 
     /// The events for one actor, from all kernels: those addressed to it, and those that it emits itself.
     pub fn feed(&self, actor_type: &str, id: &str) -> Events {
         let path = format!("/v1/feeds/{}/{}?", escape(actor_type), escape(id));
-        Events { client: self.clone(), path, cursor: None, stream: None, opening: JoinSet::new() }
+        Events::new(self.clone(), path)
     }
 }
 
 impl Events {
+    fn new(client: Client, path: String) -> Self {
+        Self {
+            client,
+            path,
+            cursor: None,
+            stream: None,
+            opening: JoinSet::new(),
+            in_vain_since: None,
+        }
+    }
+
     /// Begins after an event's cursor; or at `0`, the very first; or `now`. A feed also takes a time, as in `2027-01-08T00:00:00Z`.
     pub fn after(self, cursor: impl Into<String>) -> Self {
         Self { cursor: Some(cursor.into()), stream: None, opening: JoinSet::new(), ..self }
@@ -141,15 +159,18 @@ impl Events {
                 self.stream = Some(self.open().await?);
                 continue;
             };
-            match stream.next(&mut self.cursor).await {
+            let ended = stream.next(&mut self.cursor).await;
+            let since = self.in_vain_since.take().unwrap_or_else(Instant::now);
+            let problem = match ended {
                 Ok(event) => return Ok(event),
-                Err(problem) => {
-                    self.stream = None;
-                    if !problem.is_transient() {
-                        return Err(problem.into());
-                    }
-                }
+                Err(problem) => problem,
+            };
+            let is_in_vain = !stream.has_served && !problem.is_of_the_address();
+            self.stream = None;
+            if !problem.is_transient() || (is_in_vain && since.elapsed() >= self.client.timeout()) {
+                return Err(problem.into());
             }
+            self.in_vain_since = is_in_vain.then_some(since);
         }
     }
 
@@ -159,8 +180,11 @@ impl Events {
                 Some(cursor) => format!("{}&after={}", self.path, escape(cursor)),
                 None => self.path.clone(),
             };
-            let client = self.client.clone();
+            let (client, was_in_vain) = (self.client.clone(), self.in_vain_since.is_some());
             self.opening.spawn(async move {
+                if was_in_vain {
+                    sleep(IN_VAIN_PAUSE).await;
+                }
                 let (client, path) = (&client, &path);
                 let open =
                     |_, end| async move { Stream::open(client.any_node()?, path, end).await };
@@ -199,6 +223,8 @@ impl Stream {
                 body,
                 unread: BytesMut::new(),
                 is_complete: false,
+                has_opened: false,
+                has_served: false,
                 silent_since: None,
                 _driver: driver,
             })
@@ -225,6 +251,7 @@ impl Stream {
             if let Some(id) = field("id: ") {
                 *cursor = Some(id.to_owned());
             }
+            (self.has_opened, self.has_served) = (true, self.has_opened || event.is_some());
             if event.is_some() {
                 return Ok(event);
             }

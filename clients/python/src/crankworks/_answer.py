@@ -8,6 +8,8 @@ from ._sends import Sends
 
 Outcome = Literal["refused", "failed", "stalled", "unknown"]
 T = TypeVar("T")
+# Besides 429 and 503, the refusals that a copy of a request can get just after another was admitted.
+REFUSED_NOW = ("wrong_cluster", "token_expired", "token_revoked")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,7 +57,8 @@ class Problem:
     def will_pass(self) -> bool:
         """Whether another attempt may fare better."""
         is_misdirected = self.code == "wrong_cluster"
-        return self.outcome == "unknown" or self.status in (0, 429, 503) or is_misdirected
+        is_unknown = self.outcome == "unknown" and self.status != 401
+        return is_unknown or self.status in (0, 429, 503) or is_misdirected
 
 
 class Error(Exception):
@@ -145,7 +148,7 @@ def problem_in(members: dict[str, Any], is_proxied: bool = False) -> Problem:
         return running(members["request"])
     if members.get("outcome") not in get_args(Outcome):
         return unanswered(f"an error that is not a node's: {members!r:.200}")
-    if is_proxied and members.get("status") in (429, 503):
+    if is_proxied and (members.get("status") in (429, 503) or members.get("code") in REFUSED_NOW):
         # The proxy may have sent the request to another node first. This speaks only for one copy.
         members = members | {"outcome": "unknown"}
     return build(Problem, members)

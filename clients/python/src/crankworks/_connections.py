@@ -89,17 +89,29 @@ class Connections:
         return len(self._pool().requests) >= CONNECTIONS_MAX // 2
 
     @contextmanager
+    def turn(self, message: Message, limit_s: float) -> Iterator[None]:
+        """Waits until the message may have a connection."""
+        if message.is_endless:
+            yield
+            return
+        pool, mark, began = self._pool(), object(), time.monotonic()
+        pool.requests.add(mark)
+        try:
+            if not pool.turns.acquire(timeout=limit_s):
+                raise Setback(QUEUED if pool.answered_at > began else unsent(QUEUED.detail))
+            try:
+                yield
+            finally:
+                pool.turns.release()
+        finally:
+            pool.requests.remove(mark)
+
+    @contextmanager
     def exchange(
         self, url: str, message: Message, more_headers: dict[bytes, bytes], limit_s: float
     ) -> Iterator[HTTPResponse]:
         """Allows each step so long. All that goes wrong, also while reading, is a `Setback`."""
-        pool, mark, began = self._pool(), object(), time.monotonic()
-        if not message.is_endless:
-            pool.requests.add(mark)
-            if not pool.turns.acquire(timeout=limit_s):
-                pool.requests.remove(mark)
-                raise Setback(QUEUED if pool.answered_at > began else unsent(QUEUED.detail))
-        connection, is_reusable = None, False
+        pool, connection, is_reusable = self._pool(), None, False
         try:
             pool.close_idle(IDLE_LIMIT_S)
             connection = pool.take(url) or self._connect(url, min(limit_s, CONNECT_LIMIT_S))
@@ -120,9 +132,6 @@ class Connections:
                 pool.keep(url, connection)
             elif connection is not None:
                 connection.close()
-            if not message.is_endless:
-                pool.requests.remove(mark)
-                pool.turns.release()
 
     def _pool(self) -> Pool:
         process = os.getpid()

@@ -49,8 +49,9 @@ class Events:
         """How far it has read, which may be beyond the last event that it gave."""
 
     def __iter__(self) -> Iterator[Event]:
-        effort = None
+        effort, streams_in_vain = None, 0
         while True:
+            has_opened = has_served = False
             resume = {} if self.cursor is None else {b"last-event-id": self.cursor.encode()}
             message = Message("GET", self._target, resume, is_endless=True)
             try:
@@ -58,11 +59,18 @@ class Events:
                     for frame in pieces(response, b"\n\n"):
                         if frame == END:
                             return
-                        event, effort = self._take(frame), None
+                        event = self._take(frame)
+                        # Even a stream that is stuck begins with a frame.
+                        has_opened, has_served = True, has_opened or event is not None
                         if event:
                             yield event
                     raise Setback(unanswered("the stream was cut short"))
             except Setback as setback:
+                if has_opened:
+                    is_in_vain = not has_served and setback.problem.status != 0
+                    streams_in_vain = streams_in_vain + 1 if is_in_vain else 0
+                    # A single one may have been quiet and well, until its node stopped.
+                    effort = effort if streams_in_vain > 1 else None
                 effort = effort or Effort(self._timeout_s)
                 time.sleep(effort.pause_s(setback.problem))
 

@@ -53,7 +53,15 @@ class Nodes:
         self._probes.check()
         if not message.is_endless:
             limit_s = min(limit_s, self._attempt_limit_s)
-        url = self.current
+        # The node is chosen only then, since those who had the turns may have found one silent.
+        with (
+            self._connections.turn(message, limit_s),
+            self._exchange(self.current, message, limit_s) as response,
+        ):
+            yield response
+
+    @contextmanager
+    def _exchange(self, url: str, message: Message, limit_s: float) -> Iterator[HTTPResponse]:
         headers = dict(self._bearer) if url.startswith("https://") else {}
         if message.method == "POST" and b"prefer" not in message.headers:
             # So a call that outlasts this attempt is still named.

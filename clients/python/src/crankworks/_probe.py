@@ -120,5 +120,4 @@ def _probe(connections: Connections, url: str) -> Problem | str | None:
 
 def has_passed_a_proxy(response: HTTPResponse) -> bool:
     """A node sends a `Connection` option with each error and batch, and proxies remove that."""
-    is_direct = "crank-direct" in response.getheader("connection", "")
-    return response.getheader(CLUSTER) is not None and not is_direct
+    return "crank-direct" not in response.getheader("connection", "")

@@ -4,7 +4,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
@@ -21,7 +21,13 @@ enum Node {
     HasALongTimeLimit,
     IsBusy,
     IsBusyBehindAProxy,
+    /// It names no cluster in its refusals.
+    WaitsBehindAProxy,
+    IsOfAnotherClusterBehindAProxy,
+    FindsTheTokenExpiredBehindAProxy,
     IsSlowAndOfAnotherCluster,
+    /// It opens each stream of a feed, and then ends it with 503. After very many, it says that the cursor has expired.
+    HasAStuckFeed,
 }
 
 /// The addresses, what is asked, and the outcome.
@@ -37,6 +43,12 @@ const CASES: &[(&[Node], &str, &str)] = &[
     (&[Node::IsBusyBehindAProxy], "call", "unknown"),
     (&[Node::IsBusyBehindAProxy], "close", "unknown"),
     (&[Node::IsBusyBehindAProxy], "cancel", "unknown"),
+    (&[Node::WaitsBehindAProxy], "call", "unknown"),
+    (&[Node::WaitsBehindAProxy], "close", "unknown"),
+    (&[Node::IsOfAnotherClusterBehindAProxy], "close", "unknown"),
+    (&[Node::FindsTheTokenExpiredBehindAProxy], "call", "unknown (token_expired)"),
+    (&[Node::FindsTheTokenExpiredBehindAProxy], "close", "unknown (token_expired)"),
+    (&[Node::HasAStuckFeed], "feed", "refused (unavailable)"),
     (&[Node::IsSlowAndOfAnotherCluster, Node::IsBusy], "call", "refused (mixed_clusters)"),
 ];
 
@@ -54,20 +66,30 @@ pub fn complaint_of(command: &mut Command) -> String {
 }
 
 impl Node {
+    fn is_behind_a_proxy(self) -> bool {
+        matches!(
+            self,
+            Self::IsBusyBehindAProxy
+                | Self::WaitsBehindAProxy
+                | Self::IsOfAnotherClusterBehindAProxy
+                | Self::FindsTheTokenExpiredBehindAProxy
+        )
+    }
+
     fn serve(self) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let has_had_one = Arc::<AtomicBool>::default();
+        let count = Arc::<AtomicU32>::default();
         thread::spawn(move || {
             for socket in listener.incoming().flatten() {
-                let has_had_one = Arc::clone(&has_had_one);
-                thread::spawn(move || self.respond(&socket, &has_had_one));
+                let count = Arc::clone(&count);
+                thread::spawn(move || self.respond(&socket, &count));
             }
         });
         url
     }
 
-    fn respond(self, mut socket: &TcpStream, has_had_one: &AtomicBool) -> io::Result<()> {
+    fn respond(self, mut socket: &TcpStream, count: &AtomicU32) -> io::Result<()> {
         let mut request = BufReader::new(socket);
         let lines = (&mut request).lines().map_while(Result::ok).take_while(|it| !it.is_empty());
         let head = Vec::from_iter(lines).join("\n").to_lowercase();
@@ -82,20 +104,34 @@ impl Node {
             thread::sleep(Duration::from_millis(600));
             cluster = "b";
         }
+        let is_feed = head.starts_with("get /v1/feeds/");
         let (status, code) = match head.starts_with("post") {
+            false if is_feed && count.fetch_add(1, SeqCst) < 200 => (503, "unavailable"),
+            false if is_feed => (410, "cursor_expired"),
             false => (200, ""),
             true if self == Self::HasALongTimeLimit && !head.contains("prefer: wait=") => {
                 (401, "kept_waiting")
             }
-            true if has_had_one.swap(true, SeqCst) => (401, "token_expired"),
+            true if self == Self::FindsTheTokenExpiredBehindAProxy => (401, "token_expired"),
+            true if count.fetch_add(1, SeqCst) > 0 => {
+                (401, if self.is_behind_a_proxy() { "bad_token" } else { "token_expired" })
+            }
+            true if self == Self::IsOfAnotherClusterBehindAProxy => (409, "wrong_cluster"),
             true if self == Self::HangsUp => return Ok(()),
             true => (503, "unavailable"),
         };
         let body = json!({
             "status": status, "code": code, "outcome": "refused", "detail": "", "nodes": [], "kernels": [],
         });
-        let option = if self == Self::IsBusyBehindAProxy { "" } else { ", crank-direct" };
-        let head = format!("crank-cluster: {cluster}\r\nconnection: close{option}");
+        let option = if self.is_behind_a_proxy() { "" } else { ", crank-direct" };
+        let mut head = format!("connection: close{option}");
+        if self != Self::WaitsBehindAProxy || status == 200 {
+            head += &format!("\r\ncrank-cluster: {cluster}");
+        }
+        let (status, body) = match is_feed {
+            true => (200, format!(":\n\nevent: error\ndata: {body}\n\n")),
+            false => (status, body.to_string()),
+        };
         socket.write_all(format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}").as_bytes())?;
         // To close with a long body unread would reset the connection.
         socket.shutdown(Shutdown::Write)?;
@@ -114,6 +150,9 @@ fn the_rust_client_reports_what_may_have_happened() {
                 .send(&Request::view("t", "i", "v").args(&"x".repeat(70_000)).unwrap())
                 .await
                 .map(drop),
+            "feed" => {
+                client.with_timeout(Duration::from_secs(5)).feed("t", "i").next().await.map(drop)
+            }
             "close" => client.take_snapshot(true).await.map(drop),
             _ => client.cancel("r").await.map(drop),
         }
@@ -130,6 +169,7 @@ fn the_command_line_reports_what_may_have_happened() {
         let words = match what {
             "call" => &["call", "t/i", "m"][..],
             "long read" => &["read", "t/i", "v", &long],
+            "feed" => &["feed", "t/i", "--timeout-ms", "5000"],
             "close" => &["snapshot", "--close", folder.path().to_str().unwrap()],
             _ => &["cancel", &request],
         };

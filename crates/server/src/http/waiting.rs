@@ -7,7 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Version, header};
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use crank_trust::Need;
@@ -127,7 +128,7 @@ async fn init(
     Ok((StatusCode::ACCEPTED, Json(json!({"founded": true}))))
 }
 
-async fn refuse(State(node): State<Arc<Waiting>>, request: Request) -> ApiError {
+async fn refuse(State(node): State<Arc<Waiting>>, request: Request) -> impl IntoResponse {
     let may_know = match &node.trust {
         Some(trust) => check_admin(&trust.secret.tokens(), request.headers()).is_ok(),
         None => browser::check(&request, &node.hosts, Need::Watch).is_ok(),
@@ -136,7 +137,10 @@ async fn refuse(State(node): State<Arc<Waiting>>, request: Request) -> ApiError 
         true => node.lobby.describe(),
         false => "it waits for a member of its cluster, or for `crank init`".to_owned(),
     };
-    no_cluster(format!("this node has no cluster yet: {awaited}"))
+    // A proxy removes this, as it does from a member's errors.
+    let direct =
+        (request.version() == Version::HTTP_11).then_some([(header::CONNECTION, "crank-direct")]);
+    (direct, no_cluster(format!("this node has no cluster yet: {awaited}")))
 }
 
 fn no_cluster(detail: String) -> ApiError {

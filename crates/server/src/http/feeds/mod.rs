@@ -20,7 +20,7 @@ use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 pub use self::frontier::Frontier;
 pub use self::hub::Hub;
@@ -160,7 +160,7 @@ impl Listener {
             }
             let mut subscription =
                 Hub::subscribe(&self.api, self.actor.clone(), self.cursor, self.outbox.clone());
-            let start = self.keeping_alive(subscription.start()).await;
+            let start = self.keeping_alive(subscription.start()).await?;
             while start.is_some_and(|start| self.cursor.place() < start) {
                 self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
             }
@@ -174,19 +174,26 @@ impl Listener {
 
     /// Returns once the hub has dropped it.
     async fn listen(&mut self, mut subscription: Subscription) -> Result<(), ApiError> {
-        while let Some((frames, through, _held)) = self.keeping_alive(subscription.next()).await {
+        while let Some((frames, through, _held)) = self.keeping_alive(subscription.next()).await? {
             self.pass_on(frames.into_iter().map(Ok), through).await?;
         }
         Ok(())
     }
 
-    async fn keeping_alive<T>(&mut self, wait: impl Future<Output = T>) -> T {
+    /// Clients take a heartbeat for proof that they are served, so there is none unless every kernel's leader can be heard.
+    async fn keeping_alive<T>(&mut self, wait: impl Future<Output = T>) -> Result<T, ApiError> {
         let mut wait = std::pin::pin!(wait);
         loop {
-            match timeout_at(self.last_sent + SILENCE_MAX, &mut wait).await {
-                Ok(ended) => return ended,
-                Err(_) => self.mark_progress().await,
+            let heartbeat = async {
+                sleep_until(self.last_sent + SILENCE_MAX).await;
+                self.api.frontier.recent(&self.api).await.map(drop)
+            };
+            tokio::select! {
+                biased;
+                ended = &mut wait => return Ok(ended),
+                heard = heartbeat => heard?,
             }
+            self.mark_progress().await;
         }
     }
 
@@ -214,7 +221,7 @@ impl Listener {
         }
         if !chunk.is_empty() {
             self.send(self.outbox.chunk(chunk)?).await;
-        } else if self.last_sent.elapsed() >= SILENCE_MAX {
+        } else if self.last_sent.elapsed() >= SILENCE_MAX && self.told != Some(self.cursor) {
             self.mark_progress().await;
         }
         Ok(())
