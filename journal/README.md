@@ -83,6 +83,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Housekeeping](housekeeping.md): the roofline of checkpoints and history, the log's rewriting, and spreading work over time.
 - [The peak on one machine](the-peak-on-one-machine.md): where its CPU goes, the state root, and priorities that lost.
 - [When memory runs out](memory-limits.md): measuring the process, and three levels in the log.
+- [Sharing a node's memory](sharing-memory.md): kernels count what each principal stores, and nodes name whom to refuse.
 - [Exports](export.md): what one holds, where it is cut, and how many bytes a settlement takes.
 - [Explaining](explaining.md): parallel replay, the proof of streams, traces without an index, and what-if.
 - [Signatures](signatures.md): a second chain, and gathering a majority's word for it.

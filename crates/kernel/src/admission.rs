@@ -4,6 +4,7 @@ pub mod backpressure;
 pub mod credits;
 pub mod favour;
 pub mod floods;
+pub mod footprints;
 pub mod keys;
 pub mod limits;
 pub mod silence;

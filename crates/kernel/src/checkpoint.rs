@@ -93,6 +93,8 @@ pub(crate) enum Section {
     Blamed = 76,
     HeardFull = 77,
     Silence = 90,
+    Footprints = 150,
+    Restraints = 151,
     Conditions = 110,
     RequestCancels = 111,
     TaskCancels = 112,

@@ -159,6 +159,7 @@ impl Kernel {
                 state.combine(principal, envelope, branches, fuel)?
             }
             Query::Ping => Answer::Pong,
+            Query::Stored => Answer::Stored(state.footprints.large()),
             Query::Cut => match state.last_cut.clone() {
                 Some((end, Some(imbalance))) => Answer::CountedCut(end, imbalance),
                 last => Answer::Cut(state.head.cut, last.map(|(end, _)| end)),

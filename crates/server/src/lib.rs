@@ -40,6 +40,7 @@ mod porch;
 mod privacy;
 mod pulse;
 mod restoring;
+mod restraint;
 mod runtime;
 mod runtimes;
 mod server;

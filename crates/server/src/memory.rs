@@ -51,6 +51,21 @@ impl Usage {
         Some(Self { resident_bytes: process.memory(), available_bytes })
     }
 
+    #[cfg(test)]
+    pub fn of(resident_bytes: u64, limit_bytes: u64) -> Self {
+        Self { resident_bytes, available_bytes: limit_bytes - resident_bytes }
+    }
+
+    pub fn resident_bytes(self) -> u64 {
+        self.resident_bytes
+    }
+
+    /// By how much the process may grow before a level begins.
+    pub fn room_until(self, level: Memory) -> u64 {
+        let percent = LEVELS.iter().find(|it| it.0 == level).map_or(0, |(_, from)| *from);
+        (self.limit_bytes() * percent / 100).saturating_sub(self.resident_bytes)
+    }
+
     /// How large the process could become.
     pub fn limit_bytes(self) -> u64 {
         self.resident_bytes + self.available_bytes

@@ -30,6 +30,7 @@ use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::Peers;
 use crate::restoring::restore;
+use crate::restraint::keep_room;
 use crate::runtime::archives::Archives;
 use crate::runtime::driver::{Driver, Hands};
 use crate::runtime::inbox::Inbox;
@@ -241,6 +242,7 @@ fn start(
     )?;
     tokio::spawn(Arc::clone(&control).keep(memo, saved_version));
     tokio::spawn(Arc::clone(&control).announce_revocations());
+    tokio::spawn(keep_room(me, Arc::clone(&control), inbox.clone(), Arc::clone(&metrics)));
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
     let (indexer, writer) = Indexer::new(&settings, me, inbox.clone());
     writer.start(

@@ -193,6 +193,18 @@ pub mod trust_witnesses {
     pub const BELIEF: Duration = Duration::from_secs(5);
 }
 
+/// For `restraint.rs`.
+pub mod restraint {
+    use super::Duration;
+
+    /// Between looks. One client stores a few dozen megabytes in this time.
+    pub const LOOK_PAUSE: Duration = Duration::from_millis(200);
+    /// For a replica to give its counts. After that its last ones serve.
+    pub const COUNT_LIMIT: Duration = Duration::from_millis(500);
+    /// A third of the time for which a kernel keeps a restraint.
+    pub const RENEWAL: Duration = Duration::from_secs(5);
+}
+
 /// For `compiler.rs`.
 pub mod compiler {
     use super::Duration;

@@ -13,7 +13,7 @@ use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
     ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy,
-    RequestId, Revision, Time, Vat,
+    RequestId, Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -161,6 +161,8 @@ pub enum Command {
         /// The principal that must have made it. An operator names none.
         owner: Option<String>,
     },
+    /// Let these store no more for some seconds, since they take too much of a node's memory. It needs rules 3.
+    Restrain(Vec<Storer>),
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.

@@ -57,6 +57,8 @@ pub(crate) struct Rules {
 
     /// All growth of state, tasks and messages is judged, in whichever step of a request it comes.
     pub bounds_all_growth: bool,
+    /// The kernel counts what each principal has stored, and stops those that a node names.
+    pub shares_memory: bool,
 
     /// An event goes only into the feeds of its own app's actors.
     pub guards_feeds: bool,
@@ -87,6 +89,7 @@ impl Rules {
             counts_imbalance: version >= 3,
 
             bounds_all_growth: version >= 3,
+            shares_memory: version >= 3,
 
             guards_feeds: version >= 3,
         }
@@ -161,6 +164,10 @@ pub(crate) const VALUE_ENTRY_BYTES: i64 = 64;
 /// While memory is full, a task that has made no more calls than this may still add so many bytes in a step, so that it can end.
 pub(crate) const SHORT_TASK_CALLS: u32 = 16;
 pub(crate) const SMALL_STEP_BYTES: i64 = 4096;
+/// How long a [restraint](crate::admission::footprints) lasts, unless a node renews it.
+pub(crate) const RESTRAINT_MS: u64 = 15_000;
+/// So much of others' state may be removed before it is taken off their footprints.
+pub(crate) const UNCLAIMED_BYTES_MAX: u64 = 4 << 20;
 /// A failure's message is cut to this length.
 pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
 /// A range scan stops once it has gathered this much.

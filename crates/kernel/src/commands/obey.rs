@@ -112,6 +112,11 @@ impl State {
             Command::Cancel { .. } => unreachable!("a cancel is queued, and has its notice later"),
             // These are the cluster's own business, or too large for the logbook.
             Command::Tick => return Ok(()),
+            Command::Restrain(storers) => {
+                require(self.head.rules()?.shares_memory, Code::Conflict, "that needs rules 3")?;
+                self.footprints.restrain(storers, time);
+                return Ok(());
+            }
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
             Command::Cut { .. } => return Ok(()),
             Command::Restored { mark } => {

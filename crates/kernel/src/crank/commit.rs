@@ -172,6 +172,7 @@ impl Crank<'_> {
         }
         let written = self.written_topics(run.name);
         self.count_imbalance(task, image.is_some())?;
+        self.count_footprint(task)?;
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);

@@ -11,7 +11,7 @@ use crate::apps::App;
 use crate::{
     ActorFilter, ActorId, BranchRead, BranchResults, Callee, CutEnd, Era, FeedPage, Fetch,
     Finished, Framing, Imbalance, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry,
-    Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing,
+    Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing, Storer,
     StreamPosition, TaskFilter, TaskName, Traffic, Version,
 };
 
@@ -119,6 +119,8 @@ pub enum Query {
     Logs(LogFilter),
     /// Which method does this principal's request call? The answer is [`Answer::Request`] unless it runs.
     Handler(RequestId, String),
+    /// Who has stored much?
+    Stored,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -187,6 +189,8 @@ pub enum Answer {
     Handler(ActorId, String),
     /// The answer to [`Query::Cut`] in place of [`Self::Cut`], if the kernel kept its imbalance at that cut.
     CountedCut(Box<CutEnd>, Imbalance),
+    /// The bytes of each.
+    Stored(Vec<(Storer, u64)>),
 }
 
 /// What has become of a request.

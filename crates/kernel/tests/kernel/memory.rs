@@ -1,10 +1,10 @@
 //! When batches say that memory is running out, growth is refused and other work goes on.
 
 use bank_actors::{Op, Target};
-use crank_kernel::{Code, Memory};
+use crank_kernel::{Answer, Code, Command, Memory, Query, Request, Storer};
 use probe_actors::Step::{self, *};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, encode};
 use crate::network::Weather::Calm;
 use crate::puppets::stage;
 
@@ -102,6 +102,48 @@ fn while_memory_is_full_no_task_or_undo_goes_on_growing() {
         (0..50).for_each(|_| cluster.pass_time(1000));
         assert_eq!(rows(&cluster) == 40, waits);
     }
+}
+
+fn footprints(cluster: &Cluster) -> Vec<(Storer, u64)> {
+    let Answer::Stored(stored) = cluster.query(0, &Query::Stored) else { unreachable!() };
+    stored
+}
+
+fn tell_as_another(cluster: &mut Cluster, id: &str, script: &[Step]) {
+    let request = cluster.request(&format!("puppet/{id}"), "perform", encode(&script));
+    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+}
+
+#[test]
+fn a_principal_that_is_restrained_stores_no_more_by_any_way_and_others_do() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&a, &[Fill(0, 100, 1000)]);
+    let import = cluster.begin(&a, &[Sleep(1000), Fill(100, 200, 1000)]);
+    cluster.drain();
+    let [(storer, 100_000..110_000)] = footprints(&cluster)[..] else { panic!("miscounted") };
+    cluster.command(&Command::Restrain(vec![storer])).unwrap();
+    let by_another = [Call, Send, Forward].map(|way| way(b.clone(), vec![row(1)]));
+    for growth in [row(200), Fill(200, 300, 1000), After(1, vec![])].into_iter().chain(by_another) {
+        assert_refused(&mut cluster, &a, &[growth], "stored too much");
+    }
+    cluster.tell(&a, &[Add(1), Remove(0)]);
+    tell_as_another(&mut cluster, &a, &[row(200), Call(b, vec![row(1)])]);
+    cluster.pass_time(2000);
+    assert!(cluster.fate(import).is_open());
+
+    cluster.pass_time(15_000);
+    cluster.wait(import).bytes();
+    cluster.assert_replays(5);
+}
+
+#[test]
+fn what_is_removed_comes_off_a_footprint_whoever_removes_it() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    cluster.tell(&a, &[Fill(0, 50, 100_000), Remove(0)]);
+    cluster.tell(&a, &[Remove(1)]);
+    assert_eq!(footprints(&cluster)[0].1 / 100_000, 48);
+    tell_as_another(&mut cluster, &a, &[Destroy]);
+    assert_eq!(footprints(&cluster), []);
 }
 
 #[test]

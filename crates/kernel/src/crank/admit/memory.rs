@@ -1,19 +1,25 @@
 //! What a kernel does when its batch says that [memory](Memory) is running out.
 //!
-//! The kernel keeps no account of its size, and only judges each step of a handler by what it adds. A first step can be taken
+//! The kernel does not know its size, and only judges each step of a handler by what it adds. A first step can be taken
 //! back with nothing to undo, so it may add nothing. A short task may add a little, and a short undo anything, since their end
 //! is what frees memory. A long one may never end, so it is judged like a first step.
+//!
+//! Before memory is short for everybody, a node may have [those who have stored most](crate::admission::footprints) restrained.
 
 use crank_abi::{Failure, FailureKind};
 
-use crate::actors::Value;
+use crate::actors::{Place, Value, Written};
 use crate::api::rules::{
     SHORT_TASK_CALLS, SMALL_OUTCOME_BYTES, SMALL_STEP_BYTES, VALUE_ENTRY_BYTES,
 };
 use crate::crank::Crank;
 use crate::crank::admit::room::{Prospect, Shortage};
+use crate::crank::commit::Run;
 use crate::tasks::task::{Phase, Task, Wait};
-use crate::{Code, Memory, Problem};
+use crate::{Code, Fault, Memory, Problem};
+
+const RESTRAINED: &str = "this principal's calls of this method have stored too much of what a node's \
+                          memory can hold; remove some of it, or have an operator add memory or nodes";
 
 impl Crank<'_> {
     /// Why a request whose first step has just run must be refused, if it must.
@@ -54,6 +60,48 @@ impl Crank<'_> {
         Some(Shortage { failure, prospect: Prospect::Later })
     }
 
+    /// Adds the crank that is being committed to its principal's footprint.
+    pub fn count_footprint(&mut self, task: &Task) -> Result<(), Fault> {
+        if self.state.head.rules()?.shares_memory {
+            // Timers have a quota of their own, and are spent outside any crank.
+            let lasting = self.state.actors.written();
+            let lasting = lasting.filter(|it| !matches!(it.place, Place::Timer(_)));
+            match lasting.map(growth).sum() {
+                0 => {}
+                added => self.state.footprints.count(task.origin.account.into(), added),
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn is_restrained(&self) -> bool {
+        self.state.footprints.is_restrained(self.work.account, self.state.head.time)
+    }
+
+    /// Why a request whose first step has just run must be refused, if it is restrained. Its method is known to store much,
+    /// so it may not leave that to a later step or to another actor either.
+    pub fn refusal_for_footprint(&self, run: &Run<'_>) -> Option<Problem> {
+        let effects = &self.work.effects;
+        let may_grow = || match &run.end {
+            Ok(waits) => {
+                let sends = !effects.messages.is_empty() || effects.forwarded_to.is_some();
+                let frees = self.added_bytes() <= -VALUE_ENTRY_BYTES;
+                !frees && (self.grows() || waits.is_some() || sends)
+            }
+            Err(_) => run.prospect != Prospect::None,
+        };
+        (self.is_restrained() && may_grow()).then(|| Problem::new(Code::Overloaded, RESTRAINED))
+    }
+
+    /// Why a run that has ended well cannot be kept, if it is restrained.
+    pub fn shortage_for_footprint(&self, task: &Task) -> Option<Shortage> {
+        (self.is_restrained() && self.outgrows_allowance(task)).then(|| Shortage {
+            failure: Failure::new(FailureKind::Violation, RESTRAINED),
+            prospect: Prospect::Later,
+        })
+    }
+
     /// Whether work that was admitted adds more than it needs to end.
     fn outgrows_allowance(&self, task: &Task) -> bool {
         let (effects, added) = (&self.work.effects, self.added_bytes());
@@ -78,9 +126,12 @@ impl Crank<'_> {
 
     /// What the crank under way has stored, less what it has removed.
     fn added_bytes(&self) -> i64 {
-        let weight = |value: Option<Value<'_>>| {
-            value.map_or(0, |value| VALUE_ENTRY_BYTES + value.size() as i64)
-        };
-        self.state.actors.written().map(|it| weight(it.after) - weight(it.before)).sum()
+        self.state.actors.written().map(growth).sum()
     }
+}
+
+fn growth(write: Written<'_>) -> i64 {
+    let weight =
+        |value: Option<Value<'_>>| value.map_or(0, |value| VALUE_ENTRY_BYTES + value.size() as i64);
+    weight(write.after) - weight(write.before)
 }

@@ -55,6 +55,7 @@ impl Crank<'_> {
         let leaves_more = alarms.len() | fetches.len() != 0 || *has_fallible_send;
         leaves_more
             || self.work.memory == Memory::Full
+            || self.is_restrained()
             || !self.state.holds_little(0)
             || (self.state.limits.stop_any_messages() && self.state.bounds_all_growth())
     }
@@ -75,7 +76,7 @@ impl Crank<'_> {
         let own = image.filter(|_| grows).map_or(0, |image| task.weight_with(image, effects));
 
         let of_letters = may_leave_letters.then(|| self.shortage_for_letters(task)).flatten();
-        let of_memory = self.shortage_of_memory(task);
+        let of_memory = self.shortage_of_memory(task).or_else(|| self.shortage_for_footprint(task));
         let of_messages = self.shortage_for_large_messages(task);
         let of_tasks = || grows.then(|| self.shortage_for_tasks(task.origin, new, own)).flatten();
         of_memory.or(of_letters).or(of_messages).or_else(of_tasks)

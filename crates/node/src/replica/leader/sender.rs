@@ -59,6 +59,7 @@ impl Sender {
             | Query::Ping
             | Query::LostMessages(_)
             | Query::Cut
+            | Query::Stored
             | Query::Logs(_) => None,
         }
     }
