@@ -40,6 +40,8 @@ Single runs on a busy machine. The rig had 8 kernels on 24 nodes of 256 MiB, wit
 
 ## What is left
 
+The first three have since been [fixed](bugs/k52-one-task-kills-every-replica.md).
+
 - Growth that a request causes only in a later step is not refused while memory is short. It goes on until memory is full, and then all requests to that kernel are refused.
 - Tasks that have begun are never stopped, so one endless task that adds rows can still fill a node.
 - A new replica is copied to a node before anyone knows whether it fits. The copy is given up only if a survey sees the node short in time.

@@ -90,7 +90,9 @@ impl Archives {
                 sandbox: sandbox.clone(),
                 tuning: settings.archiving.tuning,
             };
-            let (archive, reader) = custody.archive(config, store);
+            let ((mut archive, reader), node) =
+                (custody.archive(config, store), Arc::clone(metrics));
+            archive.watch_memory(move || node.memory.lock().0 == Memory::Full);
             readers.insert(kernel, (reader, AtomicBool::new(false)));
             let idle = Some(Box::new(archive));
             seats.insert(kernel, Arc::new(Mutex::new(Seat { idle, ..Seat::default() })));

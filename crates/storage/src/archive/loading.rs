@@ -79,7 +79,7 @@ impl Archive {
         if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) {
             let restored = match self.damaged_file()? {
                 Some(id) => Err(CheckpointError::Piece(id)),
-                None => self.restore(&self.kept)?,
+                None => self.restore(&self.kept, &|| false)?,
             };
             match restored {
                 Ok((kernel, sum)) => return self.loaded(kernel, sum).map(|()| true),
@@ -204,7 +204,10 @@ impl Archive {
             return Ok(());
         }
         let (manifest, supplier) = (transfer.manifest.clone(), transfer.supplier);
-        match self.restore(&manifest)? {
+        match self.restore(&manifest, &*self.is_memory_full)? {
+            Err(_) if (self.is_memory_full)() => {
+                self.abandon_transfer("it does not fit in this node's memory".into())
+            }
             Err(reason) => self.abandon_transfer(reason.to_string()),
             Ok((kernel, sum)) => {
                 let Summary { batch, digest, .. } = manifest.summary;
@@ -358,8 +361,9 @@ impl Archive {
     fn restore(
         &self,
         manifest: &Manifest,
+        gives_up: &(dyn Fn() -> bool + Sync),
     ) -> Result<std::result::Result<(Kernel, RootSum), CheckpointError>> {
-        let pieces = |id: PieceId| self.store.get(&id.name());
+        let pieces = |id: PieceId| if gives_up() { Ok(None) } else { self.store.get(&id.name()) };
         let (settings, sandbox) = (&self.config.settings, &self.config.sandbox);
         match manifest.restore_with_help(settings, sandbox, &pieces, Some(self.files.clone()), 0) {
             Err(CheckpointError::Store(error)) => Err(error.into()),

@@ -116,6 +116,8 @@ pub struct Archive {
     /// Until it is told who they are, to have no peers does not mean that there are none.
     knows_peers: bool,
     shared: Option<Arc<dyn Store>>,
+    /// Whether the node has no memory left for a copy of the kernel.
+    is_memory_full: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether `kept` and `history` have been read from the store.
     opened: bool,
     /// The orders that wait for that, or for their turn.
@@ -201,6 +203,7 @@ impl Archive {
             former: Vec::new(),
             knows_peers: false,
             shared: None,
+            is_memory_full: Arc::new(|| false),
             opened: false,
             orders: VecDeque::new(),
             unlisted: BTreeSet::new(),
@@ -225,6 +228,11 @@ impl Archive {
             ticks: 0,
             handled: Handled::default(),
         }
+    }
+
+    /// Has it give up a peer's checkpoint as soon as this says so. Nobody knows beforehand whether a kernel fits.
+    pub fn watch_memory(&mut self, is_full: impl Fn() -> bool + Send + Sync + 'static) {
+        self.is_memory_full = Arc::new(is_full);
     }
 
     /// Carries out one order. It blocks for as long as the store does.
@@ -303,6 +311,7 @@ impl Archive {
         let old = std::mem::replace(self, blank);
         (self.peers, self.former, self.knows_peers) = (old.peers, old.former, old.knows_peers);
         (self.shared, self.attesting) = (old.shared, old.attesting);
+        self.is_memory_full = old.is_memory_full;
         (self.orders, self.handled) = (old.orders, old.handled);
         (self.halt, self.evidence) = (old.halt, old.evidence);
         self.checked = old.checked.and(Some(BatchIndex(0)));

@@ -4,6 +4,7 @@ mod flips;
 mod given_up;
 mod group;
 mod halts;
+mod memory;
 mod panics;
 mod read_errors;
 mod script;
