@@ -93,6 +93,11 @@ pub(crate) trait Answers {
     fn fuel(&self) -> u64 {
         CRANK_FUEL
     }
+
+    /// Whether it pays for misses of the cache.
+    fn counts_misses(&self) -> bool {
+        false
+    }
 }
 
 /// How a guest's run went: its fuel, and what it waits in, if it does.
@@ -134,6 +139,10 @@ struct Decoder<'a, A> {
 }
 
 impl<A: Answers> Host for Decoder<'_, A> {
+    fn counts_misses(&self) -> bool {
+        self.answers.counts_misses()
+    }
+
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop> {
         match self.answers.answer_encoded(question, answer, &mut self.converted) {
             Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),
@@ -190,6 +199,10 @@ impl<A: Answers> Answers for Returning<A> {
 
     fn fuel(&self) -> u64 {
         self.others.fuel()
+    }
+
+    fn counts_misses(&self) -> bool {
+        self.others.counts_misses()
     }
 }
 

@@ -87,24 +87,29 @@ pub fn nan_type(operator: &Operator<'_>) -> Option<ValType> {
 }
 
 pub fn is_load(operator: &Operator<'_>) -> bool {
+    load_offset(operator).is_some()
+}
+
+/// What it adds to its address, if it is a load.
+pub fn load_offset(operator: &Operator<'_>) -> Option<u64> {
     use Operator::*;
-    matches!(
-        operator,
-        I32Load { .. }
-            | I32Load8S { .. }
-            | I32Load8U { .. }
-            | I32Load16S { .. }
-            | I32Load16U { .. }
-            | I64Load { .. }
-            | I64Load8S { .. }
-            | I64Load8U { .. }
-            | I64Load16S { .. }
-            | I64Load16U { .. }
-            | I64Load32S { .. }
-            | I64Load32U { .. }
-            | F32Load { .. }
-            | F64Load { .. }
-    )
+    match operator {
+        I32Load { memarg }
+        | I32Load8S { memarg }
+        | I32Load8U { memarg }
+        | I32Load16S { memarg }
+        | I32Load16U { memarg }
+        | I64Load { memarg }
+        | I64Load8S { memarg }
+        | I64Load8U { memarg }
+        | I64Load16S { memarg }
+        | I64Load16U { memarg }
+        | I64Load32S { memarg }
+        | I64Load32U { memarg }
+        | F32Load { memarg }
+        | F64Load { memarg } => Some(memarg.offset),
+        _ => None,
+    }
 }
 
 pub fn is_store(operator: &Operator<'_>) -> bool {

@@ -83,7 +83,9 @@ impl Instance {
         // An image pays for its growth whether or not an instance of that size was at hand.
         let (fuel, had_grown) = (fuel.min(MAX_FUEL), image.is_none() && self.has_grown());
         let restored = image.map_or(Ok(0), |image| self.restore(image))?;
-        self.store.data_mut().memories().ledger().open(fuel as i32, self.memory_bytes);
+        let mut ledger = self.store.data_mut().memories().ledger();
+        ledger.open(fuel as i32, self.memory_bytes);
+        ledger.open_misses(if host.counts_misses() { fuel as i64 } else { i64::MAX });
         let returned = warm::on_guest_stack(|| self.call(entry, host))?;
 
         if self.store.data_mut().memories().ledger().has_grown() {

@@ -3,7 +3,7 @@
 //! The guest was validated as having one memory, so none of its own instructions can name this one.
 //!
 //! ```text
-//! meter | depth | verdict | a load's price | spare fuel for loads | a pinned value | zero | has grown | the guest's mutable globals, a word each | a mark for each card
+//! meter | depth | verdict | a load's price | spare fuel for loads | a pinned value | zero | has grown | the guest's mutable globals, a word each | a mark for each card | ... | fuel for misses | the cache's tags
 //! ```
 //!
 //! The meter holds two counts in one word, so that one subtraction pays for a run of instructions and counts its loads.
@@ -18,7 +18,7 @@ use std::ops::Range;
 use crate::cards::Cards;
 use crate::image::{LINE_BYTES, WORD_BYTES};
 use crate::rules::{
-    MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES, load_fuel,
+    CACHE_LINES, MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES, load_fuel,
 };
 use crate::simd::Simd;
 
@@ -63,6 +63,14 @@ pub const REACH_BYTES: usize = 2 * CARD_BYTES + LINE_BYTES;
 pub const PAGES: u64 = (MARKS + MAX_MEMORY_BYTES / CARD_BYTES + 1).div_ceil(PAGE_BYTES) as u64;
 pub const BYTES: usize = PAGES as usize * PAGE_BYTES;
 
+/// A byte for each line of the model of the cache, which says from where in memory that is. Zero for none.
+pub const TAGS: usize = BYTES - CACHE_LINES;
+/// The account for misses: an `i64` that is negative once it has run out.
+pub const MISSES: usize = TAGS - WORD_BYTES;
+/// What that was opened with.
+const MISSES_OPENED: usize = MISSES - WORD_BYTES;
+const _: () = assert!(MARKS + MAX_MEMORY_BYTES / CARD_BYTES < MISSES_OPENED);
+
 /// Marks are searched this many at a time, which is one page's worth.
 const PAGE_CARDS: usize = PAGE_BYTES / CARD_BYTES;
 
@@ -91,13 +99,23 @@ impl Ledger<'_> {
         self.write(LOAD_REMAINDER, (fuel - loads * price).into());
     }
 
+    /// Sets the account for misses, and empties the model of the cache.
+    pub fn open_misses(&mut self, fuel: i64) {
+        if self.read(MISSES) != self.read(MISSES_OPENED) {
+            self.0[TAGS..].fill(0);
+        }
+        self.write(MISSES, fuel);
+        self.write(MISSES_OPENED, fuel);
+    }
+
     pub fn fuel(&self) -> i64 {
         (self.read(METER) as i32).into()
     }
 
-    /// What is left in the lower of the two accounts.
+    /// What is left in the lowest of the three accounts.
     pub fn least_fuel(&self) -> i64 {
-        self.fuel().min(self.loads() * self.read(LOAD_PRICE) + self.read(LOAD_REMAINDER))
+        let for_loads = self.loads() * self.read(LOAD_PRICE) + self.read(LOAD_REMAINDER);
+        self.fuel().min(for_loads).min(self.read(MISSES))
     }
 
     /// Returns whether there was that much left.

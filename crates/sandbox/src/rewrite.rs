@@ -6,8 +6,11 @@
 
 use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
 use wasm_encoder::{CodeSection, ExportKind, ExportSection, MemorySection, MemoryType, RawSection};
-use wasmparser::{Parser, Payload, ValidPayload, Validator};
+use wasmparser::{
+    FuncValidator, FunctionBody, Parser, Payload, ValidPayload, Validator, ValidatorResources,
+};
 
+use crate::chases::{Chases, find_chases};
 use crate::inspect::Outline;
 use crate::instrument::instrument;
 use crate::pins::{Pins, find_pins};
@@ -37,16 +40,20 @@ pub fn rewrite(wasm: &[u8], outline: &Outline<'_>, optimize: Optimize) -> Result
             }
             Payload::CodeSectionStart { .. } => {
                 let mut code = CodeSection::new();
-                let mut pins = pins_of_each_function(wasm, optimize)?.into_iter();
-                for function in &outline.functions {
-                    // Measured without optimising, since no refusal may depend on `optimize`.
-                    let plain = instrument(wasm, outline, function, Optimize::None, &Pins::new())?;
-                    let size = plain.len() as u64;
-                    at_most("bytes in one instrumented function", size, MAX_INSTRUMENTED_BYTES)?;
-                    code.raw(&match pins.next() {
-                        Some(pins) => instrument(wasm, outline, function, optimize, &pins)?,
-                        None => plain,
-                    });
+                let pins = (optimize == Optimize::Speed).then(|| of_each_function(wasm, find_pins));
+                let mut pins = pins.transpose()?.into_iter().flatten();
+                let chases = of_each_function(wasm, find_chases)?;
+                for (function, chases) in outline.functions.iter().zip(chases) {
+                    // Measured without either, since no refusal may depend on `optimize`, or differ from an earlier release's.
+                    let neither = (&Pins::new(), &Chases::new());
+                    let size = instrument(wasm, outline, function, Optimize::None, neither)?.len();
+                    at_most(
+                        "bytes in one instrumented function",
+                        size as u64,
+                        MAX_INSTRUMENTED_BYTES,
+                    )?;
+                    let pins = pins.next().unwrap_or_default();
+                    code.raw(&instrument(wasm, outline, function, optimize, (&pins, &chases))?);
                 }
                 module.section(&code);
             }
@@ -61,17 +68,17 @@ pub fn rewrite(wasm: &[u8], outline: &Outline<'_>, optimize: Optimize) -> Result
     Ok(module.finish())
 }
 
-/// Empty if the optimiser is off.
-fn pins_of_each_function(wasm: &[u8], optimize: Optimize) -> Result<Vec<Pins>, Refusal> {
-    let (mut validator, mut pins) = (Validator::new_with_features(features::ALLOWED), Vec::new());
-    if optimize == Optimize::Speed {
-        for payload in Parser::new(0).parse_all(wasm) {
-            if let ValidPayload::Func(function, body) = validator.payload(&payload?)? {
-                pins.push(find_pins(&body, function.into_validator(Default::default()))?);
-            }
+fn of_each_function<T>(
+    wasm: &[u8],
+    find: fn(&FunctionBody<'_>, FuncValidator<ValidatorResources>) -> Result<T, Refusal>,
+) -> Result<Vec<T>, Refusal> {
+    let (mut validator, mut found) = (Validator::new_with_features(features::ALLOWED), Vec::new());
+    for payload in Parser::new(0).parse_all(wasm) {
+        if let ValidPayload::Func(function, body) = validator.payload(&payload?)? {
+            found.push(find(&body, function.into_validator(Default::default()))?);
         }
     }
-    Ok(pins)
+    Ok(found)
 }
 
 fn memory(minimum: u64, maximum: u64) -> MemoryType {

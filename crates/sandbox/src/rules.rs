@@ -82,6 +82,16 @@ pub const PAGES_PER_LOAD_FUEL: u64 = 8;
 /// A miss of every cache is worth far more, but ordinary code has few, and could not pay that for each load.
 pub const MAX_LOAD_FUEL: u64 = 10;
 
+/// The price of a load that follows a link round a loop, to a line which a model of the cache does not hold. Such
+/// misses have a third account, if the [host](crate::Host::counts_misses) says so.
+pub const MISS_FUEL: u64 = 250;
+/// The model always holds the start of memory, so a small guest pays one comparison.
+pub const NEAR_BYTES: usize = 2 << 20;
+/// Of the rest it holds so many lines, each in the one place that its address gives. Every run begins with none.
+pub const CACHE_LINES: usize = 16 << 10;
+/// The size of each.
+pub const CACHE_LINE_BYTES: usize = 64;
+
 /// How many bytes one unit of fuel copies, fills or grows, in the guest or across its boundary.
 pub const BYTES_PER_FUEL: usize = 8;
 /// The price of `memory.copy`, `memory.fill` or `memory.grow`, before its bytes.

@@ -6,6 +6,11 @@ use crate::Image;
 pub trait Host {
     /// Writes the answer to `question` into the empty `answer`, and returns the fuel that it cost.
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop>;
+
+    /// Whether the run pays for [misses of the cache](crate::rules::MISS_FUEL).
+    fn counts_misses(&self) -> bool {
+        false
+    }
 }
 
 /// The host ends the run. It keeps the reason to itself.

@@ -59,6 +59,8 @@ pub(crate) struct Rules {
     pub bounds_all_growth: bool,
     /// The kernel counts what each principal has stored, and stops those that a node names.
     pub shares_memory: bool,
+    /// A handler or a view that follows links through a large memory pays for its misses of the cache.
+    pub counts_misses: bool,
 
     /// An event goes only into the feeds of its own app's actors.
     pub guards_feeds: bool,
@@ -90,6 +92,7 @@ impl Rules {
 
             bounds_all_growth: version >= 3,
             shares_memory: version >= 3,
+            counts_misses: version >= 3,
 
             guards_feeds: version >= 3,
         }

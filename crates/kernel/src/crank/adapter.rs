@@ -144,6 +144,10 @@ fn translate(
 }
 
 impl<A: Answers> Answers for Adapter<'_, A> {
+    fn counts_misses(&self) -> bool {
+        self.answers.counts_misses()
+    }
+
     fn answer(
         &mut self,
         ask: Ask<'_>,

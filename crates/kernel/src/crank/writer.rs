@@ -41,6 +41,10 @@ pub(crate) struct Writer<'a, 'k> {
 }
 
 impl Answers for Writer<'_, '_> {
+    fn counts_misses(&self) -> bool {
+        self.crank.state.head.rules().is_ok_and(|rules| rules.counts_misses)
+    }
+
     /// A task that can meet no conflict, and has no condition, needs no check before each of the usual asks.
     #[inline(always)]
     fn answer_encoded(

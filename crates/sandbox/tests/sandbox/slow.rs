@@ -1,9 +1,9 @@
 //! No guest can make its fuel last.
 
 use crank_abi::FailureKind;
-use crank_sandbox::End;
+use crank_sandbox::{End, Host, Run, Stop};
 
-use crate::guest::Guest;
+use crate::guest::{FUEL, Guest};
 
 /// The fuel of one more turn of a loop, after `first`.
 fn fuel_of_a_turn(pages: u32, first: &str, turn: &str) -> u64 {
@@ -71,6 +71,44 @@ fn each_load_costs_what_it_did_when_it_was_made_and_the_last_unit_counts() {
     guest.run_with(&[], None, price - 1).assert_failed(FailureKind::OutOfFuel, "fuel");
     let used = [0, 1, 13].map(|more| guest.run_with(&[], None, 2 * price + more).run.fuel_used);
     assert_eq!(used, [used[0]; 3]);
+}
+
+struct CountingMisses;
+
+impl Host for CountingMisses {
+    fn ask(&mut self, _: &[u8], _: &mut Vec<u8>) -> Result<u64, Stop> {
+        Err(Stop)
+    }
+
+    fn counts_misses(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_chase_of_links_pays_for_its_misses_and_only_for_those() {
+    // It takes 400,000 steps round so many lines, high up in a large memory.
+    let runs = |lines: u32| -> (Run, Run) {
+        let items = format!(
+            r#"(memory (export "memory") 1024)
+               (func $chase (param $steps i32) (local $at i32)
+                 (loop
+                   (local.set $at (i32.and (i32.const {mask})
+                     (i32.add (i32.add (local.get $at) (i32.const 4160)) (i32.load offset=16777216 (local.get $at)))))
+                   (br_if 0 (local.tee $steps (i32.sub (local.get $steps) (i32.const 1))))))"#,
+            mask = 64 * lines - 1
+        );
+        let guest = Guest::new(&items, "(call $chase (i32.const 400000))");
+        let counted =
+            [0, 1, 0, 1].map(|it| guest.0[it].run(&[], None, FUEL, &mut CountingMisses).unwrap());
+        assert!(counted.iter().all(|run| *run == counted[0]), "{counted:?}");
+        (guest.run(0).run, counted[0].clone())
+    };
+    let (uncounted, counted) = runs(1 << 13);
+    assert_eq!((&counted, &counted.end), (&uncounted, &End::Done));
+    let (uncounted, counted) = runs(1 << 19);
+    assert_eq!(uncounted.end, End::Done);
+    assert!(matches!(counted.end, End::Failed(it) if it.kind == FailureKind::OutOfFuel));
 }
 
 #[test]
