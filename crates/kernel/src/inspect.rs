@@ -20,12 +20,13 @@ use crate::actors::shape::bare;
 use crate::actors::{ActorName, Place};
 use crate::api::id::InVat;
 use crate::api::objection::Objection;
+use crate::api::rules::{LOOK_UP_FUEL, REPEATED_BYTE_FUEL};
 use crate::apps::candidate::Candidate;
 use crate::parts::rows::Rows;
 use crate::parts::rows::{is_escrows, shown_name, shown_value};
 use crate::{
     ActorId, Alarm, Answer, Fault, Finished, Hash, InFlight, Kernel, KernelId, NAME_BYTES_MAX,
-    Query, RequestId, StreamPosition, Version,
+    Outcome, Query, RequestId, RequestState, StreamPosition, Version,
 };
 
 /// All that an actor has stored.
@@ -142,6 +143,15 @@ impl Kernel {
 
     /// The same, and adds what a view has spent to `fuel`.
     pub fn query_counting(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
+        let answer = self.answer(query, fuel)?;
+        if let Answer::Request(RequestState::Finished(finished)) = &answer {
+            let bytes = if let Outcome::Returned(it) = &finished.outcome { it.len() } else { 0 };
+            *fuel += LOOK_UP_FUEL + REPEATED_BYTE_FUEL * bytes as u64;
+        }
+        Ok(answer)
+    }
+
+    fn answer(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
         let state = &self.state;
         Ok(match query {
             Query::View { principal, actor, view, argument } if view == queued_key::VIEW => {

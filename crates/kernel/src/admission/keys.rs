@@ -12,6 +12,7 @@ mod foresight;
 mod holdings;
 mod home;
 mod items;
+mod old_repeats;
 mod run;
 mod runs;
 mod volume;
@@ -28,6 +29,7 @@ pub(crate) use self::claim::{Claim, Owner};
 use self::holdings::large_bytes;
 pub(crate) use self::home::KeyHome;
 use self::items::{Item, Items};
+use self::old_repeats::OldRepeats;
 use self::runs::Runs;
 pub use self::window::delay_max_ms;
 use self::window::{Floor, Window};
@@ -47,9 +49,6 @@ const PAGE_BYTES: usize = 3968;
 /// A run is closed at a size within this range: a page for each run that is kept. Small runs leave memory soon, and large ones
 /// make few files.
 const RUN_BYTES: RangeInclusive<usize> = 256 << 10..=4 << 20;
-
-/// How much a batch reads for repeats of large outcomes that are too old to count against a quota.
-const OLD_REPEATS_BYTES_MAX: u64 = 16 << 20;
 
 /// What is known of a key that was admitted.
 #[derive(Debug, Clone, PartialEq)]
@@ -119,8 +118,8 @@ pub(crate) struct Keys {
     /// From the start of each digest in those three kinds of page to the low half of the page's number.
     index: Index,
     charges: Charges,
-    /// What the batch under way has spent of [`OLD_REPEATS_BYTES_MAX`].
-    old_repeats_bytes: u64,
+    /// Empty between batches.
+    old_repeats: OldRepeats,
 }
 
 impl Keys {
@@ -144,7 +143,7 @@ impl Keys {
             leaving: VecDeque::new(),
             index,
             charges: Charges::restore(window, saved)?,
-            old_repeats_bytes: 0,
+            old_repeats: OldRepeats::default(),
         })
     }
 
@@ -249,15 +248,6 @@ impl Keys {
         }
     }
 
-    /// Whether the batch under way may repeat a key's outcome. A day's large outcomes need not fit in memory together.
-    pub fn take_room_to_repeat(&mut self, known: &Known, now: Time) -> bool {
-        let is_old = |filed| self.window.recent().has_expired(filed, self.clock(now));
-        let bytes = known.ended.as_ref().and_then(|(.., outcome)| large_bytes(outcome));
-        let Some(bytes) = bytes.filter(|_| known.filed.is_some_and(is_old)) else { return true };
-        self.old_repeats_bytes += bytes;
-        self.old_repeats_bytes <= OLD_REPEATS_BYTES_MAX
-    }
-
     /// The batch that admitted a request, if that has not ended.
     pub fn admitted_if_running(&self, digest: KeyDigest) -> Option<BatchIndex> {
         self.running.get(&digest).map(|running| running.admitted)
@@ -307,7 +297,7 @@ impl Keys {
         }
         self.file_ended(now, hash)?;
         self.charges.finish_batch(clock);
-        self.old_repeats_bytes = 0;
+        self.old_repeats = OldRepeats::default();
         self.runs.tidy(count)?;
         self.drop_listed_pages(1 + 2 * (self.open.number - first_page))
     }
@@ -435,14 +425,14 @@ impl Part for Keys {
             leaving,
             index,
             charges,
-            old_repeats_bytes,
+            old_repeats,
         } = self;
         running.list(listing);
         pages.list(listing);
         open.list(listing);
         runs.list(listing);
         charges.list(listing);
-        listing.unsaved("Keys", || (window, ended.len(), page_bytes, old_repeats_bytes));
+        listing.unsaved("Keys", || (window, ended.len(), page_bytes, old_repeats));
         listing.unsaved("whether Keys::index has all keys in memory, and no others", || {
             let full = pages.range(..).map(|(key, _)| u64::from_be_bytes(*key));
             let numbers = leaving.iter().map(|it| it.0).chain(full).chain([open.number]);

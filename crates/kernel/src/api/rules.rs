@@ -61,6 +61,8 @@ pub(crate) struct Rules {
     pub shares_memory: bool,
     /// A handler or a view that follows links through a large memory pays for its misses of the cache.
     pub counts_misses: bool,
+    /// One principal has only so many old keys read in a batch.
+    pub bounds_old_repeats: bool,
 
     /// An event goes only into the feeds of its own app's actors.
     pub guards_feeds: bool,
@@ -93,6 +95,7 @@ impl Rules {
             bounds_all_growth: version >= 3,
             shares_memory: version >= 3,
             counts_misses: version >= 3,
+            bounds_old_repeats: version >= 3,
 
             guards_feeds: version >= 3,
         }
@@ -154,6 +157,10 @@ pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub(crate) const SMALL_OUTCOME_BYTES: usize = 256;
 /// What each byte of it then costs.
 pub(crate) const REPEATED_BYTE_FUEL: u64 = 2;
+/// How many old keys one principal may repeat in a batch. The kernel may wait for two reads of the disk for each.
+pub(crate) const OLD_REPEATS_MAX: u32 = 128;
+/// What a look-up that finds an outcome takes of its reader's turn, besides the bytes. A turn then has about as many.
+pub(crate) const LOOK_UP_FUEL: u64 = 2 * BATCH_FUEL / OLD_REPEATS_MAX as u64;
 /// The largest module.
 pub const MODULE_BYTES_MAX: usize = crank_sandbox::rules::MAX_MODULE_BYTES;
 /// The longest name: of an app, type, actor, method, map, topic, principal or idempotency key.

@@ -30,7 +30,7 @@ impl State {
         claim: Claim,
         work: &mut Work,
     ) -> Result<(), Fault> {
-        if let Some(problem) = self.eras.obstacle() {
+        if let Some(problem) = self.eras.obstacle().or_else(|| self.refusal_to_read(claim)) {
             work.notices.push(Notice::Refused(attempt, problem));
             return Ok(());
         }
@@ -40,6 +40,13 @@ impl State {
             work.notices.push(Notice::Refused(attempt, problem));
         }
         Ok(())
+    }
+
+    fn refusal_to_read(&self, claim: Claim) -> Option<Problem> {
+        let is_refused = self.keys.has_read_enough_for(claim, self.head.time)
+            && self.head.rules().is_ok_and(|rules| rules.bounds_old_repeats);
+        let detail = "this principal repeats too many old keys at once; try again";
+        is_refused.then(|| Problem::new(Code::Overloaded, detail))
     }
 
     fn queue_request(
@@ -115,7 +122,12 @@ impl State {
                 notices.push(Notice::Saved(attempt, request));
                 notices.extend(finished(request, known).map(Notice::Finished));
             }
-            Err(problem) => notices.push(Notice::Refused(attempt, problem)),
+            Err(problem) => {
+                if problem.code == Code::KeyConflict {
+                    self.keys.count_read(claim.owner);
+                }
+                notices.push(Notice::Refused(attempt, problem));
+            }
         }
         Ok(false)
     }

@@ -24,7 +24,7 @@ impl Sender {
         Self::named((&request.principal, &request.actor.actor_type, &request.method))
     }
 
-    /// The reader of a query that runs an actor's code, or looks at every actor or task. Where that names no principal,
+    /// The reader of a query that runs an actor's code, may read the disk, or looks at every actor or task. Where that names no principal,
     /// what it asks about stands in. Every other query is answered at once, so its work must be small.
     pub fn of_view(query: &Query) -> Option<Self> {
         match query {
@@ -39,9 +39,10 @@ impl Sender {
             Query::Actors(filter) => Some(Self::named((&filter.principal, &filter.actor_type))),
             Query::Tasks(filter) => Some(Self::named((&filter.principal, "tasks"))),
             Query::Callees(calls) => Some(Self::named(calls.first().map(|((vat, _), _)| vat.0))),
-            Query::Request(..)
-            | Query::Handler(..)
-            | Query::Apps
+            Query::Request(_, principal) | Query::Handler(_, principal) => {
+                Some(Self::named((principal, "keys")))
+            }
+            Query::Apps
             | Query::Versions
             | Query::Streams
             | Query::Resend { .. }
