@@ -63,6 +63,8 @@ pub(crate) struct Rules {
     pub counts_misses: bool,
     /// One principal has only so many old keys read in a batch.
     pub bounds_old_repeats: bool,
+    /// A server outside that has few calls open has room for more, whatever another has taken.
+    pub shares_fetches: bool,
 
     /// An event goes only into the feeds of its own app's actors.
     pub guards_feeds: bool,
@@ -96,6 +98,7 @@ impl Rules {
             shares_memory: version >= 3,
             counts_misses: version >= 3,
             bounds_old_repeats: version >= 3,
+            shares_fetches: version >= 3,
 
             guards_feeds: version >= 3,
         }
@@ -256,6 +259,9 @@ pub(crate) const FEED_ENTRY_BYTES: u64 = 64;
 /// Undos have as much again.
 pub(crate) const OPEN_FETCH_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const FETCH_ENTRY_BYTES: u64 = 16 << 10;
+/// Beyond that bound, so much is kept for the servers whose calls, open or waiting, weigh no more than the second number.
+pub(crate) const SPARE_FETCH_BYTES: u64 = OPEN_FETCH_BYTES_MAX / 2;
+pub(crate) const SERVER_FETCH_BYTES: u64 = SPARE_FETCH_BYTES / 4;
 /// How long a module that was installed waits for its release, once another of its app has been released: far longer than any deploy takes.
 pub const OFFER_MS: u64 = 3_600_000;
 /// How many directives its logbook keeps, likewise.

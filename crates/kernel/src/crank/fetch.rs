@@ -32,8 +32,10 @@ impl Crank<'_> {
         if let Some(request) = self.request_to_withhold(&fetch, task) {
             return self.withhold(task, (fetch, call), &request);
         }
-        let origin = task.origin;
-        if self.state.fetches.may_open(origin, &call) {
+        let (origin, fetches) = (task.origin, &self.state.fetches);
+        if fetches.may_open(origin, &call)
+            || (self.state.head.rules()?.shares_fetches && fetches.has_spare_room_for(&call))
+        {
             self.observe(|trace| trace.fetches.push(fetch.clone()));
             self.state.fetches.open(fetch, call, &mut self.work.fetches);
             return Ok(());

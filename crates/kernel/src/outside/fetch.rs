@@ -6,6 +6,7 @@
 //!
 //! The list has a bound. A call beyond it fails unsent only if it is the first thing that a client's request does. Any
 //! other waits for room, since to fail it could leave a request half done through no fault of its own.
+//! Some more room is kept for servers that have few calls, so that one which is slow shuts out no other.
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -13,12 +14,16 @@ use serde::{Deserialize, Serialize};
 use crate::admission::usage::Usage;
 use crate::api::fault::decode_own;
 use crate::api::origin::Origin;
-use crate::api::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX, SMALL_REQUEST_BYTES};
+use crate::api::rules::{
+    FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX, SERVER_FETCH_BYTES, SMALL_REQUEST_BYTES,
+    SPARE_FETCH_BYTES,
+};
 use crate::checkpoint::stored::Stored;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
 use crate::messages::message::{Handle, Waiter};
+use crate::outside::servers::Servers;
 use crate::{BatchIndex, Fault, Fetch, FetchKey};
 
 /// The calls that have no answer yet, each with who waits for it.
@@ -26,9 +31,10 @@ pub(crate) struct Fetches {
     open: Table<FetchKey, Stored>,
     /// Those for which the list has no room yet, and those that are [withheld](crate::recovery::withheld_calls).
     waiting: Table<Turn, (Origin, Stored)>,
-    /// Of those that are open, and of those that wait. Both follow from the calls, so they are not saved.
+    /// Of those that are open, of those that wait, and of all. These follow from the calls, so they are not saved.
     weight: u64,
     usage: Usage,
+    servers: Servers,
 }
 
 pub(crate) type Open = (Fetch, VatId, Waiter);
@@ -56,7 +62,10 @@ impl Fetches {
         let mut usage = Usage::new();
         waiting.range(..).for_each(|(_, (origin, call))| usage.add(*origin, call.len() as u64));
         let weight = open.range(..).map(|(_, call)| weight(call)).sum();
-        Ok(Self { open, waiting, weight, usage })
+        let mut servers = Servers::default();
+        open.range(..).for_each(|(_, call)| servers.add(call));
+        waiting.range(..).for_each(|(_, (_, call))| servers.add(call));
+        Ok(Self { open, waiting, weight, usage, servers })
     }
 
     pub fn usage(&self) -> &Usage {
@@ -93,9 +102,16 @@ impl Fetches {
         is_next && self.has_room_for(origin, call)
     }
 
+    /// Whether a call may pass those that wait, because its server has few. The rest of the second bound stays for undos.
+    pub fn has_spare_room_for(&self, call: &Stored) -> bool {
+        self.weight + weight(call) <= OPEN_FETCH_BYTES_MAX + SPARE_FETCH_BYTES
+            && self.servers.weight_with(call) <= SERVER_FETCH_BYTES
+    }
+
     /// Has a call wait for room.
     pub fn line_up(&mut self, (origin, call): (Origin, Stored), size: u32, number: u64) {
         self.usage.add(origin, call.len() as u64);
+        self.servers.add(&call);
         self.waiting.insert(Turn { is_ordinary: !origin.is_undo, size, number }, (origin, call));
     }
 
@@ -106,11 +122,13 @@ impl Fetches {
     fn leave_line(&mut self, turn: Turn) -> (Origin, Stored) {
         let (origin, call) = self.waiting.remove(&turn).expect("a call has this turn");
         self.usage.remove(origin, call.len() as u64);
+        self.servers.remove(&call);
         (origin, call)
     }
 
     pub fn withhold(&mut self, (origin, call): (Origin, Stored), incident: u64) {
         self.usage.add(origin, call.len() as u64);
+        self.servers.add(&call);
         self.waiting.insert(Turn::withheld(incident), (origin, call));
     }
 
@@ -137,11 +155,13 @@ impl Fetches {
     pub fn close(&mut self, key: FetchKey) -> Result<Option<Open>, Fault> {
         let Some(call) = self.open.remove(&key) else { return Ok(None) };
         self.weight -= weight(&call);
+        self.servers.remove(&call);
         decode_own(call.read()?).map(Some)
     }
 
     pub fn open(&mut self, fetch: Fetch, call: Stored, opened: &mut Vec<Fetch>) {
         self.weight += weight(&call);
+        self.servers.add(&call);
         self.open.insert(fetch.key, call);
         opened.push(fetch);
     }
@@ -165,7 +185,7 @@ impl Fetches {
     }
 }
 
-fn weight(call: &Stored) -> u64 {
+pub(super) fn weight(call: &Stored) -> u64 {
     FETCH_ENTRY_BYTES + call.len() as u64
 }
 
@@ -176,10 +196,11 @@ impl Part for Fetches {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { open, waiting, weight, usage } = self;
+        let Self { open, waiting, weight, usage, servers } = self;
         open.list(listing);
         waiting.list(listing);
         listing.unsaved("Fetches::usage", || usage.describe());
         listing.unsaved("Fetches::weight", || weight);
+        listing.unsaved("Fetches::servers", || servers);
     }
 }

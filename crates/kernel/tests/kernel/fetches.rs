@@ -337,3 +337,18 @@ fn a_large_call_that_waits_for_room_is_not_overtaken_for_ever_by_new_requests() 
     }
     assert!(open(&cluster).iter().any(|fetch| fetch.request.len() > 50_000));
 }
+
+#[test]
+fn a_slow_server_that_has_filled_the_list_shuts_out_no_other() {
+    let (mut cluster, [a, ..]) = stage(Weather::Calm, 1);
+    cluster.tell(&a, &vec![Step::Send(a.clone(), vec![post()]); 1100]);
+    cluster.drain();
+    let slow = open(&cluster);
+    let ticket = cluster.begin(&a, &[Step::Fetch("POST".into(), "http://quick/".into(), 1000)]);
+    cluster.drain();
+    let quick = open(&cluster).into_iter().find(|it| !slow.contains(it)).expect("it is sent");
+    answer(&mut cluster, &quick, "at once");
+    assert_eq!(cluster.wait(ticket).result::<Vec<String>>(), ["200 at once"]);
+    assert!(cluster.tell(&a, &[post()])[0].starts_with("Unsent"));
+    cluster.assert_replays(20);
+}
