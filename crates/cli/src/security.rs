@@ -42,6 +42,9 @@ pub struct SecurityLimits {
     /// How long the certificates that a seed issues last, such as 12h [default: 30d]
     #[arg(long, env = "CRANK_CERTIFICATE_LIFETIME", value_name = "TIME", value_parser = span)]
     certificate_lifetime: Option<Duration>,
+    /// How long a secure node serves without hearing from most of the control kernel's nodes [default: 24h]
+    #[arg(long, env = "CRANK_MAP_LEASE", value_name = "TIME", value_parser = span)]
+    map_lease: Option<Duration>,
     // Gains calls to the outside; no gain was measured. Off because it needs the servers' names.
     // Set it when an app needs one. See journal/the-world-outside.md.
     /// Servers that actors may call, such as https://api.example.com or shop=http://10.0.0.7:8080. The same on all
@@ -63,6 +66,7 @@ impl SecurityFlags {
             insecure,
             hosts,
             certificate_lifetime: limits.certificate_lifetime.unwrap_or(usual.certificate_lifetime),
+            map_lease: limits.map_lease.unwrap_or(usual.map_lease),
             principal_rate: limits.principal_rate.unwrap_or(usual.principal_rate),
             connections: limits.connections.unwrap_or(usual.connections),
         }
@@ -84,6 +88,7 @@ impl SecurityLimits {
             ("--principal-rate", self.principal_rate.map(|rate| rate.to_string())),
             ("--connections", self.connections.map(|count| count.to_string())),
             ("--certificate-lifetime", lifetime),
+            ("--map-lease", self.map_lease.map(|lease| format!("{}s", lease.as_secs()))),
             ("--allow-outbound", Some(self.allow_outbound.join(",")).filter(|it| !it.is_empty())),
         ];
         flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten()

@@ -191,6 +191,8 @@ pub mod trust_witnesses {
     pub const FRESH: Duration = Duration::from_secs(2);
     /// How long a peer is believed without asking again. It may be expelled while this node is paused or cut off.
     pub const BELIEF: Duration = Duration::from_secs(5);
+    /// Between looks at the lease on the map, and between tries to renew it.
+    pub const LEASE_PAUSE: Duration = Duration::from_secs(3);
 }
 
 /// For `restraint.rs`.

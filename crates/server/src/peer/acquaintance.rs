@@ -98,12 +98,15 @@ impl Peers {
     /// Holds back a reply of the control kernel until its sender is believed, since the map follows such
     /// replies and any peer can pose as that kernel's leader. One that is dropped is asked for again.
     /// The map also follows that kernel's log, so its replica hears no process that has never been believed.
-    /// Drops whatever a removed node has written or passed on.
+    /// Drops whatever a removed node has written or passed on, and everything while the map is too old to say who that is.
     pub(super) fn screen(self: &Arc<Self>, from: NodeId, message: Message) -> Option<Message> {
         if !message.is_admissible(from, |node| is_removed(&self.desk.control.map(), node)) {
             return None;
         }
         let Some(trust) = &self.trust else { return Some(message) };
+        if trust.witnesses().lease().has_lapsed() {
+            return None;
+        }
         let control = self.hello.charter.kernel.control();
         if message.is_within_group_of(control) {
             return trust.witnesses().have_believed(from).then_some(message);

@@ -217,3 +217,21 @@ fn a_revocation_that_no_node_has_saved_holds_after_all_restart() {
     let has_verdict = |cluster: &_| ask(cluster).filter(|it| it.status != 503);
     assert_eq!(refusal(&cluster.wait_for("a verdict", has_verdict).unwrap(), 401), "token_revoked");
 }
+
+#[test]
+fn a_node_that_is_alone_for_its_whole_lease_honours_no_token() {
+    let mut cluster = start(3, &["--map-lease", "20s"]);
+    let bearer = format!("Bearer {}", Token::new(&cluster, "--principal ada --scope */*/*").text);
+    let answers = |cluster: &mut crank_harness::Cluster, words: &str| {
+        let ask = |cluster: &crank_harness::Cluster| {
+            let route = (crank_client::Method::GET, "/v1/token");
+            let answer = cluster.http(1, route, &[("authorization", &bearer)], "").ok()?;
+            format!("{answer:?}").contains(words).then_some(answer.status)
+        };
+        cluster.wait_for(words, ask).unwrap()
+    };
+    cluster.kill(&[2, 3]).unwrap();
+    assert_eq!(answers(&mut cluster, "--map-lease"), 503);
+    cluster.restart(&[2]).unwrap();
+    assert_eq!(answers(&mut cluster, "principal"), 200);
+}

@@ -6,6 +6,7 @@
 //! key: it may knock to be given an id, and then ask for a certificate with that id.
 
 mod issuing;
+mod lease;
 mod renewal;
 mod revocation;
 mod security;
@@ -32,6 +33,7 @@ use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+pub use self::lease::Lease;
 pub use self::revocation::{Revoked, Triggers};
 pub use self::security::Security;
 pub use self::testimony::Clocks;

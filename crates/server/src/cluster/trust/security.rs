@@ -17,6 +17,8 @@ pub struct Security {
     pub hosts: Vec<String>,
     /// How long the certificates that this node issues last.
     pub certificate_lifetime: Duration,
+    /// How long this node serves without hearing what was revoked or removed.
+    pub map_lease: Duration,
     /// Requests a second from one principal, unless its token says otherwise.
     pub principal_rate: NonZeroU32,
     /// Connections from all clients together.
@@ -31,6 +33,8 @@ impl Default for Security {
             hosts: Vec::new(),
             // Renewed after ten days, which leaves twenty for someone to notice that no issuer is up.
             certificate_lifetime: Duration::from_secs(30 * 86_400),
+            // Time enough to recover a control plane.
+            map_lease: Duration::from_secs(86_400),
             // A fifteenth of Tidewater's peak.
             principal_rate: NonZeroU32::new(10_000).expect("not zero"),
             // Every one of Tidewater's firms may keep a stream to every node.

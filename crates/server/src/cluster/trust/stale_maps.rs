@@ -1,5 +1,7 @@
 //! Tests of a node that has missed a removal, and meets the thief of the removed node's disk before anybody else.
 
+mod bounds;
+
 use std::net::{Shutdown, TcpListener, TcpStream};
 
 use crank_control::{Charter, Fact, Map, Member as Entry, Profile, Standing};

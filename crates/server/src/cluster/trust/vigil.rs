@@ -2,15 +2,15 @@
 //!
 //! News of a revocation takes about a second to reach a node that runs. One that was down, paused or suspended
 //! would answer from its old map for that second, however long it had been gone. So such a node holds back all
-//! tokens until it has asked around. If too few answer it goes on regardless: trading must not stop because
-//! the control plane has.
+//! tokens until it has asked around. If too few answer it goes on for as long as its [`Lease`] lasts: trading must
+//! not stop because the control plane has.
 
 use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
 
-use super::Witnesses;
+use super::{Lease, Witnesses};
 use crate::absence::{Mark, Moment};
 use crate::cluster::control::Control;
 use crate::timeouts::trust_vigil::{
@@ -18,16 +18,22 @@ use crate::timeouts::trust_vigil::{
 };
 
 /// Knows when this node was last present.
-pub struct Vigil(RwLock<Option<Moment>>);
+pub struct Vigil {
+    beat: RwLock<Option<Moment>>,
+    lease: Arc<Lease>,
+}
 
 impl Vigil {
     /// A node that starts has been away.
     pub fn start(control: Arc<Control>, witnesses: Arc<Witnesses>) -> Arc<Self> {
-        let vigil = Arc::new(Self(RwLock::default()));
+        tokio::spawn(Arc::clone(&witnesses).keep_lease());
+        let vigil =
+            Arc::new(Self { beat: RwLock::default(), lease: Arc::clone(witnesses.lease()) });
         let kept = Arc::clone(&vigil);
         tokio::spawn(async move {
             loop {
                 let mark = Mark::now();
+                kept.lease.review();
                 if !kept.is_present() {
                     ask_around(&control, &witnesses).await;
                     control.until_kept().await;
@@ -35,12 +41,16 @@ impl Vigil {
                 // In this order, so that no pause since the mark is taken for presence.
                 let now = Moment::now();
                 if mark.absent() < ABSENCE {
-                    *kept.0.write() = Some(now);
+                    *kept.beat.write() = Some(now);
                     sleep(BEAT).await;
                 }
             }
         });
         vigil
+    }
+
+    pub fn lease(&self) -> Arc<Lease> {
+        Arc::clone(&self.lease)
     }
 
     /// Returns at once, unless the node has just been away.
@@ -51,7 +61,7 @@ impl Vigil {
     }
 
     fn is_present(&self) -> bool {
-        self.0.read().is_some_and(|beat| beat.elapsed() < ABSENCE)
+        self.beat.read().is_some_and(|beat| beat.elapsed() < ABSENCE)
     }
 }
 

@@ -21,17 +21,20 @@ use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use super::Lease;
 use super::testimony::{Clocks, Statement, Testimony};
 use crate::Settings;
 use crate::absence::Moment;
 use crate::cluster::control::Control;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{PeerError, Socket, connect, is_removed};
-use crate::timeouts::trust_witnesses::{BELIEF, FRESH, LONG_PATIENCE, PATIENCE};
+use crate::timeouts::trust_witnesses::{BELIEF, FRESH, LEASE_PAUSE, LONG_PATIENCE, PATIENCE};
 
 /// Besides the control kernel's replicas and the seeds, which may all be down.
 const BYSTANDERS: usize = 5;
 const NEWS_BYTES_MAX: usize = 32 << 20;
+/// The lease is renewed when this much of it has passed, so an outage may last for nearly all of it.
+const LEASE_USED_MAX: f64 = 0.01;
 
 /// What does your map say that mine does not?
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ pub struct Witnesses {
     control: Arc<Control>,
     settings: Settings,
     tls: Arc<ClientConfig>,
+    lease: Arc<Lease>,
     /// Locked while a round is under way, so that all who wait share the next.
     latest: tokio::sync::Mutex<Option<Round>>,
     processes: Mutex<BTreeMap<NodeId, Process>>,
@@ -104,7 +108,38 @@ impl Witnesses {
         tls: Arc<ClientConfig>,
     ) -> Self {
         let (latest, processes, unadmitted) = Default::default();
-        Self { me, control, settings, tls, latest, processes, unadmitted }
+        let lease = Arc::new(Lease::load(&settings.data_dir, settings.security.map_lease));
+        Self { me, control, settings, tls, lease, latest, processes, unadmitted }
+    }
+
+    pub fn lease(&self) -> &Arc<Lease> {
+        &self.lease
+    }
+
+    /// Renews the lease whenever that is due, and keeps it on the disk.
+    pub async fn keep_lease(self: Arc<Self>) {
+        let (mut saved, mut warned_halves) = (None::<Moment>, 0);
+        let between_saves = self.settings.security.map_lease.mul_f64(LEASE_USED_MAX);
+        loop {
+            if self.lease.review() > LEASE_USED_MAX {
+                self.ask_around(Instant::now() + LONG_PATIENCE).await;
+            }
+            if saved.is_none_or(|at| at.elapsed() > between_saves) {
+                let lease = Arc::clone(&self.lease);
+                if let Ok(Ok(())) = tokio::task::spawn_blocking(move || lease.save()).await {
+                    saved = Some(Moment::now());
+                }
+            }
+            let halves = (2.0 * self.lease.review()).min(2.0) as u8;
+            if halves > std::mem::replace(&mut warned_halves, halves) {
+                tracing::error!(
+                    "most of the control kernel's nodes have not been heard for {}% of \
+                     --map-lease, after which this node serves nobody",
+                    50 * halves
+                );
+            }
+            tokio::time::sleep(LEASE_PAUSE).await;
+        }
     }
 
     pub fn map(&self) -> Arc<Map> {
@@ -256,6 +291,7 @@ impl Witnesses {
     /// Also takes in the news of those that it believes.
     async fn ask_around(&self, deadline: Instant) -> Testimony {
         let (map, mut testimony, mut news) = (self.map(), Testimony::new(self.me), Vec::new());
+        let began_ms = now_ms();
         let ask = async |node| (node, self.ask(&map, node).await);
         let mut awaited = self.choose(&map);
         let mut asked: FuturesUnordered<_> = awaited.iter().copied().map(ask).collect();
@@ -276,6 +312,9 @@ impl Witnesses {
             if testimony.believes(&self.map(), node) {
                 self.control.learn(delta);
             }
+        }
+        if testimony.confirms(&self.map(), None) {
+            self.lease.renew(began_ms);
         }
         testimony
     }

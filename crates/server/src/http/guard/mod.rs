@@ -113,7 +113,7 @@ impl Tokens {
         let grant = self.checker.check(token).ok_or_else(bad_token)?;
         let rate = grant.rate.or((grant.role != Role::Admin).then_some(self.rate));
         let allowance = Allowance::new(rate.map(|rate| (rate, self.account(&grant.principal))));
-        let pass = Pass::new(grant, allowance, self.maps.clone());
+        let pass = Pass::new(grant, allowance, (self.maps.clone(), self.vigil.lease()));
 
         let mut remembered = self.remembered.write();
         if remembered.len() >= REMEMBERED_MAX {

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::allowance::Allowance;
 use super::{token_expired, unauthorized};
-use crate::cluster::trust::Triggers;
+use crate::cluster::trust::{Lease, Triggers};
 use crate::http::error::ApiError;
 use crate::timeouts::http_guard_pass::GLANCE;
 
@@ -30,6 +30,7 @@ struct Holder {
     allowance: Allowance,
     triggers: Triggers,
     maps: watch::Receiver<Arc<Map>>,
+    lease: Arc<Lease>,
 }
 
 impl Pass {
@@ -38,8 +39,18 @@ impl Pass {
         Self(None)
     }
 
-    pub(super) fn new(grant: Grant, allowance: Allowance, maps: watch::Receiver<Arc<Map>>) -> Self {
-        Self(Some(Arc::new(Holder { triggers: Triggers::of(&grant), grant, allowance, maps })))
+    pub(super) fn new(
+        grant: Grant,
+        allowance: Allowance,
+        (maps, lease): (watch::Receiver<Arc<Map>>, Arc<Lease>),
+    ) -> Self {
+        Self(Some(Arc::new(Holder {
+            triggers: Triggers::of(&grant),
+            grant,
+            allowance,
+            maps,
+            lease,
+        })))
     }
 
     /// Whether one is a copy of the other.
@@ -70,6 +81,9 @@ impl Pass {
             Some(holder) if holder.triggers.are_in(&holder.maps.borrow()) => {
                 Err(unauthorized("token_revoked", "this token was revoked"))
             }
+            Some(holder) if holder.lease.has_lapsed() => Err(ApiError::unavailable(
+                "this node has not heard what was revoked for longer than its --map-lease; use another",
+            )),
             _ => Ok(()),
         }
     }
