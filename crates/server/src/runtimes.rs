@@ -11,8 +11,8 @@ use tokio::runtime::{Builder, Runtime};
 pub struct Runtimes {
     /// For peers' connections, and for all of the node's own work.
     pub peers: Runtime,
-    /// For callers on the peer port, until they have shown who they are.
-    pub greetings: Runtime,
+    /// For callers on the peer port, until they have shown who they are: one for strangers, and one for the hosts of peers.
+    pub greetings: [Runtime; 2],
     /// For the door.
     pub clients: Runtime,
 }
@@ -29,15 +29,17 @@ impl Runtimes {
         };
         Ok(Self {
             peers: start("peers", threads)?,
-            greetings: start("greetings", 1)?,
+            greetings: [start("greetings", 1)?, start("greetings", 1)?],
             clients: start("clients", threads)?,
         })
     }
 
     /// Waits for none of their tasks.
     pub fn stop(self) {
-        [self.clients, self.greetings, self.peers]
+        [self.clients]
             .into_iter()
+            .chain(self.greetings)
+            .chain([self.peers])
             .for_each(Runtime::shutdown_background);
     }
 }

@@ -146,7 +146,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         None => listen::bind(&http_address.to_string()).await,
     };
     let http_socket = http_socket.map_err(cannot_listen("clients", &http_at))?;
-    let peer_port = (peer_listener, runtimes.greetings.handle().clone());
+    let peer_port = (peer_listener, runtimes.greetings.each_ref().map(|it| it.handle().clone()));
     let (api, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
     // Not before: reading the disk can take long, and a request must not wait unseen meanwhile.
     let http_listener = {
@@ -195,7 +195,7 @@ fn start(
     settings: Settings,
     membership: Membership,
     folder: &Folder,
-    (peer_listener, greetings): (TcpListener, Handle),
+    (peer_listener, greetings): (TcpListener, [Handle; 2]),
     trust: Option<Arc<Trust>>,
 ) -> Result<(Arc<ApiState>, LogWriter, Rounds), StartError> {
     let placement = control::placement(&membership.map);

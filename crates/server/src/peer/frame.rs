@@ -71,7 +71,7 @@ pub fn take<T: DeserializeOwned>(
 
 /// For fuzzing: reads bytes as a connection would, and gives the first frame in them, encoded again.
 pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
-    let _ = take::<super::Greeting>(&mut bytes.into(), PAYLOAD_BYTES_MAX);
+    let _ = take::<super::handshake::Greeting>(&mut bytes.into(), PAYLOAD_BYTES_MAX);
     let taken: super::Frame = take(&mut bytes.into(), PAYLOAD_BYTES_MAX).ok()??;
     let mut again = BytesMut::new();
     append(&mut again, &taken).ok().map(|()| again.into())

@@ -10,6 +10,7 @@ mod error;
 mod frame;
 pub mod handshake;
 mod link;
+mod reception;
 mod socket;
 mod table;
 #[cfg(test)]
@@ -19,6 +20,7 @@ mod watchdog;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -35,25 +37,20 @@ use tokio::time::{sleep, timeout};
 use self::connection::{Connection, apart};
 pub use self::error::PeerError;
 pub use self::frame::reframe;
-use self::handshake::{Greeting, Hello};
+use self::handshake::Hello;
 use self::link::{Link, Origin, Pushed};
 pub use self::socket::Socket;
 use self::table::Table;
 use crate::Settings;
 use crate::cluster::control::Latest;
 use crate::cluster::desk::{Desk, Question, Response};
-use crate::cluster::join::knock;
-use crate::cluster::join::locate::{Dialler, NodeName};
 use crate::cluster::survey::SQUAD;
 use crate::cluster::trust::{self, Trust};
-use crate::listen::{accept, open_files_max};
+use crate::listen::open_files_max;
 use crate::metrics::Metrics;
-use crate::porch::Porch;
 pub use crate::timeouts::peer::HANDSHAKE_LIMIT;
-use crate::timeouts::peer::{COMPLAINT_PAUSE, CONNECT_LIMIT, DIAL_GRACE, IDLE_LIMIT, REDIAL_PAUSE};
+use crate::timeouts::peer::{CONNECT_LIMIT, DIAL_GRACE, IDLE_LIMIT, REDIAL_PAUSE};
 
-/// Callers that have yet to say who they are, or to be told.
-const HANDSHAKES_MAX: usize = 4096;
 /// Peers' questions that are being answered. One more is dropped.
 const QUESTIONS_MAX: usize = 256;
 /// Each connection costs memory and pings, so a node with more than this many closes those that are idle.
@@ -103,16 +100,18 @@ pub struct Peers {
     open: AtomicU64,
     answering: Arc<Semaphore>,
     last_complaint: Mutex<Option<Instant>>,
+    /// Where each peer last proved to be.
+    hosts: Mutex<BTreeMap<NodeId, IpAddr>>,
 }
 
 /// A question's place in [`Peers::asked`], given up however the asker stops waiting.
 struct Asked<'a>(&'a Peers, (NodeId, u64));
 
 impl Peers {
-    /// Starts taking calls on `listener`, and greets the callers on `greetings`. Dials no one yet.
+    /// Starts taking calls on `listener`, and greets strangers on the first of `greetings`, and peers' hosts on the second. Dials no one yet.
     pub fn start(
         settings: &Settings,
-        (listener, greetings, trust): (TcpListener, Handle, Option<Arc<Trust>>),
+        (listener, greetings, trust): (TcpListener, [Handle; 2], Option<Arc<Trust>>),
         desk: Desk,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
@@ -143,6 +142,7 @@ impl Peers {
             next_question: AtomicU64::new(boot),
             answering: Arc::new(Semaphore::new(QUESTIONS_MAX)),
             last_complaint: Mutex::default(),
+            hosts: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&peers).listen(listener, greetings));
         tokio::spawn(Arc::clone(&peers).keep_warm());
@@ -224,7 +224,9 @@ impl Peers {
         };
         drop(map);
         let call = async {
-            let secured = trust::call(self.trust.as_deref(), connect(&address).await?, peer);
+            let tcp = connect(&address).await?;
+            let host = tcp.peer_addr()?.ip().to_canonical();
+            let secured = trust::call(self.trust.as_deref(), tcp, peer);
             let mut stream = within(HANDSHAKE_LIMIT, secured).await?;
             let ours = Hello { channel, ..self.hello_to(peer) };
             let theirs = within(HANDSHAKE_LIMIT, handshake::call(&mut stream, &ours, peer)).await?;
@@ -233,6 +235,7 @@ impl Peers {
                 return Err(PeerError::Dismissed);
             }
             self.admit(&theirs).await?;
+            self.hosts.lock().insert(peer, host);
             Ok((stream, Hello { channel, ..theirs }))
         };
         match call.await {
@@ -251,90 +254,6 @@ impl Peers {
                 }
             }
             Err(_) => {}
-        }
-    }
-
-    async fn listen(self: Arc<Self>, listener: TcpListener, greetings: Handle) {
-        let seats = HANDSHAKES_MAX.min(open_files_max() / 8);
-        // A caller that has lost its seat has its socket until its task next runs.
-        let (porch, sockets) = (Porch::new(seats), Arc::new(Semaphore::new(2 * seats)));
-        while let Ok(socket) = Arc::clone(&sockets).acquire_owned().await {
-            let (tcp, caller) = accept(&listener).await;
-            let (peers, mut seat) = (Arc::clone(&self), porch.enter());
-            greetings.spawn(async move {
-                let greeted = tokio::select! {
-                    greeted = peers.greet(tcp) => greeted,
-                    () = seat.lost() => Err(PeerError::Silent),
-                };
-                drop((seat, socket));
-                match greeted {
-                    Ok(Some((stream, theirs))) => {
-                        let (by_lower_id, runtime) =
-                            (theirs.node < peers.hello.node, peers.runtime.clone());
-                        runtime
-                            .spawn(async move { peers.serve(stream, theirs, by_lower_id).await });
-                    }
-                    Ok(None) => {}
-                    Err(error) => peers.complain(caller, &error),
-                }
-            });
-        }
-    }
-
-    /// Nothing if the caller only wanted to join, or something of the issuer.
-    async fn greet(&self, tcp: TcpStream) -> Result<Option<(Socket, Hello)>, PeerError> {
-        let opening = handshake::open(self.trust.as_deref(), tcp);
-        let Some((mut stream, greeting)) = within(HANDSHAKE_LIMIT, opening).await? else {
-            return Ok(None);
-        };
-        match greeting {
-            Greeting::Knock(knock) => {
-                knock::answer(&mut stream, &knock::receive(&self.desk.control, &knock).await).await;
-                Ok(None)
-            }
-            Greeting::Inquiry(inquiry) => {
-                within(HANDSHAKE_LIMIT, inquiry.answer(&mut stream, &self.desk.control.map()))
-                    .await?;
-                Ok(None)
-            }
-            Greeting::Identify(_) => {
-                let name = NodeName::of(&self.desk.control);
-                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &name)).await?;
-                Ok(None)
-            }
-            Greeting::Locate(caller) => {
-                let dialler = Dialler { settings: &self.settings, trust: self.trust.as_deref() };
-                let location = caller.locate(&self.desk.control, dialler).await;
-                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &location)).await?;
-                Ok(None)
-            }
-            Greeting::Peer(theirs) if theirs.node > NODE_MAX => {
-                Err(PeerError::Stranger(format!("no cluster has a node {}", theirs.node)))
-            }
-            Greeting::Peer(theirs) => {
-                let checked = self.check_membership(&stream, &theirs).await;
-                let dismisses = is_removed(&self.desk.control.map(), theirs.node);
-                if !dismisses {
-                    checked?;
-                }
-                let ours = Hello { dismisses, ..self.hello_to(theirs.node) };
-                within(HANDSHAKE_LIMIT, handshake::answer(&mut stream, &ours, &theirs)).await?;
-                self.admit(&theirs).await?;
-                Ok(Some((stream, theirs)))
-            }
-        }
-    }
-
-    fn complain(&self, caller: std::net::SocketAddr, error: &PeerError) {
-        self.metrics.peer_connections_refused.add(1);
-        // A port scan or a health check hangs up without a word, which is nobody's mistake.
-        if matches!(error, PeerError::Io(_)) {
-            return;
-        }
-        let mut last = self.last_complaint.lock();
-        if last.is_none_or(|last| last.elapsed() >= COMPLAINT_PAUSE) {
-            *last = Some(Instant::now());
-            tracing::warn!("turned away {caller} on the peer port: {error}");
         }
     }
 

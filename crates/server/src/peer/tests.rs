@@ -7,9 +7,11 @@ use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::connection::{Connection, Queue};
+use super::handshake::Greeting;
 use super::*;
 use crate::Threads;
 use crate::cluster::control::{Control, Incarnation, Incarnations};
+use crate::cluster::join::knock;
 use crate::cluster::survey::Surveyor;
 use crate::compiler::Compiler;
 use crate::runtime::inbox::{Inbox, Mail};
@@ -75,6 +77,10 @@ pub fn settings() -> Settings {
 
 /// Nodes 2 and 3 of a cluster whose only kernel is on node 1.
 fn pair() -> [Member; 2] {
+    pair_with(None)
+}
+
+pub fn pair_with(for_strangers: Option<&Handle>) -> [Member; 2] {
     let listeners = [2, 3].map(|id| (id, std::net::TcpListener::bind("127.0.0.1:0").unwrap()));
     let addresses = listeners.iter().map(|(_, it)| it.local_addr().unwrap().to_string());
     let profile = |peer| {
@@ -83,7 +89,9 @@ fn pair() -> [Member; 2] {
     };
     let founders = [String::new()].into_iter().chain(addresses).map(profile);
     let map = Map::found(charter("test"), founders.collect(), 1);
-    listeners.map(|(id, listener)| Member::start(NodeId(id), map.clone(), listener, None))
+    listeners.map(|(id, listener)| {
+        Member::start_with(NodeId(id), map.clone(), (listener, for_strangers), None)
+    })
 }
 
 /// The called node's side of a handshake.
@@ -97,6 +105,15 @@ impl Member {
         me: NodeId,
         map: Map,
         listener: std::net::TcpListener,
+        trust: Option<Arc<Trust>>,
+    ) -> Self {
+        Self::start_with(me, map, (listener, None), trust)
+    }
+
+    fn start_with(
+        me: NodeId,
+        map: Map,
+        (listener, for_strangers): (std::net::TcpListener, Option<&Handle>),
         trust: Option<Arc<Trust>>,
     ) -> Self {
         let seeds = map.nodes().take(1).map(|(_, first)| first.profile.peer.clone()).collect();
@@ -167,12 +184,14 @@ impl Member {
                 metrics,
                 routes,
             };
-            Peers::start(&settings, (listener, Handle::current(), trust), desk, Arc::default())
+            let greetings =
+                [for_strangers.cloned().unwrap_or_else(Handle::current), Handle::current()];
+            Peers::start(&settings, (listener, greetings, trust), desk, Arc::default())
         });
         Self { control: Arc::clone(&peers.desk.control), peers, lost, heard, saving, runtime }
     }
 
-    async fn asks(&self, other: u64) {
+    pub async fn asks(&self, other: u64) {
         match self.peers.ask(NodeId(other), Question::Status(Version(1)), PATIENCE).await {
             Some(Response::Status(status)) => assert_eq!(status.version, Version(1)),
             other => panic!("{other:?}"),
