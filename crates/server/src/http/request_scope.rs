@@ -4,7 +4,7 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use crank_kernel::{ActorId, RequestId};
+use crank_kernel::{ActorId, KernelId, RequestId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::answer::unknown_request;
@@ -23,7 +23,7 @@ static ASKING: Turns = Turns::new(16);
 
 type Handler = Option<(ActorId, String)>;
 
-/// Fails unless a scope takes in the request's method. A request that an earlier release has indexed passes.
+/// Fails unless a scope takes in the request's method.
 pub async fn check(
     api: &ApiState,
     pass: &Pass,
@@ -32,7 +32,15 @@ pub async fn check(
 ) -> Result<(), ApiError> {
     let late = |_| not_indexed(request.kernel, "none says which method this request has called");
     let handler = timeout_at(deadline, find(api, pass, request)).await.map_err(late)?;
-    handler.map_or(Ok(()), |(actor, method)| pass.reaches(&actor, &method))
+    judge(pass, request.kernel, handler)
+}
+
+/// A method that nobody knows may be any. That is no 403, which a client would take for the request's own outcome.
+fn judge(pass: &Pass, kernel: KernelId, handler: Handler) -> Result<(), ApiError> {
+    let why = "an earlier release has not noted this request's method; repeat the call with its key, or \
+               ask with a token for all methods";
+    let (actor, method) = handler.ok_or_else(|| not_indexed(kernel, why))?;
+    pass.reaches(&actor, &method)
 }
 
 /// An index of an earlier release, or what that has written, names no method. So that counts only once all have been asked.
@@ -84,4 +92,9 @@ async fn one_index_of_an_earlier_release_does_not_speak_for_the_others() {
     let said = [Some(None), None, Some(named.clone())];
     assert_eq!(first_named(|turn| std::future::ready(said[turn].clone())).await, named);
     assert_eq!(first_named(|turn| std::future::ready(said[turn % 2].clone())).await, None);
+}
+
+#[test]
+fn a_request_whose_method_no_index_knows_passes_no_check() {
+    assert!(judge(&Pass::open(), KernelId(0), None).is_err());
 }

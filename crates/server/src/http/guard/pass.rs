@@ -35,7 +35,7 @@ struct Holder {
 
 impl Pass {
     /// For everyone, where the cluster has no tokens.
-    pub(super) fn open() -> Self {
+    pub(in crate::http) fn open() -> Self {
         Self(None)
     }
 
