@@ -1,6 +1,6 @@
 # A timer that would end a flood waits for that flood
 
-Reproduction: `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs`, which is expected to fail
+Reproduction: `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs`. [K62](k62-timer-waits-for-its-own-flood.md) has the later fix.
 
 Found by an independent check of [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md).
 

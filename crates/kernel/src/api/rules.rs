@@ -65,6 +65,8 @@ pub(crate) struct Rules {
     pub bounds_old_repeats: bool,
     /// A server outside that has few calls open has room for more, whatever another has taken.
     pub shares_fetches: bool,
+    /// A timer or a sleep that sends little does not wait for a flood that is being delivered.
+    pub rings_beside_floods: bool,
 
     /// An event goes only into the feeds of its own app's actors.
     pub guards_feeds: bool,
@@ -99,6 +101,7 @@ impl Rules {
             counts_misses: version >= 3,
             bounds_old_repeats: version >= 3,
             shares_fetches: version >= 3,
+            rings_beside_floods: version >= 3,
 
             guards_feeds: version >= 3,
         }

@@ -134,9 +134,7 @@ fn the_messages_that_requests_send_at_a_reply_are_bounded() {
     cluster.assert_no_incidents();
 }
 
-/// This is the known issue `timer-waits-for-its-own-flood`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the timer still waits")]
 fn a_timer_ends_a_flood_that_goes_on_until_it_runs() {
     let mut cluster = cluster(1);
     let script = [Call("clock".into(), vec![Sleep(DAY_MS)]), Circle(MB)];

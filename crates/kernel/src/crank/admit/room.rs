@@ -7,7 +7,7 @@
 //!
 //! Requests that are put off can hold all the room between them. So one at a time is [favoured](Favour) with some more.
 
-use crank_abi::{Address, Failure, FailureKind, TimerId};
+use crank_abi::{Address, Failure, FailureKind, TimerId, VatId};
 use crank_sandbox::Paused;
 
 use crate::actors::{ActorName, Place};
@@ -97,14 +97,25 @@ impl Crank<'_> {
     /// Why a run that has ended well should wait for messages to be delivered. Few fail for that, since a paused actor or
     /// a kernel that is down should cost only time. A short reply and an undo do not even wait.
     fn shortage_for_messages(&self, task: &Task) -> Option<Failure> {
-        let Effects { messages, answer, forwarded_to, .. } = &self.work.effects;
-        let caller = task.handle.filter(|_| answer.len() > FAILURE_BYTES_MAX).map(|it| it.vat);
-        let receivers = messages.iter().map(|it| it.lane.to).chain(*forwarded_to).chain(caller);
-        let is_stopped = self.state.is_stopped_for_backlog(task.origin.account, receivers);
+        let is_stopped =
+            self.state.is_stopped_for_backlog(task.origin.account, self.receivers(task));
         (is_stopped && !task.is_awaited_undo()).then(|| {
             let message = "far too many messages of requests like this one wait to be delivered";
             Failure::new(FailureKind::Violation, message)
         })
+    }
+
+    fn receivers(&self, task: &Task) -> impl Iterator<Item = VatId> {
+        let Effects { messages, answer, forwarded_to, .. } = &self.work.effects;
+        let caller = task.handle.filter(|_| answer.len() > FAILURE_BYTES_MAX).map(|it| it.vat);
+        messages.iter().map(|it| it.lane.to).chain(*forwarded_to).chain(caller)
+    }
+
+    /// Messages that are being delivered may go round until this very crank ends that, so it does not wait if it sends little.
+    fn may_pass_flood(&self, task: &Task) -> bool {
+        self.state.head.rules().is_ok_and(|rules| rules.rings_beside_floods)
+            && self.added_message_bytes(task) <= SMALL_STEP_BYTES
+            && self.state.mail.is_flowing_to(self.receivers(task))
     }
 
     /// A crank that adds much to such messages is not kept even if it cannot wait.
@@ -198,7 +209,9 @@ impl Crank<'_> {
             return Ok(None);
         }
         let failure = match &run.end {
-            Ok(_) => self.shortage_for_answer(task)?.or_else(|| self.shortage_for_messages(task)),
+            Ok(_) => self.shortage_for_answer(task)?.or_else(|| {
+                self.shortage_for_messages(task).filter(|_| !self.may_pass_flood(task))
+            }),
             Err(failure) => (run.prospect != Prospect::None).then(|| failure.clone()),
         };
         let Some(failure) = failure else { return Ok(None) };

@@ -75,6 +75,20 @@ impl Mail {
         queues.into_iter().any(|queue| self.backpressure.has_heard(self.slots.owner(by), queue))
     }
 
+    /// Whether nothing waits for a vat that is paused or parked, little waits to leave this kernel, and none of that is for these.
+    pub fn is_flowing_to(&self, mut receivers: impl Iterator<Item = VatId>) -> bool {
+        let waits_for =
+            |vat| self.outboxes.get(&self.slots.owner(vat)).is_some_and(|it| it.backlog(vat) > 0);
+        let is_stuck = |peer| {
+            self.outboxes.get(&peer).is_some_and(|it| {
+                it.suspended().next().is_some() || it.spread_backlog() >= self.silent_credits()
+            })
+        };
+        self.run_queue.suspended().all(|vat| self.run_queue.backlog(vat) == 0)
+            && !(0..self.slots.kernels).map(KernelId).any(is_stuck)
+            && !receivers.any(waits_for)
+    }
+
     /// The full queue in which a crank's message to a vat would be stuck: an outbox, or a vat that gets no cranks.
     #[inline]
     pub fn stuck_before(&self, vat: VatId) -> Option<Queue> {
