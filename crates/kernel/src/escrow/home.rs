@@ -89,6 +89,9 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// Decides one change as [`Self::attempt`] would, but does not make it.
     pub(super) fn probe<'r>(self, change: Change<'r>, waited_ms: u64) -> Decision<'r> {
+        if self.status.is_recovering() {
+            return Decision::Wait(None);
+        }
         let account = self.account(change.0);
         if account.home_rights(&self.status).allow(change.1) {
             return Decision::Done;

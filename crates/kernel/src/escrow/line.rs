@@ -107,7 +107,7 @@ impl<'a, S: Store> Line<'a, S> {
         self.store.places(self.asset, turn, Birth::default()).next()
     }
 
-    fn find(&self, birth: Birth) -> Option<Turn> {
+    pub fn find(&self, birth: Birth) -> Option<Turn> {
         let first = |turn| self.store.places(self.asset, turn, birth).next();
         Turn::ALL.into_iter().find(|turn| first(*turn).is_some_and(|it| it.0 == birth))
     }

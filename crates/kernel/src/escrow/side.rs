@@ -44,20 +44,20 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         decision
     }
 
-    /// The same. If it is short of one asset, it also takes a place for each other one that it lacks. It is as good as woken there,
-    /// so younger changes must leave it enough, and it sleeps in only one line at a time.
-    pub fn attempt_or_reserve(&mut self, waited_ms: u64) -> Decision<'n> {
-        let (decision, changes) = (self.attempt(waited_ms), self.changes);
-        let (&Decision::Refused(Refusal::Short(first)), Some(birth)) = (&decision, self.birth)
-        else {
-            return decision;
-        };
-        for &(asset, change) in changes.iter().filter(|it| it.1 < 0 && it.0 != first) {
+    /// Being short of one asset, takes a place for each other one that it lacks. It is as good as woken there, so younger changes
+    /// must leave it enough, and it sleeps in only one line at a time. After a `Wait` it must ask again, for what was not known yet.
+    pub fn reserve_others(&mut self, short: &str, waited_ms: u64) -> Decision<'n> {
+        let (mut decision, changes) = (Decision::Done, self.changes);
+        let Some(birth) = self.birth else { return decision };
+        for &(asset, change) in changes.iter().filter(|it| it.1 < 0 && it.0 != short) {
             let need = change.unsigned_abs();
             let lacks = match self.home().free_for_line(asset) {
                 Some(free) => !Line::new(self.store, asset).allows(birth, need, free),
                 None => match self.home().probe((asset, change), waited_ms) {
-                    wait @ Decision::Wait(_) => return wait,
+                    wait @ Decision::Wait(_) => {
+                        decision = wait;
+                        continue;
+                    }
                     other => other != Decision::Done,
                 },
             };
@@ -67,6 +67,12 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
             }
         }
         decision
+    }
+
+    /// The asset in whose line it sleeps, unless its turn has come.
+    pub fn sleeps_for(&mut self) -> Option<&'n str> {
+        let (birth, mut assets) = (self.birth?, self.changes.iter().map(|it| it.0));
+        assets.find(|asset| Line::new(self.store, asset).find(birth) == Some(Turn::Asleep))
     }
 
     /// Sleeps in the line for the asset that it has just been short of.

@@ -1,5 +1,7 @@
 //! Changes that wait for funds get them oldest first.
 
+use crank_kernel::KernelId;
+
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
 
@@ -24,4 +26,26 @@ fn a_change_keeps_a_place_for_each_asset_that_it_lacks_and_for_no_other() {
         cluster.pass_time(60_000);
         cluster.fate(loser).failure();
     }
+}
+
+#[test]
+fn a_change_that_is_short_keeps_its_place_and_its_deadline_while_a_branch_is_away() {
+    let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+    let vault = &format!("vault/{}", cluster.id_on(0, "vault", "v"));
+    cluster.call(vault, "open", &()).bytes();
+    cluster.call(vault, "add", &[("bonds", 5), ("cash", 1000)]).bytes();
+    cluster.call(vault, "split", &()).bytes();
+    cluster.drain();
+    // This brings all rights to bonds home.
+    cluster.call(vault, "add", &[("bonds", -6)]).failure();
+    cluster.network.cut_off = Some(KernelId(1));
+    let [older, younger] = [&[("bonds", -10), ("cash", -1000)][..], &[("bonds", -5)]].map(|it| {
+        let request = cluster.start(vault, "add", &it);
+        (0..30).for_each(|_| cluster.step());
+        request
+    });
+    assert!(cluster.fate(younger).is_open());
+    cluster.time.0 += 60_000;
+    (0..30).for_each(|_| cluster.step());
+    assert_eq!(cluster.fate(older).failure().message, "there is too little bonds");
 }

@@ -34,6 +34,12 @@ pub(in crate::crank) struct Try<'s> {
     pub result: &'s [u8],
 }
 
+impl Try<'_> {
+    pub fn waited_ms(&self, now_ms: u64) -> u64 {
+        self.first.map_or(0, |(since, _)| now_ms.saturating_sub(since.0))
+    }
+}
+
 impl Crank<'_> {
     /// Tries a message. If it must wait, its task is left [deciding](Phase::Deciding).
     pub fn deliver_to_part(&mut self, task: &mut Task, start: &Start<'_>) -> Result<(), Fault> {
@@ -192,8 +198,7 @@ impl Part<'_, '_, '_> {
     }
 
     fn decide(&mut self, request: Request<'_, '_>, this: Try<'_>) -> Result<Option<Ruling>, Halt> {
-        let now_ms = self.store().now_ms();
-        let waited_ms = this.first.map_or(0, |(since, _)| now_ms.saturating_sub(since.0));
+        let waited_ms = this.waited_ms(self.store().now_ms());
         Ok(match self.home().attempt(Request { waited_ms, ..request }) {
             Decision::Done => Some(Ruling::Done),
             Decision::Refused(refusal) => Some(Ruling::Refused(refusal.into_owned())),

@@ -35,6 +35,11 @@ impl Part<'_, '_, '_> {
         match this.first.and_then(|_| wire::read_ruling(this.result)) {
             // Only in a line does it sleep with a vote open.
             None if !self.store().writer().task.calls.is_empty() => {
+                if self.keeps_lines_strictly()?
+                    && let Some(asset) = self.side(changes, birth).sleeps_for()
+                {
+                    return self.sleep_in_line((changes, birth), asset, this).map(|()| None);
+                }
                 self.side(changes, birth).wake_others();
                 self.vote(proposal, Vote::Ready, this)
             }
@@ -65,7 +70,7 @@ impl Part<'_, '_, '_> {
         changes: &[Change<'_>],
         this: Try<'_>,
     ) -> Result<Option<Ruling>, Halt> {
-        let (birth, now_ms) = (proposal.birth_in_line(), self.store().now_ms());
+        let birth = proposal.birth_in_line();
         let Writer { crank, program, actor, .. } = self.store().writer();
         if let (Aim::Move, None, Caller::Actor(mover)) =
             (proposal.aim, this.first, this.start.caller)
@@ -76,12 +81,8 @@ impl Part<'_, '_, '_> {
         if self.is_gone(proposal, this)? {
             return Ok(Some(self.refuse_side(changes, birth, None)));
         }
-        let waited_ms = this.first.map_or(0, |(since, _)| now_ms.saturating_sub(since.0));
-        let decision = match self.store().writer().crank.state.head.rules()?.keeps_lines_strictly {
-            true => self.side(changes, birth).attempt_or_reserve(waited_ms),
-            false => self.side(changes, birth).attempt(waited_ms),
-        };
-        let vote = match decision {
+        let waited_ms = this.waited_ms(self.store().now_ms());
+        let vote = match self.side(changes, birth).attempt(waited_ms) {
             Decision::Done => {
                 let (mut list, recovery) = (Vec::new(), self.home().recovery());
                 changes.iter().for_each(|(asset, change)| write_amount(&mut list, asset, *change));
@@ -89,9 +90,7 @@ impl Part<'_, '_, '_> {
                 Vote::Held
             }
             Decision::Refused(Refusal::Short(asset)) if birth.is_some() => {
-                let writer = self.store().writer();
-                writer.open_call((Wait::Sleep, Purpose::Plain), Stamp::default(), None)?;
-                self.side(changes, birth).join_line(asset);
+                self.sleep_in_line((changes, birth), asset, this)?;
                 Vote::Short(asset.into())
             }
             Decision::Refused(refusal) => {
@@ -104,6 +103,31 @@ impl Part<'_, '_, '_> {
         // A `destroy` must now be remembered.
         note_undo(self.store());
         self.vote(proposal, vote, this)
+    }
+
+    /// Sleeps until its turn comes for the asset that it is short of, or until the home knows more about its others.
+    fn sleep_in_line(
+        &mut self,
+        (changes, birth): (&[Change<'_>], Option<Birth>),
+        asset: &str,
+        this: Try<'_>,
+    ) -> Result<(), Halt> {
+        let waited_ms = this.waited_ms(self.store().now_ms());
+        let others = match self.keeps_lines_strictly()? {
+            true => self.side(changes, birth).reserve_others(asset, waited_ms),
+            false => Decision::Done,
+        };
+        let writer = self.store().writer();
+        let sleep = writer.open_call((Wait::Sleep, Purpose::Plain), Stamp::default(), None)?;
+        if let Decision::Wait(change) = others {
+            self.store().add_waiter(change, sleep);
+        }
+        self.side(changes, birth).join_line(asset);
+        Ok(())
+    }
+
+    fn keeps_lines_strictly(&mut self) -> Result<bool, Halt> {
+        Ok(self.store().writer().crank.state.head.rules()?.keeps_lines_strictly)
     }
 
     /// Whether the actor that was meant does not exist.
