@@ -9,6 +9,7 @@ pub mod dropped_undos;
 pub mod effects;
 mod holders;
 pub mod isolation;
+pub mod joint_undo;
 pub mod live;
 pub mod lives;
 mod residents;

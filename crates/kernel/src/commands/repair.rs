@@ -13,6 +13,7 @@ use crate::recovery::lost_work::NEVER_LEFT;
 use crate::state::State;
 use crate::streams::era::Mark;
 use crate::streams::evidence::Sign;
+use crate::tasks::joint_undo::JointUndo;
 use crate::{
     ActorId, Fault, Hash, Incident, Invocation, Outcome, REMEDY_BYTES_MAX, Repair, Source,
 };
@@ -108,11 +109,13 @@ impl State {
             }
         }
         // Only a call that left no effect may be made again.
-        if !matches!(outcome, Outcome::Failed(_))
-            && let Some(place) =
-                incident.failed_undos.iter().position(|it| *it == repair.invocation)
-        {
-            incident.failed_undos.remove(place);
+        if !matches!(outcome, Outcome::Failed(_)) {
+            let (owed, made) = (&mut incident.failed_undos, &repair.invocation);
+            if let Some(place) = owed.iter().position(|it| it == made) {
+                owed.remove(place);
+            } else if JointUndo::of_listed(owed).as_ref() == Some(made) {
+                owed.retain(|it| !JointUndo::default().add_listed(it));
+            }
         }
         let ended = repair.outcome.replace(outcome).is_none().then(|| repair.clone());
         self.incidents.set(kind, number, Some(incident));
@@ -135,12 +138,21 @@ impl Crank<'_> {
         let retry = state.incidents.take_retry(number).filter(|it| it.losses == losses);
         let Some(mut retry) = retry else { return Ok(()) };
         let has_failed = matches!(ended.outcome, Some(Outcome::Failed(_)));
+        if has_failed && retry.queue.current().is_none() {
+            // They are refused even together.
+            return Ok(());
+        }
         retry.queue.advance(has_failed, ended.invocation.method == ESCROW);
 
         let (kind, mut incident) = state.incidents.find(number).expect("it stays open");
         let is_next = |it: &&Invocation| Some(incident.name_of(kind, it)) == retry.queue.current();
-        let Some(undo) = incident.failed_undos.iter().find(is_next).cloned() else { return Ok(()) };
-        let failed = incident.invocation.as_ref().filter(|_| !incident.is_receivers_undo(&undo));
+        let next = match retry.queue.current() {
+            Some(_) => incident.failed_undos.iter().find(is_next).cloned(),
+            None => JointUndo::of_listed(&incident.failed_undos),
+        };
+        let Some(undo) = next else { return Ok(()) };
+        let is_receivers = undo.method == ESCROW || incident.is_receivers_undo(&undo);
+        let failed = incident.invocation.as_ref().filter(|_| !is_receivers);
         let sender = failed.unwrap_or(&undo).actor.clone();
         let to = state.apps.vat_of(undo.actor.address()).unwrap_or(incident.vat);
         let mandate = Mandate {

@@ -65,7 +65,7 @@ impl Crank<'_> {
             if matches!(undo.status, Status::AwaitsFetch(_)) || task.undos.is_list_only() {
                 continue;
             }
-            self.send_undo(task, place, id)?;
+            self.send_undo(task, &undo.clone(), id)?;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use crate::messages::message::{
 use crate::parts::ESCROW;
 use crate::tasks::dropped_undos::UNDOS_DROPPED;
 use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::tasks::undo::Status;
+use crate::tasks::undo::{Status, Undo};
 use crate::tasks::undo_order::Unwinding;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
@@ -61,12 +61,13 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         match &mut task.phase {
             Phase::Undoing(..) => self.hear_of_wave(task, call, verdict)?,
-            Phase::Unwinding(unwinding) => {
-                if let Some(place) = unwinding.current() {
+            Phase::Unwinding(unwinding) => match unwinding.current() {
+                Some(place) => {
                     let undo = task.undos.list()[place as usize].envelope()?;
                     unwinding.hear(verdict, undo.method == ESCROW);
                 }
-            }
+                None => unwinding.hear_of_joint(verdict),
+            },
             _ => {}
         }
         self.unwind(task)
@@ -88,20 +89,28 @@ impl Crank<'_> {
                 false => self.begin_waves(task, failure)?,
             }
         }
-        match &task.phase {
+        match &mut task.phase {
             _ if !task.calls.is_empty() => Ok(()),
-            Phase::Undoing(failure, _) => self.report(task, failure.clone()),
+            Phase::Undoing(failure, _) => {
+                let failure = failure.clone();
+                self.report(task, failure)
+            }
             Phase::Unwinding(unwinding) => {
-                if let Some(place) = unwinding.current() {
+                let next = match unwinding.current() {
+                    Some(place) => Some(task.undos.list()[place as usize].clone()),
+                    None => unwinding.join_refused(&task.undos)?,
+                };
+                if let Some(undo) = next {
                     let id = CallId(task.next_call);
                     // No other call is open, so an id may come round again.
                     task.next_call = task.next_call.wrapping_add(1);
-                    return self.send_undo(task, place as usize, id);
+                    return self.send_undo(task, &undo, id);
                 }
                 if unwinding.leaves_effects() {
                     task.undos.mark();
                 }
-                self.report(task, unwinding.failure())
+                let failure = unwinding.failure();
+                self.report(task, failure)
             }
             _ => Ok(()),
         }
@@ -110,10 +119,9 @@ impl Crank<'_> {
     pub(super) fn send_undo(
         &mut self,
         task: &mut Task,
-        place: usize,
+        undo: &Undo,
         id: CallId,
     ) -> Result<(), Fault> {
-        let undo = &task.undos.list()[place];
         let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
         task.calls.push(OpenCall::plain(name, Wait::LateReply));
         let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };

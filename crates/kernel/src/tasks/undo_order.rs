@@ -1,22 +1,26 @@
 //! The order of undos, for a task that has failed and for an operator's retry.
 //!
 //! They go out one at a time, newest first, since any of them may wait and could then be overtaken. But a task knows only
-//! in which order it *heard* of the changes, and in a join an older one's reply may come last. Two things make up for that:
+//! in which order it *heard* of the changes, and in a join an older one's reply may come last. Three things make up for that:
 //!
 //! - An app's undo names the crank that registered it, so those of one actor are put in their true order.
 //! - Changes to amounts commute, unless there is too little. So an undo that an escrow refuses is tried again, if another
 //!   has been made since. Each further pass follows a success, so there are no more passes than undos.
+//! - Those that are still refused are then tried [together](JointUndo).
 
 use std::collections::BTreeMap;
 use std::mem;
 
-use crank_abi::Failure;
+use crank_abi::{Envelope, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::api::rules::FAILURE_BYTES_MAX;
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::encode;
 use crate::messages::message::Verdict;
-use crate::tasks::undo::{Status, Undos};
+use crate::tasks::joint_undo::JointUndo;
+use crate::tasks::undo::{Status, Undo, Undos};
 
 /// A task's failure tells of no more failed undos than this.
 const REASONS_MAX: usize = 32;
@@ -63,12 +67,14 @@ pub(crate) struct Unwinding {
     /// One that stalled has partly happened, so it must not be made again. It has its own incident.
     has_stalled: bool,
     reasons: Vec<(u32, String)>,
+    /// Those that were sent together, once it has come to that.
+    joint: Vec<u32>,
 }
 
 impl Unwinding {
     pub fn new(failure: Failure, undos: &Undos) -> Result<Self, Fault> {
         let (queue, (failed, reasons)) = (UndoQueue::new(oldest_first(undos)?), Default::default());
-        Ok(Self { failure, queue, failed, has_stalled: false, reasons })
+        Ok(Self { failure, queue, failed, has_stalled: false, reasons, joint: Vec::new() })
     }
 
     pub fn current(&self) -> Option<u32> {
@@ -90,6 +96,32 @@ impl Unwinding {
             self.reasons.push((place, why.to_string()));
         }
         self.queue.advance(has_failed, is_escrows);
+    }
+
+    /// Follows the last turn. Gives one undo for all that escrows have refused, if there are several and it has not been tried.
+    pub fn join_refused(&mut self, undos: &Undos) -> Result<Option<Undo>, Fault> {
+        let (mut sum, mut parts, mut others) = (JointUndo::default(), Vec::new(), Vec::new());
+        for &place in self.failed.iter().filter(|_| self.joint.is_empty()) {
+            let is_part = sum.add(undos.list()[place as usize].envelope()?);
+            if is_part { &mut parts } else { &mut others }.push(place);
+        }
+        let (&[first, _, ..], Some(argument)) = (&parts[..], &sum.into_argument()) else {
+            return Ok(None);
+        };
+        (self.joint, self.failed) = (parts, others);
+        let first = &undos.list()[first as usize];
+        let envelope = Envelope { argument, ..first.envelope()? };
+        let message = Stored::new(encode(&mut Vec::new(), &envelope));
+        Ok(Some(Undo { message, lineage: first.lineage.repair(0), ..*first }))
+    }
+
+    /// Hears how that has ended.
+    pub fn hear_of_joint(&mut self, verdict: &Verdict<'_>) {
+        match verdict {
+            Verdict::Returned { .. } => self.reasons.retain(|it| !self.joint.contains(&it.0)),
+            Verdict::Stalled(_) => self.has_stalled = true,
+            _ => self.failed.extend(&self.joint),
+        }
     }
 
     pub fn failed(&self) -> &[u32] {

@@ -38,6 +38,40 @@ fn joined_transfers_are_taken_back_though_the_newer_was_heard_of_first() {
 }
 
 #[test]
+fn undos_that_each_lack_what_another_would_bring_are_made_together() {
+    for (is_by_transfer, spends) in [(true, false), (false, false), (true, true)] {
+        let (mut cluster, ids) = ledgers([0, 1, 2]);
+        let pay =
+            |from: usize, to: usize| Op::Transfer(ids[from].clone(), ids[to].clone(), 100, None);
+        let at = |nth: usize, ops| {
+            Op::Call(Target { id: ids[nth].clone(), is_nearest: false }, 9000, ops)
+        };
+        let mut circle = vec![Op::Sleep(500), pay(1, 2), pay(2, 1)];
+        if !is_by_transfer {
+            circle.push(at(1, vec![Op::Apply(-100, true), Op::Apply(100, true)]));
+        }
+        let oldest = vec![at(0, vec![pay(0, 1), Op::Sleep(5000)])];
+        let request =
+            cluster.start("ledger/deal", "run", &[Op::Join(vec![oldest, circle]), Op::Refuse]);
+        (0..4).for_each(|_| cluster.pass_time(500));
+        if spends {
+            let payee = &format!("ledger/{}", ids[1]);
+            cluster.call(payee, "run", &[Op::Apply(-100, false)]).bytes();
+            cluster.wait(request).stall();
+            assert_eq!(cluster.all_incidents()[0].failed_undos.len(), 3);
+            cluster.call(payee, "fund", &100).bytes();
+            cluster.resolve(&cluster.all_incidents()[0], Remedy::Retry);
+            cluster.drain();
+            assert_eq!(cluster.all_incidents()[0].failed_undos, []);
+        } else {
+            assert_eq!(cluster.wait(request).failure().message, "refused");
+        }
+        assert_eq!(cash(&cluster, &ids), [100, 0, 0]);
+        cluster.assert_replays(1);
+    }
+}
+
+#[test]
 fn an_undo_that_waits_is_not_overtaken() {
     let (mut cluster, [a, ..]) = stage(Calm, 0);
     let older = Undoable(1, vec![Put(1, "older".into())]);
