@@ -1,12 +1,24 @@
 # A stalled request refunds its debit and keeps its credit
 
-**Open.** An independent check of the rules for money found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/money/k23-debit-refunded-credit-stays.py) is expected to fail.
+**Fixed in part.** An independent check of the rules for money found it.
 
 K23. A request debits with an undo, credits without one, and fails. It stalls with the debit refunded, so 100 in cash is 200 until an operator acts.
 
 Promise: issue 38 asked for "never wrong money". D4 holds: the request is `stalled`, and listed. Takes: plain use.
 Cause: crates/kernel/src/crank/unwind.rs, `unwind`. A marked task still sends its undos.
 
-**Why it stays.** Three fixes were weighed, and none was built. To withhold the refund breaks the promise that every committed change's undo is sent.
-To take the credit back unasked would do so twice in an app that already reverses it with a message. To refuse a plain `apply` in a callee would refuse Tidewater's `decide`, and the guide's own `receive`.
-The request is `stalled` and listed, and its trace shows the credit. The incident itself does not.
+**Fix.** Under rules 3 the mark says whether a change with no undo has added to an escrow, or taken from one (`tasks/mark.rs`). It travels with replies and forwards, and in a stalled callee's failure.
+If the undos of amounts would, in sum, go the same way, none of them is sent. The incident lists them, and an operator either finishes the request or has `retry` send them.
+
+| Other option | Why not |
+|---|---|
+| Withhold every undo of a marked task | One event would decide whether a customer is refunded |
+| Take the credit back unasked | An app that already reverses it with a message would do so twice |
+| Refuse a plain `apply` in a callee | That is Tidewater's `decide`, and the guide's own `receive` |
+
+**Tests.** `withheld_undos`, of which `half_of_a_payment_is_not_undone_if_the_other_half_has_no_undo` also shows the bug under rules 2.
+
+**Cost.** Such a refund waits for an operator, even if the credit was of another asset and had nothing to do with it. The request was stalled in any case. A reply after a plain `apply` has two more bytes.
+
+**What remains.** The kernel cannot tell that a field, a one-way message or an outside call is a credit. Nor does it withhold a refund for a credit that the app has chosen to keep, with `keep_on_failure` or a callee's
+`point_of_no_return`. Only the first option above would cover those, and it breaks the promise that a committed change's undo is sent. `a_debit_is_not_refunded_beside_a_credit_to_a_field` is expected to fail.

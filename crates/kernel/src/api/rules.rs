@@ -40,6 +40,8 @@ pub(crate) struct Rules {
     pub halts_long_tasks: bool,
     /// Undos go out one at a time, and those that an escrow refuses are tried again after the others.
     pub undoes_in_turn: bool,
+    /// An undo is left to an operator if a change that has no undo may be its other half, or may have made it already.
+    pub withholds_unsafe_undos: bool,
 
     /// Replaced code runs only a message that was written for it, and that no later release can take.
     pub routes_each_message: bool,
@@ -87,6 +89,7 @@ impl Rules {
             keeps_lines_strictly: version >= 3,
             halts_long_tasks: version >= 3,
             undoes_in_turn: version >= 3,
+            withholds_unsafe_undos: version >= 3,
 
             routes_each_message: version >= 3,
             keeps_old_writes_exact: version >= 3,

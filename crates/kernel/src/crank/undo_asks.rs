@@ -1,12 +1,13 @@
 //! The asks that register an [undo](crate::tasks::undo).
 
-use crank_abi::{Caller, Envelope, home_id};
+use crank_abi::{CallId, Caller, Envelope, home_id};
 
 use crate::actors::{Place, Written};
-use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
+use crate::api::rules::{BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::writer::{Writer, check_envelope};
+use crate::escrow::Change;
 use crate::guest::Halt;
 use crate::messages::message::Waiter;
 use crate::parts::ESCROW;
@@ -40,6 +41,24 @@ impl Writer<'_, '_> {
             }
         }
         Ok(false)
+    }
+
+    /// Notes changes to the escrow that have no undo.
+    #[inline]
+    pub fn note_amounts(&mut self, changes: &[Change<'_>]) {
+        if self.crank.withholds_undos() {
+            self.crank.work.effects.undos.note_amounts(changes);
+        }
+    }
+
+    /// Notes a call or a one-way message, in case the handler is making one of its undos by hand.
+    #[inline]
+    pub(super) fn note_message(&mut self, message: &Envelope<'_>, call: Option<CallId>) {
+        if !self.task.undos.list().is_empty() && self.crank.withholds_undos() {
+            let encoded = encode(&mut self.crank.work.scratch, message);
+            self.crank.work.effects.undos.note_message(&self.task.undos, encoded, call);
+            self.crank.fuel += BYTE_FUEL * self.task.undos.list().len() as u64;
+        }
     }
 
     pub(super) fn attach_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {

@@ -20,7 +20,8 @@ use crate::messages::message::{
 };
 use crate::parts::ESCROW;
 use crate::tasks::dropped_undos::UNDOS_DROPPED;
-use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::tasks::mark::Mark;
+use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
 use crate::tasks::undo_order::Unwinding;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
@@ -80,6 +81,9 @@ impl Crank<'_> {
             let (mut failure, rules) = (failure.clone(), self.state.head.rules()?);
             if rules.tells_of_dropped_undos && task.undos.take_notes() {
                 failure.message += UNDOS_DROPPED;
+                if task.undos.has_changed_escrow() {
+                    task.undos.add_mark(Mark::ANY_AMOUNTS);
+                }
             }
             if rules.undoes_exactly {
                 task.undos.drop_final(self.has_succeeded(task))?;
@@ -137,10 +141,30 @@ impl Crank<'_> {
         self.post(message)
     }
 
+    /// Takes the undos and the mark of a call that has ended.
+    #[inline(always)]
+    pub fn take_undos(&self, task: &mut Task, call: OpenCall, verdict: &Verdict<'_>) {
+        let before = task.undos.list().len();
+        task.undos.end_call(call, verdict);
+        match verdict {
+            Verdict::Returned { handover, .. } if call.purpose != Purpose::HeldBack => {
+                self.note_dropped_undos(task, *handover, before);
+            }
+            Verdict::Stalled(why) if self.withholds_undos() => {
+                task.undos.add_mark(Mark::told_in(why))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn withholds_undos(&self) -> bool {
+        self.state.head.rules().is_ok_and(|it| it.withholds_unsafe_undos)
+    }
+
     /// Follows a handover to a task that had so many undos.
     #[inline(always)]
     pub fn note_dropped_undos(&self, task: &mut Task, handover: Handover<'_>, before: usize) {
-        if !handover.undos.is_empty()
+        if matches!(handover.undos, [1..=u8::MAX, ..])
             && task.undos.list().len() == before
             && self.state.head.rules().is_ok_and(|it| it.tells_of_dropped_undos)
         {
@@ -149,7 +173,8 @@ impl Crank<'_> {
     }
 
     /// Ends a task that has failed.
-    pub fn report(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
+    pub fn report(&mut self, task: &mut Task, mut failure: Failure) -> Result<(), Fault> {
+        task.undos.left_behind().tell_in(&mut failure);
         if task.claims.has_holds() {
             self.state.leave_holds(task)?;
         }

@@ -232,6 +232,7 @@ impl<'a> Writer<'a, '_> {
         self.crank.work.effects.undos.note_effect();
         self.crank.work.effects.has_fallible_send = true;
         self.send(*message, Manner::OneWay);
+        self.note_message(message, None);
         Ok(EFFECT_FUEL)
     }
 
@@ -242,7 +243,9 @@ impl<'a> Writer<'a, '_> {
         answer: &mut Vec<u8>,
     ) -> Result<u64, Halt> {
         check_envelope(*message)?;
-        append(answer, &self.call(*message, Purpose::Plain, timeout_ms)?);
+        let call = self.call(*message, Purpose::Plain, timeout_ms)?;
+        self.note_message(message, Some(call));
+        append(answer, &call);
         Ok(EFFECT_FUEL)
     }
 

@@ -233,7 +233,7 @@ pub(crate) struct Handover<'a> {
     pub is_marked: bool,
     /// Whether an escrow may have changed. A close [waits](crate::inspect::in_flight) for such a request.
     pub has_changed_escrow: bool,
-    /// The encoded undos, or no bytes.
+    /// The encoded undos and perhaps [a trailer](crate::tasks::mark::Mark::trailer), or no bytes.
     #[serde(with = "serde_bytes")]
     pub undos: &'a [u8],
 }

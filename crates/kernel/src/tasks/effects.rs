@@ -9,11 +9,11 @@ use crate::messages::lineage::Offspring;
 use crate::messages::message::{Message, Waiter};
 use crate::parts::claims::CrankClaims;
 use crate::tasks::conditions::CrankConditions;
+use crate::tasks::crank_undos::CrankUndos;
 use crate::tasks::isolation::Access;
 use crate::tasks::lives::CrankLife;
 use crate::tasks::shown::Shown;
 use crate::tasks::task::OpenCall;
-use crate::tasks::undo::CrankUndos;
 use crate::{EventLog, Fetch};
 
 /// What the crank under way has asked for, apart from its writes, which `Actors` journals.

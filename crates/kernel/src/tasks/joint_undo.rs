@@ -48,6 +48,15 @@ impl JointUndo {
         self.add(Envelope { argument: &undo.sent_argument(), ..undo.envelope() })
     }
 
+    /// By how much it changes each asset's total.
+    pub fn totals(&self) -> impl Iterator<Item = i128> {
+        let mut totals = BTreeMap::new();
+        for (asset, sum) in self.0.values().flat_map(|it| &it.sums) {
+            *totals.entry(asset).or_default() += sum;
+        }
+        totals.into_values()
+    }
+
     /// The argument of the call that makes it, unless that is too large.
     pub fn into_argument(self) -> Option<Vec<u8>> {
         let mut parties = Vec::new();

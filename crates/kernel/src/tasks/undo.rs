@@ -5,18 +5,16 @@
 //! 2. A handler that succeeds hands its undos over with its reply, or with its forward.
 //! 3. A handler that fails waits for its open calls, and then [sends](crate::crank::unwind) every undo that it has.
 //! 4. Any other effect *marks* the task, unless it is waived. The mark is handed over too.
-//! 5. A marked task is `stalled`, and any other is `failed`. The mark never sends or withholds an undo.
+//! 5. A marked task is `stalled`, and any other is `failed`.
+//! 6. A marked task leaves an undo to an operator if to send it [could make or lose money](crate::tasks::undo_order).
 //!
 //! When a branch asks its home for a change, the home's reply brings an undo like any other. The crank that hears that
 //! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
 //! the actor were whole.
 
-use std::ops::Range;
-
 use crank_abi::{CallId, Envelope};
 use serde::{Deserialize, Serialize};
 
-use crate::actors::{Actors, Written};
 use crate::api::fault::decode_own;
 use crate::api::id::ModuleTag;
 use crate::api::rules::{Rules, TASK_CALLS_MAX, UNDO_BYTES_MAX};
@@ -26,9 +24,13 @@ use crate::collections::prefetch::prefetch;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Premise, Verdict};
 use crate::parts::{ESCROW, wire};
-use crate::tasks::step::StepWrites;
+use crate::tasks::crank_undos::CrankUndos;
+use crate::tasks::mark::Mark;
 use crate::tasks::task::{OpenCall, Purpose};
 use crate::{DeliveryId, Fault, VALUE_BYTES_MAX, escrow};
+
+/// No premise with its crank is longer.
+const TRAILER_BYTES_MAX: usize = 64;
 
 /// A call that an actor has written to itself, to take one of its changes back.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub(crate) enum Status {
     Received,
     /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
     Old(Option<CallId>),
+    /// A handler has made this very call itself. If it has yet to hear how that has ended, the call has this id.
+    MadeByHand(Option<CallId>),
 }
 
 impl Undo {
@@ -71,6 +75,10 @@ impl Undo {
         Ok(self.trailer()?.map(|it| it.1))
     }
 
+    pub fn is_due(&self) -> bool {
+        matches!(self.status, Status::Due | Status::Received)
+    }
+
     fn trailer(&self) -> Result<Option<(Premise, DeliveryId)>, Fault> {
         Some(self.open()?.1).filter(|rest| !rest.is_empty()).map(decode_own).transpose()
     }
@@ -83,7 +91,7 @@ impl Undo {
         Ok(matches!(self.for_escrow()?, Some(escrow::Message::Transfer(_))))
     }
 
-    fn for_escrow(&self) -> Result<Option<escrow::Message>, Fault> {
+    pub fn for_escrow(&self) -> Result<Option<escrow::Message>, Fault> {
         let Envelope { method, argument, .. } = self.envelope()?;
         Ok(Some(argument).filter(|_| method == ESCROW).and_then(wire::read))
     }
@@ -97,127 +105,6 @@ impl Undo {
     }
 }
 
-/// The undos and the mark of the crank under way.
-#[derive(Default)]
-pub(crate) struct CrankUndos {
-    list: Vec<Undo>,
-    heard: Vec<CallId>,
-    has_effects: bool,
-    has_changed_escrow: bool,
-    is_marked: bool,
-    is_final: bool,
-    is_undone_by_hand: bool,
-    step_writes: StepWrites,
-    step_has_undo: bool,
-    is_bookkeeping: bool,
-    /// How many waivers are open.
-    waivers: u32,
-}
-
-impl CrankUndos {
-    pub fn list(&self) -> &[Undo] {
-        &self.list
-    }
-
-    pub fn register(&mut self, undo: Undo) {
-        self.step_has_undo |= undo.status == Status::Due && self.waivers == 0;
-        self.has_effects |= undo.status == Status::Due;
-        self.list.push(undo);
-    }
-
-    /// Notes writes to the actor's own fields or rows, by their places in the journal. An undo of the same step covers them.
-    pub fn note_writes(&mut self, writes: Range<usize>) {
-        if !self.is_bookkeeping && !writes.is_empty() {
-            self.has_effects = true;
-            self.step_writes.add(writes, self.waivers);
-        }
-    }
-
-    /// What an undo that is registered now would be for.
-    pub fn step_changes<'a>(&self, actors: &'a Actors) -> impl Iterator<Item = Written<'a>> {
-        self.step_writes.net(actors, self.waivers)
-    }
-
-    /// Notes that the step's writes have come to nothing, and so need no undo.
-    pub fn excuse_step(&mut self) {
-        self.step_has_undo |= self.waivers == 0;
-    }
-
-    /// Notes an effect that no step's undo covers.
-    pub fn note_effect(&mut self) {
-        if !self.is_bookkeeping {
-            self.note_event();
-        }
-    }
-
-    /// The same for an event, which the world outside sees, and which is thus never bookkeeping.
-    pub fn note_event(&mut self) {
-        self.has_effects = true;
-        self.is_marked |= self.waivers == 0;
-    }
-
-    pub fn end_step(&mut self) {
-        self.is_marked = self.is_marked();
-        self.step_writes.clear();
-        self.step_has_undo = false;
-    }
-
-    /// Notes a change to the escrow. It is covered if it has an undo of its own, or needs none. If the home has made it
-    /// for a call, it becomes this crank's own.
-    pub fn note_escrow_change(&mut self, is_covered: bool, call: Option<CallId>) {
-        self.heard.extend(call);
-        (self.has_effects, self.has_changed_escrow) = (true, true);
-        self.is_marked |= !is_covered && self.waivers == 0;
-    }
-
-    /// Notes a change to the escrow that has no undo, such as a deposit.
-    pub fn note_deposit(&mut self) {
-        self.has_changed_escrow = true;
-        self.note_effect();
-    }
-
-    pub fn has_effects(&self) -> bool {
-        self.has_effects
-    }
-
-    pub fn promise_undo_by_hand(&mut self) {
-        self.is_undone_by_hand = true;
-    }
-
-    pub fn has_changed_escrow(&self) -> bool {
-        self.has_changed_escrow
-    }
-
-    pub fn waive(&mut self, begins: bool) {
-        self.waivers = self.waivers.saturating_add_signed(if begins { 1 } else { -1 });
-    }
-
-    pub fn set_bookkeeping(&mut self, is_on: bool) {
-        self.is_bookkeeping = is_on;
-    }
-
-    pub fn is_bookkeeping(&self) -> bool {
-        self.is_bookkeeping
-    }
-
-    /// Passes the point of no return.
-    pub fn make_final(&mut self) {
-        self.is_final = true;
-    }
-
-    pub fn is_final(&self) -> bool {
-        self.is_final
-    }
-
-    pub fn is_undone_by_hand(&self) -> bool {
-        self.is_undone_by_hand
-    }
-
-    pub fn is_marked(&self) -> bool {
-        self.is_marked || self.step_writes.has_unwaived() && !self.step_has_undo
-    }
-}
-
 /// The undos and the mark of a task: those of its committed cranks, and those that were handed to it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Undos {
@@ -225,7 +112,7 @@ pub(crate) struct Undos {
     list: Vec<Undo>,
     has_effects: bool,
     has_changed_escrow: bool,
-    is_marked: bool,
+    mark: Mark,
     /// Whether the task has passed the point of no return. It then keeps only the undos of unheard changes.
     is_final: bool,
     is_list_only: bool,
@@ -241,7 +128,7 @@ impl Undos {
         app_has_escrow: bool,
     ) -> Self {
         let has_changed_escrow = has_effects && app_has_escrow;
-        Self { list, has_effects, is_marked, has_changed_escrow, ..Self::default() }
+        Self { list, has_effects, mark: is_marked.into(), has_changed_escrow, ..Self::default() }
     }
 
     /// Has the task send and hand over no undo, so that any effect marks it. This is for code that was built for format 5. It
@@ -270,11 +157,32 @@ impl Undos {
 
     /// Whether its undos would leave an effect behind.
     pub fn is_marked(&self) -> bool {
-        self.is_marked || self.is_list_only && self.has_effects
+        self.mark.is_set() || self.is_list_only && self.has_effects
     }
 
     pub fn mark(&mut self) {
-        (self.has_effects, self.is_marked) = (true, true);
+        self.add_mark(true.into());
+    }
+
+    pub fn add_mark(&mut self, mark: Mark) {
+        self.has_effects |= mark.is_set();
+        self.mark |= mark;
+    }
+
+    /// What has no undo.
+    pub fn left_behind(&self) -> Mark {
+        self.mark
+    }
+
+    /// The places of the undos that are due, and are this encoded envelope.
+    pub fn places_of(&self, envelope: &[u8]) -> impl Iterator<Item = usize> {
+        let is_it = move |undo: &Undo| {
+            let trailer_bytes = undo.message.len().checked_sub(envelope.len());
+            undo.is_due()
+                && trailer_bytes.is_some_and(|it| it <= TRAILER_BYTES_MAX)
+                && undo.message.read().is_ok_and(|it| it.starts_with(envelope))
+        };
+        (0..self.list.len()).filter(move |place| is_it(&self.list[*place]))
     }
 
     pub fn is_undone_by_hand(&self) -> bool {
@@ -325,6 +233,9 @@ impl Undos {
 
     /// Takes over from a crank that is being committed.
     pub fn commit(&mut self, crank: &mut CrankUndos) {
+        for (&place, &call) in &crank.made_by_hand {
+            self.list[place].status = Status::MadeByHand(call);
+        }
         if !crank.heard.is_empty() {
             std::hint::cold_path();
             crank.heard.sort_unstable();
@@ -332,7 +243,7 @@ impl Undos {
                 Status::UnheardChange(call) | Status::UnheardHold(call) => {
                     crank.heard.binary_search(&call).is_err()
                 }
-                Status::Due | Status::Received | Status::AwaitsFetch(_) | Status::Old(_) => true,
+                _ => true,
             });
         }
         if !crank.list.is_empty() {
@@ -340,7 +251,8 @@ impl Undos {
         }
         self.has_effects |= crank.has_effects;
         self.has_changed_escrow |= crank.has_changed_escrow;
-        self.is_marked |= crank.is_marked() || crank.is_final;
+        self.mark |= crank.mark;
+        self.mark |= crank.is_marked() || crank.is_final;
         self.is_final |= crank.is_final;
         self.is_undone_by_hand = crank.is_undone_by_hand;
         if self.is_final {
@@ -355,6 +267,13 @@ impl Undos {
             && !matches!(verdict, Verdict::Stalled(_))
         {
             self.list.retain(|undo| undo.status != Status::Old(Some(call.id)));
+        }
+        let by_hand = Status::MadeByHand(Some(call.id));
+        if let Some(undo) = self.list.iter_mut().find(|it| it.status == by_hand) {
+            // If that call is itself undone, the first change stands again.
+            let stays = matches!(verdict, Verdict::Stalled(_))
+                || matches!(verdict, Verdict::Returned { handover, .. } if handover.is_marked);
+            undo.status = if stays { Status::MadeByHand(None) } else { Status::Received };
         }
         let handover = match verdict {
             // Its incident would otherwise list two undos for one change, and an operator might make both.
@@ -392,9 +311,11 @@ impl Undos {
     pub fn receive(&mut self, handover: Handover<'_>, status: Status) {
         self.has_effects |= handover.has_effects;
         self.has_changed_escrow |= handover.has_changed_escrow;
-        self.is_marked |= handover.is_marked;
-        if !handover.undos.is_empty() {
-            self.receive_undos(handover.undos, status);
+        self.mark |= handover.is_marked;
+        match handover.undos {
+            [] => {}
+            [0, trailer @ ..] => self.mark |= Mark::from_trailer(trailer),
+            undos => self.receive_undos(undos, status),
         }
     }
 
@@ -403,8 +324,12 @@ impl Undos {
         if self.is_final && status == Status::Received {
             return;
         }
-        let Ok(mut undos) = decode_own::<Vec<Undo>>(undos) else { return self.mark() };
-        undos.iter_mut().for_each(|undo| undo.status = status);
+        let Some((mut undos, trailer)) = take::<Vec<Undo>>(undos) else { return self.mark() };
+        self.mark |= Mark::from_trailer(trailer);
+        for undo in &mut undos {
+            let is_made = matches!(undo.status, Status::MadeByHand(_));
+            undo.status = if is_made { Status::MadeByHand(None) } else { status };
+        }
         if self.has_room_for(&undos) { self.list.append(&mut undos) } else { self.mark() }
     }
 
@@ -414,7 +339,7 @@ impl Undos {
         buffer: Option<&'b mut Vec<u8>>,
         tells_of_dropped: bool,
     ) -> Handover<'b> {
-        let Self { has_effects, is_marked, has_changed_escrow, .. } = *self;
+        let Self { has_effects, mark, has_changed_escrow, .. } = *self;
         if self.is_list_only {
             return Handover {
                 has_effects,
@@ -426,21 +351,23 @@ impl Undos {
         // A point of no return after which nothing was changed does not concern the caller.
         let mut handover = Handover {
             has_effects,
-            is_marked: is_marked && has_effects,
+            is_marked: mark.is_set() && has_effects,
             has_changed_escrow,
-            undos: &[],
+            undos: if buffer.is_some() { mark.without_undos() } else { &[] },
         };
         // A handler that goes on can no longer take back what it has answered for.
-        self.is_marked |= has_effects;
+        self.mark |= has_effects;
         if self.list.is_empty() {
             return handover;
         }
-        let is_due = |undo: &mut Undo| matches!(undo.status, Status::Due | Status::Received);
+        let is_due =
+            |undo: &mut Undo| undo.is_due() || matches!(undo.status, Status::MadeByHand(_));
         let due = Vec::from_iter(self.list.extract_if(.., is_due));
         handover.is_marked |= !self.list.is_empty();
         self.list.retain(Undo::is_for_unheard_hold);
         if let Some(buffer) = buffer {
             append(buffer, &due);
+            buffer.extend(mark.trailer());
             if buffer.len() <= VALUE_BYTES_MAX {
                 return Handover { undos: buffer, ..handover };
             }
@@ -478,7 +405,7 @@ impl Undos {
     pub fn forget(&mut self) {
         self.is_list_only = false;
         self.list.retain(Undo::is_unheard);
-        self.is_marked = self.list.iter().any(|undo| !undo.is_for_unheard_hold());
+        self.mark = self.list.iter().any(|undo| !undo.is_for_unheard_hold()).into();
     }
 
     pub fn prefetch(&self) {

@@ -7,8 +7,11 @@
 //! - Changes to amounts commute, unless there is too little. So an undo that an escrow refuses is tried again, if another
 //!   has been made since. Each further pass follows a success, so there are no more passes than undos.
 //! - Those that are still refused are then tried [together](JointUndo).
+//!
+//! Two kinds get no turn, and are listed as if they had failed. One is a call that the handler has made itself. The other is a
+//! refund beside a credit that stays, or the reverse, since those may be the halves of one payment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use crank_abi::{Envelope, Failure};
@@ -20,10 +23,14 @@ use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::encode;
 use crate::messages::message::Verdict;
 use crate::tasks::joint_undo::JointUndo;
+use crate::tasks::mark::Mark;
 use crate::tasks::undo::{Status, Undo, Undos};
 
 /// A task's failure tells of no more failed undos than this.
 const REASONS_MAX: usize = 32;
+
+const MADE_BY_HAND: &str = "; an undo is withheld, since the handler has made the same call itself";
+const UNBALANCED: &str = "; the undos of its amounts are withheld, since they could make or lose money beside a change that has none";
 
 /// The undos that are still to be made, by whatever their owner knows them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -62,8 +69,9 @@ impl<T: Copy> UndoQueue<T> {
 pub(crate) struct Unwinding {
     failure: Failure,
     queue: UndoQueue<u32>,
-    /// Those whose last try has failed, and left no effect.
+    /// Those that are withheld, and then those whose last try has failed, and left no effect.
     failed: Vec<u32>,
+    withheld: usize,
     /// One that stalled has partly happened, so it must not be made again. It has its own incident.
     has_stalled: bool,
     reasons: Vec<(u32, String)>,
@@ -72,9 +80,25 @@ pub(crate) struct Unwinding {
 }
 
 impl Unwinding {
-    pub fn new(failure: Failure, undos: &Undos) -> Result<Self, Fault> {
-        let (queue, (failed, reasons)) = (UndoQueue::new(oldest_first(undos)?), Default::default());
-        Ok(Self { failure, queue, failed, has_stalled: false, reasons, joint: Vec::new() })
+    pub fn new(mut failure: Failure, undos: &Undos) -> Result<Self, Fault> {
+        let (mut order, mut failed) = (oldest_first(undos)?, Vec::new());
+        let is_made = |it: &u32| matches!(undos.list()[*it as usize].status, Status::MadeByHand(_));
+        let made = BTreeSet::from_iter(order.iter().copied().filter(is_made));
+        for (withheld, words) in [(made, MADE_BY_HAND), (unbalanced(undos)?, UNBALANCED)] {
+            failed.extend(order.extract_if(.., |it| withheld.contains(it)));
+            failure.message.extend((!withheld.is_empty()).then_some(words));
+        }
+        failed.reverse();
+        let (queue, reasons) = (UndoQueue::new(order), Vec::new());
+        Ok(Self {
+            failure,
+            queue,
+            withheld: failed.len(),
+            failed,
+            has_stalled: false,
+            reasons,
+            joint: Vec::new(),
+        })
     }
 
     pub fn current(&self) -> Option<u32> {
@@ -100,8 +124,10 @@ impl Unwinding {
 
     /// Follows the last turn. Gives one undo for all that escrows have refused, if there are several and it has not been tried.
     pub fn join_refused(&mut self, undos: &Undos) -> Result<Option<Undo>, Fault> {
-        let (mut sum, mut parts, mut others) = (JointUndo::default(), Vec::new(), Vec::new());
-        for &place in self.failed.iter().filter(|_| self.joint.is_empty()) {
+        let (withheld, refused) = self.failed.split_at(self.withheld);
+        let (mut sum, mut parts, mut others) =
+            (JointUndo::default(), Vec::new(), withheld.to_vec());
+        for &place in refused.iter().filter(|_| self.joint.is_empty()) {
             let is_part = sum.add(undos.list()[place as usize].envelope()?);
             if is_part { &mut parts } else { &mut others }.push(place);
         }
@@ -140,6 +166,20 @@ impl Unwinding {
         }
         failure
     }
+}
+
+/// The places of all undos of amounts, if their sum goes the same way as a change that has no undo.
+fn unbalanced(undos: &Undos) -> Result<BTreeSet<u32>, Fault> {
+    let (mut sum, mut places) = (JointUndo::default(), BTreeSet::new());
+    for (place, undo) in
+        (0..).zip(undos.list()).filter(|_| undos.is_marked() && !undos.is_list_only())
+    {
+        if undo.is_due() && sum.add(undo.envelope()?) {
+            places.insert(place);
+        }
+    }
+    let is_unsafe = undos.left_behind().leans_like(Mark::of_amounts(sum.totals()));
+    Ok(if is_unsafe { places } else { BTreeSet::new() })
 }
 
 /// The places of the undos that are to be sent.

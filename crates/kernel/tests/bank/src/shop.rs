@@ -94,6 +94,19 @@ impl Shop {
                 })??;
                 ctx.yield_now().await;
             }
+            "refund_by_call" | "refund_by_message" => {
+                wallet.withdraw(100).await?;
+                wallet.withdraw(100).await?;
+                match &*case {
+                    "refund_by_call" => wallet.deposit(100).await?,
+                    _ => wallet.deposit(100).send(),
+                }
+                ctx.yield_now().await;
+            }
+            "count_and_uncount" => {
+                ctx.me().count(1).await?;
+                ctx.me().count(-1).await?;
+            }
             _ => return Ok(()),
         }
         bail!("the next step failed")

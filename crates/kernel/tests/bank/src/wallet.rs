@@ -36,6 +36,12 @@ impl Wallet {
     }
 
     #[public]
+    fn withdraw(&mut self, ctx: Context<Self>, amount: i64) {
+        self.cash -= amount;
+        ctx.undo_by(ctx.me().deposit(amount));
+    }
+
+    #[public]
     fn charge(&mut self, ctx: Context<Self>, amount: i64) -> Result<()> {
         ctx.undo_by(ctx.me().refund(amount));
         self.charge_for_good(amount)

@@ -70,7 +70,7 @@ export class Ledger {
     if (op.Field) ctx.undoBy(me.addToField(-op.Field[0]), () => this.addToField(op.Field![0]));
     if (op.Row) ctx.undoBy(me.addToRow(-op.Row[0]), () => this.addToRow(op.Row![0]));
     if (op.Idle) ctx.undoBy(me.addToField(-op.Idle), () => this.rows.delete(1));
-    if (op.Apply) await ctx.escrow.applyUndoable({ cash: op.Apply[0] });
+    if (op.Apply) await ctx.escrow[op.Apply[1] ? "applyUndoable" : "apply"]({ cash: op.Apply[0] });
     if (op.Call) await call(op.Call[0], op.Call[2]);
     if (op.Join) await Promise.all(op.Join.map((ops) => this.run(ops)));
     if (op.Sleep) await ctx.sleep(op.Sleep);

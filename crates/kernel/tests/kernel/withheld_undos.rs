@@ -1,0 +1,106 @@
+//! A stalled request leaves to an operator the undos that could make or lose money.
+
+use bank_actors::Op::{self, *};
+use bank_actors::{End, Target};
+use crank_kernel::{RULES, Remedy, Settings};
+
+use crate::cluster::Cluster;
+use crate::network::Weather::Calm;
+use crate::typescript::build_project;
+
+fn at(id: &str, ops: &[Op]) -> Op {
+    Call(Target { id: id.into(), is_nearest: true }, 9000, ops.into())
+}
+
+fn cash(cluster: &Cluster) -> [i64; 2] {
+    ["ledger/a", "ledger/b"].map(|it| cluster.combined::<([i64; 3], u64)>(it, "books").0[2])
+}
+
+/// Two ledgers that had 100 each, after a request has taken these steps and stalled.
+fn stall(module: &[u8], rules: u8, is_split: bool, ops: &[Op]) -> Cluster {
+    let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &[], Calm, 0);
+    cluster.deploy(module).unwrap();
+    for name in ["ledger/a", "ledger/b"] {
+        cluster.call(name, "fund", &100).bytes();
+        is_split.then(|| cluster.call(name, "split", &()));
+    }
+    cluster.drain();
+    cluster.call("ledger/deal", "run", &[ops, &[Refuse]].concat()).stall();
+    cluster.drain();
+    cluster
+}
+
+#[test]
+fn half_of_a_payment_is_not_undone_if_the_other_half_has_no_undo() {
+    let bank = &crank_forge::app("bank");
+    let (debit, credit) = (at("a", &[Apply(-100, true)]), at("b", &[Apply(100, true)]));
+    let b = || Target { id: "b".into(), is_nearest: false };
+    for ops in [
+        [debit.clone(), at("b", &[Apply(100, false)])],
+        [at("c", &[Field(1, true), at("b", &[Apply(100, false)])]), debit.clone()],
+        [debit.clone(), at("b", &[Apply(100, false), Sleep(1), Panic])],
+        [debit, Forward(b(), 1, b(), vec![Apply(100, false)])],
+        [at("a", &[Hold(-100, vec![], End::Commit)]), credit],
+    ] {
+        assert_ne!(cash(&stall(bank, 2, false, &ops)).iter().sum::<i64>(), 200);
+        for is_split in [false, true] {
+            let cluster = stall(bank, RULES, is_split, &ops);
+            assert_eq!(cash(&cluster), [0, 200], "{ops:?}");
+            assert_eq!(cluster.all_incidents().iter().flat_map(|it| &it.failed_undos).count(), 1);
+            cluster.assert_replays(1);
+        }
+    }
+}
+
+#[test]
+fn an_operator_can_send_a_withheld_undo_in_either_language() {
+    for module in [crank_forge::app("bank").to_vec(), build_project("ledgers")] {
+        let ops = [at("a", &[Apply(-100, true)]), at("b", &[Apply(1, false)])];
+        let mut cluster = stall(&module, RULES, false, &ops);
+        assert_eq!(cash(&cluster), [0, 101]);
+        cluster.resolve(&cluster.all_incidents()[0], Remedy::Retry);
+        cluster.drain();
+        assert_eq!(cash(&cluster), [100, 101]);
+    }
+}
+
+#[test]
+fn undos_are_sent_if_they_balance_or_if_what_stays_cannot_be_their_other_half() {
+    let (debit, credit) = (at("a", &[Apply(-50, true)]), at("b", &[Apply(50, true)]));
+    for (ops, left) in [
+        (vec![debit.clone(), credit, at("b", &[Apply(1, false)])], [100, 101]),
+        (vec![debit.clone(), at("b", &[Apply(-1, false)])], [100, 99]),
+        (vec![debit, at("c", &[Field(1, false)])], [100, 100]),
+    ] {
+        assert_eq!(cash(&stall(&crank_forge::app("bank"), RULES, false, &ops)), left);
+    }
+}
+
+#[test]
+fn an_undo_that_its_caller_has_made_by_hand_is_not_made_again() {
+    for (case, rules, left) in [
+        ("refund_by_call", 2, 1100),
+        ("refund_by_call", RULES, 1000),
+        ("refund_by_message", 2, 1100),
+        ("refund_by_message", RULES, 1000),
+    ] {
+        let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &["bank"], Calm, 0);
+        cluster.call("wallet/w", "deposit", &1000).bytes();
+        cluster.call("shop/s", "attempt", &case).stall();
+        cluster.drain();
+        assert_eq!(cluster.view::<i64>("wallet/w", "cash", &()), left, "{case}");
+        // This time the call by hand has an undo too.
+        cluster.call("shop/s", "attempt", &"count_and_uncount").failure();
+        assert_eq!(cluster.view::<(u64, i64)>("shop/s", "books", &()), (0, 0));
+        cluster.assert_replays(1);
+    }
+}
+
+/// What remains of K23 and K24.
+#[test]
+#[should_panic(expected = "money was made")]
+fn a_debit_is_not_refunded_beside_a_credit_to_a_field() {
+    let ops = [at("a", &[Field(-100, true)]), at("a", &[Field(100, false)])];
+    let cluster = stall(&crank_forge::app("bank"), RULES, false, &ops);
+    assert_eq!(cluster.combined::<([i64; 3], u64)>("ledger/a", "books").0[0], 0, "money was made");
+}
