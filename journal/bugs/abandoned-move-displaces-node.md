@@ -1,6 +1,6 @@
 # The copy of a move that was given up displaced the node
 
-**Fixed in part.** Found by an independent check of [an earlier fix](old-machine-displaces-moved-node.md).
+**Fixed.** Found by an independent check of [an earlier fix](old-machine-displaces-moved-node.md).
 
 ## How it showed
 
@@ -12,7 +12,8 @@ A move outranked every later start of its original, even if no member had heard 
 
 ## Fix
 
-A member that has heard a later start of the node at another address takes no notice of the copy, and the copy's next start is refused.
+The first fix had a member ignore a copy if it knew of a later start elsewhere. That [missed news which others pass on](witness-of-abandoned-move-displaces-nodes.md).
+Now such a copy [never counts as a move](../taking-a-place.md), and is refused once the original has started again.
 
 ## Test
 
@@ -20,5 +21,4 @@ A member that has heard a later start of the node at another address takes no no
 
 ## Cost
 
-A copy that starts while no member answers still counts as a move (K7). So does one that a member heard before the move was given up: when that member returns, the original stops.
-To ignore such news would break the one order of incarnations on which safety rests.
+A move waits for half of the other nodes.

@@ -1,11 +1,28 @@
-# A copy of a data folder can take its node's place
+# A copy of a data folder takes the place of a node that answers nobody
 
-**Fixed in part.** This is K7 and K11, which reviews found.
+**Fixed in part.** This is K7, which a review found. No fix can reach what is left.
 
-A copy is refused [while its node runs, or if that has started since](old-machine-displaces-moved-node.md), and so is [a move that was given up](abandoned-move-displaces-node.md).
-Copies that are a majority by themselves [stay shut](k126-old-majority-goes-on.md) if any other node or the shared store knows of a later batch.
+## How it showed
 
-Two cases are left, and no evidence can tell either from what the manual promises to do:
+A backup was tried while its node was down or out of reach. The copy counted as a move, and the real node had to stop.
 
-- A copy of the latest start, while the original is down or cut off, is exactly a documented move.
-- Replaced disks that are a majority, still run and hear nobody else (K11) are exactly a healthy majority behind a cut link, which must serve.
+## Cause
+
+Nobody but the copy looked for the original, and a copy that reached nobody went on.
+
+## Fix
+
+A place is [taken only once others have looked for its holder in vain](../taking-a-place.md). A copy is refused if its node answers, or [has started since](old-machine-displaces-moved-node.md), and waits if too few members answer.
+
+## What no fix can reach
+
+The copy is of the node's latest start, half of the other nodes answer it, and the node answers none of them. Every disk and message is then the same as if the node had crashed and its disk had been
+put into another machine, which the manual promises to work. Nothing confirmed is lost, since the copy rejoins as any old disk does. The original stops when it wakes.
+
+## Test
+
+`a_caller_does_not_displace_a_process_that_answers_and_is_not_believed_of_others`. `a_copy_of_a_node_that_answers_nobody_does_not_displace_it` is expected to fail.
+
+## Cost
+
+A member calls a restarted node back before it first hears it. That takes up to a second if the node's last address is silent. A copy that was turned away must restart before it can move.

@@ -1,11 +1,24 @@
-# A node that starts late makes all three running replicas of a kernel exit and ask to be emptied, for copies that were deleted
+# A node that started late made running nodes exit, for copies that were deleted
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/core/witness-of-abandoned-move-displaces-nodes.py) is expected to fail.
+**Fixed.** Found by an independent check of [an earlier fix](abandoned-move-displaces-node.md).
 
-A node that starts late makes all three running replicas of a kernel exit and ask to be emptied, for copies that were deleted.
+## How it showed
 
-Promise: N141; a left-over or copied folder never displaces a running node.
-Takes: while the cluster is stopped but for node 3, copies of nodes 4, 5 and 6 are tried at new addresses, one at a time, and deleted.
-The cluster goes on with the originals and confirms calls. Node 3 starts last.
-Cause (by reading): only `Incarnations::meet` applies `was_left_for`. `learn` takes the same outdated move when a member passes it on.
-Control: node 3 is down while the copies are tried.
+While a cluster of six was stopped but for node 3, copies of three nodes were tried at new addresses, and deleted. The cluster went on with the originals.
+When node 3 started last, all three exited and asked to be emptied.
+
+## Cause
+
+A move took effect as soon as its process started. One witness was enough to carry the news, and the others could not know of it.
+
+## Fix
+
+A move [takes effect only once it has enough witnesses](../taking-a-place.md).
+
+## Test
+
+`a_lone_witness_of_a_move_that_was_given_up_displaces_nobody`. Two more in `backups` guard what must go on working: the move of a whole cluster, and that of its last disk.
+
+## Cost
+
+A node does not move while over half of the others are down, until they or empty nodes in their places start. The handshake has one more greeting.

@@ -109,9 +109,11 @@ pub mod join_original {
 
     /// How long a member waits for a node to say who it is. Its own answer must come within a handshake's limit.
     pub const IDENTIFY_LIMIT: Duration = Duration::from_secs(1);
+    /// For one answer to a roll call, with the connection and its handshake, over a slow link.
+    pub const ROLL_CALL_LIMIT: Duration = Duration::from_secs(5);
     /// How long a start waits for further answers, once one member has confirmed its address.
     pub const STRAGGLER_PATIENCE: Duration = Duration::from_millis(100);
-    /// Between the questions of a start whose address does not lead to it.
+    /// Between the questions of a start whose address does not lead to it, or whose move lacks witnesses.
     pub const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
 }
 

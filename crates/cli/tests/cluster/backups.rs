@@ -100,21 +100,99 @@ fn a_copy_that_advertises_its_original_s_address_is_refused() {
     cluster.wait_until_serving().unwrap();
 }
 
+/// Has a node listen at another address, from its next start on.
+fn readdress(cluster: &mut Cluster, node: u64) -> String {
+    let address = cluster.node(node).peer.replace("127.0.0.1", "127.0.0.2");
+    cluster.set_flag(node, "--advertise", &address).unwrap();
+    address
+}
+
+/// Tries a copy of a stopped node at a new address, and gives that up. Returns the command that starts the copy.
+fn try_a_move(cluster: &mut Cluster, node: u64) -> Vec<String> {
+    let (original, copy) = (cluster.node(node).clone(), cluster.folder().join("copy"));
+    let copied = Command::new("cp").arg("-R").args([&original.data_dir, &copy]).status();
+    assert!(copied.unwrap().success());
+    cluster.set_flag(node, "--data-dir", copy.to_str().unwrap()).unwrap();
+    readdress(cluster, node);
+    let line = cluster.node(node).command.clone();
+    cluster.restart(&[node]).unwrap();
+    let has_tried = |cluster: &Cluster| {
+        let waits = cluster.log(node).ok()?.contains("waits to move");
+        (waits || cluster.get(node, "/v1/cluster").is_ok()).then_some(())
+    };
+    cluster.wait_for("the copy to wait or run", has_tried).unwrap();
+    cluster.kill(&[node]).unwrap();
+    cluster.set_flag(node, "--data-dir", original.data_dir.to_str().unwrap()).unwrap();
+    cluster.set_flag(node, "--advertise", &original.peer).unwrap();
+    [vec!["timeout".to_owned(), PATIENCE.as_secs().to_string()], line].concat()
+}
+
 #[test]
 fn a_move_that_was_given_up_displaces_nobody() {
     let mut cluster = start(3, 1);
     cluster.kill(&cluster.all()).unwrap();
+    let line = try_a_move(&mut cluster, 3);
+    cluster.restart(&[1, 2, 3]).and_then(|()| cluster.wait_until_serving()).unwrap();
+    cluster.kill(&[3]).unwrap();
+    is_refused(&cluster, &line, "was copied or left behind");
+}
+
+#[test]
+fn a_lone_witness_of_a_move_that_was_given_up_displaces_nobody() {
+    let mut cluster = start(5, 1);
+    cluster.kill(&[2, 3, 4, 5]).unwrap();
+    try_a_move(&mut cluster, 3);
+    cluster.restart(&[2, 3, 4, 5]).and_then(|()| cluster.wait_until_serving()).unwrap();
+}
+
+#[test]
+fn a_whole_secure_cluster_moves_and_its_nodes_find_each_other_through_one_seed() {
+    let mut cluster = setup(5, 1).flags(["--secure"]).start().unwrap();
+    let firm = open_firm_on(&cluster, 0);
+    cluster.terminate(&cluster.all()).unwrap();
+    let seed = readdress(&mut cluster, 1);
+    for node in cluster.all() {
+        readdress(&mut cluster, node);
+        cluster.set_flag(node, "--seeds", &seed).unwrap();
+    }
+    cluster.restart(&cluster.all()).and_then(|()| cluster.wait_until_serving()).unwrap();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn the_last_disk_moves_once_empty_nodes_answer_for_the_others() {
+    for flags in [None, Some("--secure")] {
+        let mut cluster = setup(5, 1).flags(flags).start().unwrap();
+        cluster.kill(&cluster.all()).unwrap();
+        readdress(&mut cluster, 1);
+        [2, 5].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+        cluster.restart(&[1, 2, 5]).unwrap();
+        cluster.wait_for("node 1 to run", |cluster| cluster.get(1, "/healthz").ok()).unwrap();
+    }
+}
+
+/// `journal/bugs/k7-copy-counts-as-a-move.md` shows that this cannot be told from a move after a crash.
+#[test]
+#[should_panic(expected = "the original was displaced")]
+fn a_copy_of_a_node_that_answers_nobody_does_not_displace_it() {
+    let mut cluster = start(3, 1);
     let copy = cluster.folder().join("copy");
+    cluster.pause(&[3]).unwrap();
     let copied = Command::new("cp").arg("-R").args([&cluster.node(3).data_dir, &copy]).status();
     assert!(copied.unwrap().success());
-    let tried = cluster.add_node(&[("--data-dir", copy.to_str().unwrap())]).unwrap();
-    cluster.wait_for("the copy to run", |cluster| cluster.get(tried, "/healthz").ok()).unwrap();
-    cluster.pause(&[tried]).and_then(|()| cluster.restart(&[1, 2, 3])).unwrap();
-    let is_ready = |cluster: &Cluster| cluster.get(3, "/readyz").ok().filter(|it| it.status == 200);
-    cluster.wait_for("the original to serve", is_ready).unwrap();
+    let started = cluster.add_node(&[("--data-dir", copy.to_str().unwrap())]);
+    assert!(started.is_err(), "the original was displaced");
+}
 
-    let line = cluster.node(tried).command.clone();
-    cluster.kill(&[tried, 3]).unwrap();
-    let line = [vec!["timeout".to_owned(), PATIENCE.as_secs().to_string()], line].concat();
-    is_refused(&cluster, &line, "was copied or left behind");
+/// `journal/bugs/k11-two-machines-as-one-node.md` shows that this cannot be told from a restart.
+#[test]
+#[should_panic(expected = "the folder that was left behind serves")]
+fn folders_that_are_left_behind_and_are_a_majority_by_themselves_do_not_serve() {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    let firm = open_firm_on(&cluster, 0);
+    cluster.terminate(&[1]).unwrap();
+    try_a_move(&mut cluster, 1);
+    cluster.restart(&[1]).unwrap();
+    let serves = cluster.wait_until_serving().is_ok() && is_open(&cluster, &firm);
+    assert!(!serves, "the folder that was left behind serves");
 }

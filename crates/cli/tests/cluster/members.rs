@@ -163,7 +163,10 @@ fn of_two_copies_of_one_disk_the_one_that_ran_first_stops() {
     cluster.pause(&[3]).unwrap();
     let copied = Command::new("cp").arg("-R").args([&cluster.node(3).data_dir, &copy]).status();
     assert!(copied.unwrap().success());
-    cluster.add_node(&[("--data-dir", &copy.display().to_string())]).unwrap();
+    let moved = cluster.add_node(&[("--data-dir", &copy.display().to_string())]).unwrap();
+    let is_ready =
+        |cluster: &Cluster| cluster.get(moved, "/readyz").ok().filter(|it| it.status == 200);
+    cluster.wait_for("the copy to be heard", is_ready).unwrap();
     cluster.resume(&[3]).unwrap();
     cluster.expect_to_end(&[3]);
     cluster.wait_until_ended(3).unwrap();

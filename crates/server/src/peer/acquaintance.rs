@@ -33,8 +33,12 @@ impl Peers {
         let call = async |seed: &str| {
             let knocked =
                 knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours, |_| false);
-            if let Ok(Reception::Noted(latest)) = within(CALL_LIMIT, knocked).await {
-                control.incarnations.learn(latest);
+            match within(CALL_LIMIT, knocked).await {
+                Ok(Reception::Noted(latest)) => control.incarnations.learn(latest),
+                Ok(Reception::Refused(why)) => {
+                    tracing::warn!("the seed {seed} turns this node away: {why}");
+                }
+                _ => {}
             }
         };
         let call_on = async |seed| {
@@ -135,8 +139,11 @@ impl Peers {
     pub(super) async fn admit(&self, theirs: &Hello) -> Result<(), PeerError> {
         let Hello { node, incarnation, to, knows, .. } = theirs;
         let incarnations = &self.desk.control.incarnations;
-        self.hear_news(*node, knows.iter().map(|it| (*to, it.clone())).collect());
         incarnations.meet(*node, incarnation);
+        // A copy that is turned away may know of a copy of this node.
+        if incarnations.of(*node).as_ref() == Some(incarnation) {
+            self.hear_news(*node, knows.iter().map(|it| (*to, it.clone())).collect());
+        }
         if !incarnations.may_hear(*node, incarnation) {
             return Err(PeerError::Superseded);
         }

@@ -27,8 +27,21 @@ pub enum PeerError {
     Dismissed,
     #[error("a later process has taken its place, or this one's")]
     Superseded,
+    #[error(
+        "it has a copy of the folder or the settings of a node that was running when it first called"
+    )]
+    Copy,
     #[error("it has a new disk, and this node's own disk will not take a record of that")]
     Unrecorded,
+}
+
+impl PeerError {
+    /// Whether a node was reached that has no certificate to show, as while it waits to join.
+    pub fn is_lack_of_certificate(&self) -> bool {
+        let Self::Io(error) = self else { return false };
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+        matches!(cause, Some(rustls::Error::AlertReceived(rustls::AlertDescription::AccessDenied)))
+    }
 }
 
 impl From<io::Error> for PeerError {

@@ -30,6 +30,7 @@ use super::{Channel, PeerError, Socket};
 use crate::cluster::control::Incarnation;
 use crate::cluster::join::knock::{Knock, Reception};
 use crate::cluster::join::locate::NodeName;
+use crate::cluster::join::roll_call::RollCall;
 use crate::cluster::trust::{self, Inquiry, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
@@ -46,6 +47,7 @@ pub enum Greeting {
     Locate(NodeName),
     /// Which node is this? The caller names itself.
     Identify(NodeName),
+    RollCall(RollCall),
 }
 
 /// What a node says of itself.
@@ -97,7 +99,8 @@ pub async fn open(
             Greeting::Peer(Hello { node, .. })
             | Greeting::Inquiry(Inquiry { node, .. })
             | Greeting::Locate(NodeName { node, .. })
-            | Greeting::Identify(NodeName { node, .. }),
+            | Greeting::Identify(NodeName { node, .. })
+            | Greeting::RollCall(RollCall { caller: NodeName { node, .. }, .. }),
             _,
         ) if !caller.may_be(node) => {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))

@@ -44,6 +44,7 @@ use self::table::Table;
 use crate::Settings;
 use crate::cluster::control::Latest;
 use crate::cluster::desk::{Desk, Question, Response};
+use crate::cluster::join::roll_call::Movers;
 use crate::cluster::survey::SQUAD;
 use crate::cluster::trust::{self, Trust};
 use crate::listen::open_files_max;
@@ -102,6 +103,9 @@ pub struct Peers {
     last_complaint: Mutex<Option<Instant>>,
     /// Where each peer last proved to be.
     hosts: Mutex<BTreeMap<NodeId, IpAddr>>,
+    movers: Movers,
+    /// For each node, the boot of the last process that called in its name while it ran.
+    copies: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 /// A question's place in [`Peers::asked`], given up however the asker stops waiting.
@@ -143,6 +147,8 @@ impl Peers {
             answering: Arc::new(Semaphore::new(QUESTIONS_MAX)),
             last_complaint: Mutex::default(),
             hosts: Mutex::default(),
+            movers: Movers::default(),
+            copies: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&peers).listen(listener, greetings));
         tokio::spawn(Arc::clone(&peers).keep_warm());

@@ -1,6 +1,8 @@
 //! Takes calls on the peer port, until the callers have said who they are.
 //!
 //! Anybody can call, and a handshake is costly. So the hosts of peers have an entrance of their own, which strangers cannot fill.
+//! Anybody with a copy of a node's folder can call under its number. So a caller takes a node's place only if
+//! the process that has it no longer answers at its address.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,10 +14,13 @@ use tokio::sync::Semaphore;
 
 use super::handshake::{self, Greeting, Hello};
 use super::{NODE_MAX, PeerError, Peers, Socket, is_removed, within};
-use crate::cluster::join::knock;
+use crate::cluster::control::Incarnation;
+use crate::cluster::join::knock::{self, Knock, Reception};
 use crate::cluster::join::locate::{Dialler, NodeName};
+use crate::cluster::join::roll_call::{RollCall, View};
 use crate::listen::{accept, open_files_max};
 use crate::porch::Porch;
+use crate::timeouts::join_original::IDENTIFY_LIMIT;
 use crate::timeouts::peer::{COMPLAINT_PAUSE, HANDSHAKE_LIMIT};
 
 /// Callers at one entrance that have yet to say who they are, or to be told.
@@ -80,7 +85,7 @@ impl Peers {
         };
         match greeting {
             Greeting::Knock(knock) => {
-                knock::answer(&mut stream, &knock::receive(&self.desk.control, &knock).await).await;
+                knock::answer(&mut stream, &self.receive_knock(&knock).await).await;
                 Ok(None)
             }
             Greeting::Inquiry(inquiry) => {
@@ -94,9 +99,16 @@ impl Peers {
                 Ok(None)
             }
             Greeting::Locate(caller) => {
-                let dialler = Dialler { settings: &self.settings, trust: self.trust.as_deref() };
-                let location = caller.locate(&self.desk.control, dialler).await;
+                let location = caller.locate(&self.desk.control, self.dialler()).await;
                 within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &location)).await?;
+                Ok(None)
+            }
+            Greeting::RollCall(call) => {
+                let (control, own) = (&self.desk.control, &self.hello.incarnation);
+                let (map, (_, latest)) = (control.map(), control.incarnations.since(0));
+                let view = View { me: self.hello.node, own, map: &map, latest: &latest };
+                let roll = Some(self.movers.answer(call, view, false));
+                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &roll)).await?;
                 Ok(None)
             }
             Greeting::Peer(theirs) if theirs.node > NODE_MAX => {
@@ -110,10 +122,48 @@ impl Peers {
                 }
                 let ours = Hello { dismisses, ..self.hello_to(theirs.node) };
                 within(HANDSHAKE_LIMIT, handshake::answer(&mut stream, &ours, &theirs)).await?;
+                self.check_place_is_free(theirs.node, &theirs.incarnation).await?;
                 self.admit(&theirs).await?;
                 Ok(Some((stream, theirs)))
             }
         }
+    }
+
+    async fn receive_knock(&self, knock: &Knock) -> Reception {
+        if let Some(member) = knock.member.as_ref().filter(|it| it.cluster == self.hello.charter.id)
+            && let Err(error) = self.check_place_is_free(member.node, &member.incarnation).await
+        {
+            return Reception::Refused(error.to_string());
+        }
+        knock::receive(&self.desk.control, knock).await
+    }
+
+    /// Fails if a caller would displace a process that still answers.
+    async fn check_place_is_free(
+        &self,
+        node: crank_node::NodeId,
+        theirs: &Incarnation,
+    ) -> Result<(), PeerError> {
+        let control = &self.desk.control;
+        let Some(holder) = control.incarnations.of(node).filter(|it| it < theirs) else {
+            return Ok(());
+        };
+        if self.copies.lock().get(&node) == Some(&theirs.boot) {
+            return Err(PeerError::Copy);
+        }
+        let call = RollCall { caller: NodeName::of(control), moves_to: None };
+        let found = within(IDENTIFY_LIMIT, self.dialler().call_roll(&holder.address, call)).await;
+        let name = NodeName { node, ..NodeName::of(control) };
+        if !matches!(found, Ok(Some(roll)) if roll.name == name && roll.own.boot != theirs.boot) {
+            return Ok(());
+        }
+        // Or it would step in as soon as the node restarts. It is still heard if that address comes to lead to it.
+        self.copies.lock().insert(node, theirs.boot);
+        Err(PeerError::Copy)
+    }
+
+    fn dialler(&self) -> Dialler<'_> {
+        Dialler { settings: &self.settings, trust: self.trust.as_deref() }
     }
 
     fn complain(&self, caller: SocketAddr, error: &PeerError) {
@@ -135,4 +185,31 @@ fn peers_are_greeted_while_the_thread_for_strangers_is_busy() {
     let never_runs = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let [two, _three] = super::tests::pair_with(Some(never_runs.handle()));
     two.runtime.block_on(two.asks(3));
+}
+
+#[test]
+fn a_caller_does_not_displace_a_process_that_answers_and_is_not_believed_of_others() {
+    use crank_node::NodeId;
+
+    use super::tests::{pair, successor_of};
+
+    let [two, original] = pair();
+    original.runtime.block_on(original.asks(2));
+    let (copy, copy_of_two) = (successor_of(&original), successor_of(&two));
+    let (ours, theirs) = (&two.peers.hello.incarnation, original.peers.hello.incarnation.clone());
+    let is_turned_away = |incarnation: &Incarnation| {
+        let knows = Some(copy_of_two.peers.hello.incarnation.clone());
+        let hello =
+            Hello { incarnation: incarnation.clone(), knows, ..copy.peers.hello_to(NodeId(2)) };
+        copy.runtime.block_on(async {
+            let mut tcp = TcpStream::connect(&ours.address).await.unwrap();
+            handshake::call(&mut tcp, &hello, NodeId(2)).await.unwrap();
+            tokio::io::AsyncReadExt::read_u8(&mut tcp).await.unwrap_err();
+        });
+        assert!(two.control.incarnations.may_hear(NodeId(3), &theirs));
+    };
+    is_turned_away(&copy.peers.hello.incarnation);
+    is_turned_away(&Incarnation::default());
+    drop(original);
+    is_turned_away(&copy.peers.hello.incarnation);
 }

@@ -76,7 +76,7 @@ pub fn settings() -> Settings {
 }
 
 /// Nodes 2 and 3 of a cluster whose only kernel is on node 1.
-fn pair() -> [Member; 2] {
+pub fn pair() -> [Member; 2] {
     pair_with(None)
 }
 
@@ -265,7 +265,7 @@ fn a_seed_is_called_again_while_an_earlier_call_hangs() {
 }
 
 /// Another machine, with an empty disk, as the same node.
-fn successor_of(old: &Member) -> Member {
+pub fn successor_of(old: &Member) -> Member {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     Member::start(old.peers.hello.node, Map::clone(&old.peers.desk.control.map()), listener, None)
 }
@@ -275,6 +275,8 @@ fn a_process_that_was_replaced_loses_its_connection_and_is_told_why() {
     let [two, old] = pair();
     old.runtime.block_on(old.asks(2));
     let new = successor_of(&old);
+    // As when a call to the node's address has reached it.
+    two.runtime.block_on(two.peers.admit(&new.peers.hello_to(NodeId(2)))).unwrap();
     new.runtime.block_on(new.asks(2));
     assert_eq!(old.lost.recv_timeout(PATIENCE), Ok(NodeId(2)));
     old.runtime.block_on(async {

@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use super::CALLERS_MAX;
 use super::knock::{self, Knock, Purpose, Reception};
+use super::roll_call::Roll;
 use crate::Settings;
 use crate::cluster::trust::{Clocks, Trust};
 use crate::listen::{accept, open_files_max};
@@ -241,6 +242,9 @@ impl Lobby {
                 if matches!(reception, Reception::Founding) {
                     self.accept_init();
                 }
+            }
+            Greeting::RollCall(_) => {
+                let _ = within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &None::<Roll>)).await;
             }
             Greeting::Peer(_)
             | Greeting::Inquiry(_)

@@ -9,6 +9,7 @@ use crank_node::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::roll_call::{Roll, RollCall};
 use crate::Settings;
 use crate::cluster::control::{Control, Incarnation};
 use crate::cluster::trust::{self, Trust};
@@ -17,6 +18,8 @@ use crate::peer::{PeerError, connect, within};
 use crate::timeouts::join_original::IDENTIFY_LIMIT;
 
 const ANSWER_BYTES_MAX: usize = 4096;
+/// A roll has up to two addresses for each node.
+const ROLL_BYTES_MAX: usize = 4 << 20;
 
 /// A node of a cluster.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,5 +87,13 @@ impl Dialler<'_> {
         let mut stream = trust::call(self.trust, tcp, node).await?;
         handshake::say(&mut stream, &question).await?;
         handshake::hear(&mut stream, ANSWER_BYTES_MAX).await
+    }
+
+    /// Asks who is at an address.
+    pub async fn call_roll(self, address: &str, call: RollCall) -> Result<Option<Roll>, PeerError> {
+        let tcp = connect(self.settings.dial(address)).await?;
+        let mut stream = trust::call_any(self.trust, tcp).await?;
+        handshake::say(&mut stream, &Greeting::RollCall(call)).await?;
+        handshake::hear(&mut stream, ROLL_BYTES_MAX).await
     }
 }

@@ -15,6 +15,7 @@ mod lobby;
 pub mod locate;
 mod membership;
 mod original;
+pub mod roll_call;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -7,8 +7,9 @@
 //! - It is refused if the node still runs.
 //! - It is refused if the node has since run from another folder, at another address.
 //! - At the node's present address, it waits until a call shows that the address leads to this process.
+//! - At a new address, it waits until the move has [enough witnesses](super::roll_call).
 //!
-//! If no member answers, it goes on, or else a cluster could never start. Incarnations then decide.
+//! At its old address it goes on if no member answers, or else a cluster could never start. Incarnations then decide.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +19,8 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::locate::{Dialler, Location, NodeName};
+use super::locate::{Dialler, Location};
+use super::roll_call::{Attendance, Movers, View};
 use super::{CALLS_MAX, Membership};
 use crate::cluster::control::Incarnation;
 use crate::cluster::trust::Trust;
@@ -49,9 +51,10 @@ impl Membership {
             return self.come_back(successor, settings, (listener, trust)).await;
         }
         let (trust, is_reached) = (trust.map(Arc::as_ref), AtomicBool::new(false));
+        let (dialler, movers) = (Dialler { settings, trust }, Movers::default());
         tokio::select! {
-            checked = self.check_original_is_gone(Dialler { settings, trust }, &is_reached) => checked?,
-            never = self.note_calls(listener, trust, &is_reached) => never,
+            checked = self.check_original_is_gone(dialler, &movers, &is_reached) => checked?,
+            never = self.note_calls(listener, trust, &movers, &is_reached) => never,
         }
         // This also mends a copy that is damaged. It can wait if the disk is full.
         let _ = self.save();
@@ -61,12 +64,17 @@ impl Membership {
     async fn check_original_is_gone(
         &self,
         dialler: Dialler<'_>,
+        movers: &Movers,
         is_reached: &AtomicBool,
     ) -> Result<(), StartError> {
         let (me, here, folder) = (self.me, &self.profile.peer, dialler.settings.data_dir.display());
         let mut has_warned = false;
         let why = loop {
-            match self.find_original(dialler).await {
+            let attendance = match self.is_moving() {
+                true => movers.call_roll(self.view(), dialler).await,
+                false => Attendance::default(),
+            };
+            match self.find_original(dialler, &attendance).await {
                 Original::RunsAt(address) => {
                     break format!(
                         "node {me} still runs at {address}, and {folder} is a copy of its data; to \
@@ -96,6 +104,17 @@ impl Membership {
                     }
                     sleep(ASK_AGAIN_PAUSE).await;
                 }
+                _ if !attendance.is_enough() => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            "node {me} waits to move from {} to {here}, since too few nodes \
+                             answer; start more of nodes {}, or empty nodes at their addresses",
+                            self.previous.address,
+                            attendance.absent()
+                        );
+                    }
+                    sleep(ASK_AGAIN_PAUSE).await;
+                }
                 Original::LastSeen(_) | Original::Unknown => return Ok(()),
             }
         };
@@ -104,20 +123,21 @@ impl Membership {
         )))
     }
 
-    async fn find_original(&self, dialler: Dialler<'_>) -> Original {
+    async fn find_original(&self, dialler: Dialler<'_>, attendance: &Attendance) -> Original {
         let ask = async |node, address: String| {
-            let answer = dialler.ask(node, &address, Greeting::Locate(self.name()));
+            let answer = dialler.ask(node, &address, Greeting::Locate(self.view().name()));
             (within(HANDSHAKE_LIMIT, answer).await.unwrap_or(Location::Unknown), address)
         };
-        let members = self.map.nodes().map(|(node, it)| (node, it.profile.peer.clone()));
-        let (listed, mut others): (Vec<_>, Vec<_>) = members.partition(|it| it.0 == self.me);
+        let mut others = Vec::from_iter(self.view().addresses().filter(|it| it.0 != self.me));
         for (node, address) in &mut others {
-            self.latest.get(node).inspect(|latest| address.clone_from(&latest.address));
+            attendance.address(*node).inspect(|&found| found.clone_into(address));
         }
-        others.sort_by_key(|(_, address)| !dialler.settings.seeds.contains(address));
+        others.sort_by_key(|(node, address)| {
+            (attendance.address(*node).is_none(), !dialler.settings.seeds.contains(address))
+        });
         others.truncate(INFORMANTS_MAX);
         let mut tried = BTreeSet::from([self.profile.peer.clone(), self.previous.address.clone()]);
-        tried.extend(listed.into_iter().map(|(_, address)| address));
+        tried.extend(self.map.node(self.me).map(|listed| listed.profile.peer.clone()));
         let asked = tried.iter().map(|address| (self.me, address.clone())).chain(others);
         let mut answers: FuturesUnordered<_> = asked.map(|(node, at)| ask(node, at)).collect();
 
@@ -142,15 +162,16 @@ impl Membership {
         latest.map_or(Original::Unknown, Original::LastSeen)
     }
 
-    /// Notes whether a call for this node arrives, be it its own. It hangs up on all, since nodes that start
-    /// together ask each other, and must not wait for the answer.
+    /// Notes whether a call for this node arrives, be it its own. It answers only a roll call, since nodes
+    /// that start together ask each other, and must not wait for the answer.
     async fn note_calls(
         &self,
         listener: &TcpListener,
         trust: Option<&Trust>,
+        movers: &Movers,
         is_reached: &AtomicBool,
     ) -> ! {
-        let own = self.name();
+        let own = self.view().name();
         let hear = async |tcp| {
             let opened = within(HANDSHAKE_LIMIT, handshake::open(trust, tcp)).await;
             let is_for_this_node = match &opened {
@@ -159,6 +180,13 @@ impl Membership {
                 _ => false,
             };
             is_reached.fetch_or(is_for_this_node, Relaxed);
+            if let Ok(Some((mut stream, Greeting::RollCall(call)))) = opened
+                && self.is_moving()
+                && call.moves_to.is_some()
+            {
+                let roll = Some(movers.answer(call, self.view(), true));
+                let _ = within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &roll)).await;
+            }
         };
         let mut calls = FuturesUnordered::new();
         loop {
@@ -169,7 +197,11 @@ impl Membership {
         }
     }
 
-    fn name(&self) -> NodeName {
-        NodeName { cluster: self.map.charter().id, node: self.me }
+    fn is_moving(&self) -> bool {
+        self.previous.address != self.profile.peer
+    }
+
+    fn view(&self) -> View<'_> {
+        View { me: self.me, own: &self.own, map: &self.map, latest: &self.latest }
     }
 }

@@ -216,8 +216,21 @@ pub async fn answer(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Option<
 
 /// Begins a call to a peer, which must prove to be that node.
 pub async fn call(trust: Option<&Trust>, tcp: TcpStream, peer: NodeId) -> io::Result<Socket> {
+    call_by_name(trust, tcp, Tls::name_of(Holder::Node(peer.0))).await
+}
+
+/// Begins a call to whichever of the cluster's nodes is there.
+pub async fn call_any(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Socket> {
+    call_by_name(trust, tcp, Tls::name_of_any()).await
+}
+
+async fn call_by_name(
+    trust: Option<&Trust>,
+    tcp: TcpStream,
+    name: ServerName<'static>,
+) -> io::Result<Socket> {
     let Some(trust) = trust else { return Ok(Socket::Plain(tcp)) };
-    let socket = secure(&trust.tls.as_node, tcp, Tls::name_of(Holder::Node(peer.0))).await?;
+    let socket = secure(&trust.tls.as_node, tcp, name).await?;
     if trust.is_foreign(&socket) { Err(io::Error::other(FOREIGN)) } else { Ok(socket) }
 }
 
