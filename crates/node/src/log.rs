@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Build, Position};
 
 /// One entry of a kernel's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,6 @@ pub struct SavedLog {
     pub entries: Vec<Entry>,
     /// The disk is known to have lost writes that it had synced.
     pub damaged: bool,
-    /// Results were [given up](Self::give_up_results_of) at this start. No disk says so.
-    pub has_given_up: bool,
+    /// The build whose results were [given up](Self::give_up_results_of) at this start. No disk says so.
+    pub given_up: Option<Build>,
 }

@@ -8,6 +8,7 @@
 //! A suspended machine loses time without knowing it, and on waking its peers' readings still look
 //! fresh. So every message says what time its sender has kept, and a replica does not listen to one who
 //! is far behind until that one has heard of it. A slow link looks the same: see [`super::latecomers`].
+//! A sleeper whose wall clock has run on need not be told: it knows no time until a peer has answered it since.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -37,6 +38,10 @@ pub struct Clock {
     echoes_ms: ByNode<u64>,
     /// When a peer's present run of late messages began, and when its last came.
     doubts: ByNode<(Instant, Instant)>,
+    /// Our own two clocks, when they were last compared.
+    looked: Option<(Time, Instant)>,
+    /// When the wall clock last leapt ahead of the steady one, as it does after a suspension.
+    leapt_ms: Option<u64>,
 }
 
 /// How a peer's time stands to ours.
@@ -101,6 +106,7 @@ impl Clock {
 
     /// Takes a peer's reading.
     pub fn hear(&mut self, peer: NodeId, theirs: Reading, now: Now, timing: Timing) -> Comparison {
+        self.note_leap(now);
         self.echoes_ms.insert(peer, theirs.steady_ms);
         let ours = self.reading(now);
         if ours.accuses(theirs) {
@@ -149,7 +155,12 @@ impl Clock {
     /// The group's time, if a majority of the voters' clocks were read within `fresh`. Ours always was.
     pub fn read(&mut self, now: Now, group: (NodeId, &Members), fresh: Duration) -> Option<Time> {
         let ((me, members), advanced) = (group, |reading| advance(reading, now.steady));
-        let recent = |node| self.readings.get(node).filter(|(_, at)| now.steady - *at <= fresh);
+        self.note_leap(now);
+        // What has waited in a socket through a suspension is as old as what was read before it.
+        let is_later = |it: &Reading| self.leapt_ms.is_none() || it.echo_ms > self.leapt_ms;
+        let recent = |node| {
+            self.readings.get(node).filter(|(it, at)| now.steady - *at <= fresh && is_later(it))
+        };
         let time_of = |node| {
             let wall = recent(node).map(|(reading, at)| advanced((reading.wall, *at)));
             if node == me { Some(now.wall) } else { wall }
@@ -182,6 +193,14 @@ impl Clock {
             self.known = Some((time, now.steady));
         }
         Some(time)
+    }
+
+    fn note_leap(&mut self, now: Now) {
+        let before = self.looked.replace((now.wall, now.steady));
+        let leap_ms = |before| now.wall.0.saturating_sub(advance(before, now.steady).0);
+        if before.is_some_and(|it| leap_ms(it) > LATE_MS_MAX) {
+            self.leapt_ms = Some(now.steady.ms());
+        }
     }
 }
 

@@ -45,10 +45,10 @@ impl SavedLog {
 
     /// Forgets which results a build has released, so that they may change. Says whether they were that build's.
     pub fn give_up_results_of(&mut self, build: Build) -> bool {
+        self.given_up = Some(build);
         let Some(label) = self.label.as_deref().and_then(Label::decode) else { return false };
         let Some(votes) = label.votes.without(build) else { return false };
         self.label = Some(Label { votes, ..label }.encode());
-        self.has_given_up = true;
         true
     }
 

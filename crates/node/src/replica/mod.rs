@@ -99,7 +99,7 @@ pub struct Replica {
     owed_since: Option<Instant>,
     label: Label,
     label_changed: bool,
-    /// A halt takes effect at once, but is called one only when it would outlast a restart.
+    /// A halt takes effect at once, but is called one only when it would outlast a restart. So is a repair.
     halt_mark: Mark,
     /// The batch whose evidence the archive has yet to save, and since when.
     unpreserved: Option<(BatchIndex, Instant)>,
@@ -175,7 +175,7 @@ impl Replica {
         let (batch, hash) = label.halt.as_ref().map(|halt| halt.released).unwrap_or_default();
         let is_other_build = !label.votes.were_written_by(cx.config.build);
         let has_forgotten = label.disk != Disk::Whole;
-        let votes = Votes::new(cx.config.build, label.votes, has_forgotten, saved.has_given_up);
+        let votes = Votes::new(cx.config.build, label.votes, has_forgotten, saved.given_up);
         let mut replica = Self {
             id,
             rejoin: Rejoin::after_restart(me, Boot(cx.config.boot), label.disk),
@@ -396,6 +396,9 @@ impl Replica {
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let (state, reason) = match &self.label.halt {
             Some(halt) => self.describe_halt(cx, halt),
+            None if self.halt_mark != Mark::Settled => {
+                (ReplicaState::CatchingUp, Some("is saving that it was repaired".to_owned()))
+            }
             None if self.why_unconfirmed().is_some() => {
                 (ReplicaState::CatchingUp, self.why_unconfirmed())
             }

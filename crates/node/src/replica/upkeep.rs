@@ -255,7 +255,7 @@ impl Replica {
     /// Lets a halted replica start again, from a checkpoint that a majority vouched for.
     pub(super) fn repair(&mut self, cx: &mut Context) {
         if self.label.halt.take_if(|halt| !halt.left_out).is_some() {
-            (self.label_changed, self.unpreserved) = (true, None);
+            (self.label_changed, self.unpreserved, self.halt_mark) = (true, None, Mark::Due);
             self.order(cx, Order::Repair);
             cx.remark(self.id, Remark::Repairing);
         }

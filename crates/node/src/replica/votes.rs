@@ -62,8 +62,8 @@ pub struct Votes {
     other_voter: Option<Voter>,
     /// The process is about to end.
     is_closed: bool,
-    /// An operator has given up results at this start. Peers that have yet to restart still name those.
-    has_given_up: bool,
+    /// An operator has given up this build's results at this start. Peers that have yet to restart still name those.
+    given_up: Option<Build>,
 }
 
 impl SavedVotes {
@@ -87,7 +87,12 @@ impl SavedVotes {
 }
 
 impl Votes {
-    pub fn new(build: Build, saved: SavedVotes, has_forgotten: bool, has_given_up: bool) -> Self {
+    pub fn new(
+        build: Build,
+        saved: SavedVotes,
+        has_forgotten: bool,
+        given_up: Option<Build>,
+    ) -> Self {
         Self {
             build,
             saved: SavedVotes { writer: Some(build), voter: saved.voter.or(Some(build)), ..saved },
@@ -98,7 +103,7 @@ impl Votes {
             has_forgotten,
             other_voter: None,
             is_closed: false,
-            has_given_up,
+            given_up,
         }
     }
 
@@ -165,6 +170,9 @@ impl Votes {
 
     /// A peer names the build that it has voted with.
     pub fn hear_peer(&mut self, voter: Voter) {
+        if self.given_up == Some(voter.build) {
+            return;
+        }
         if self.has_forgotten && self.earlier_build().is_none() {
             self.saved.voter = Some(voter.build);
         }
@@ -180,7 +188,7 @@ impl Votes {
     /// This needs no write of its own: it is saved no later than the entries that it speaks of.
     pub fn witness(&mut self, released: Outcome) {
         let known = self.saved.witnessed.or(self.saved.released);
-        if !self.has_given_up && known.is_none_or(|known| known.entry < released.entry) {
+        if self.given_up.is_none() && known.is_none_or(|known| known.entry < released.entry) {
             self.saved.witnessed = Some(released);
         }
     }

@@ -9,7 +9,7 @@ use rand_core::{Rng, SeedableRng};
 
 use crate::group::{Group, NODES, OTHER_RULES, call};
 
-const OLD: Build = Build(0);
+pub const OLD: Build = Build(0);
 /// Another build that computes what the old one does.
 const SAME_RULES: Build = Build(1);
 
@@ -19,7 +19,7 @@ fn telling_call(group: &Group) -> Operation {
     call(|request| request.key = Key::Uuid((made_ms << 80 | 7 << 76 | 2 << 62).to_be_bytes()))
 }
 
-fn ask(group: &mut Group, node: NodeId) -> Code {
+pub fn ask(group: &mut Group, node: NodeId) -> Code {
     match group.perform(node, telling_call(group)) {
         Reply::Refused(problem) => problem.code,
         other => panic!("{other:?}"),
@@ -27,7 +27,7 @@ fn ask(group: &mut Group, node: NodeId) -> Code {
 }
 
 /// The old build has just answered a call that the other rules would answer differently. No disk has its hash yet.
-fn answered() -> (Group, Released) {
+pub fn answered() -> (Group, Released) {
     let mut group = Group::start();
     group.checkpoints = Some(Default::default());
     assert_eq!(ask(&mut group, NODES[0]), Code::UnknownType);
@@ -38,10 +38,10 @@ fn answered() -> (Group, Released) {
 
 /// Every hash that any replica has released.
 #[derive(Default)]
-struct Released(BTreeMap<BatchIndex, Hash>);
+pub struct Released(BTreeMap<BatchIndex, Hash>);
 
 impl Released {
-    fn check(&mut self, group: &Group) {
+    pub fn check(&mut self, group: &Group) {
         for node in NODES {
             let status = group.status(node);
             let tail = group.tail(node).into_iter().flatten().map(|it| (it.index, it.hash));
@@ -51,7 +51,7 @@ impl Released {
         }
     }
 
-    fn watch(&mut self, group: &mut Group, time_ms: u32) {
+    pub fn watch(&mut self, group: &mut Group, time_ms: u32) {
         for _ in 0..time_ms / 10 {
             group.pass(Duration::from_millis(10));
             self.check(group);
@@ -78,7 +78,7 @@ fn take_step(group: &mut Group, nodes: &[NodeId], step: Stop) {
     });
 }
 
-fn start(group: &mut Group, nodes: &[NodeId], build: Build) {
+pub fn start(group: &mut Group, nodes: &[NodeId], build: Build) {
     for &node in nodes {
         group.builds.insert(node, build);
         group.boot(node);
@@ -86,7 +86,7 @@ fn start(group: &mut Group, nodes: &[NodeId], build: Build) {
 }
 
 #[track_caller]
-fn wait_until_serving(group: &mut Group, nodes: &[NodeId]) {
+pub fn wait_until_serving(group: &mut Group, nodes: &[NodeId]) {
     let serves = |group: &Group, node| group.status(node).state == ReplicaState::Serving;
     group.wait_until("they serve", |group| nodes.iter().all(|&node| serves(group, node)));
 }
@@ -211,8 +211,8 @@ fn a_wiped_replica_and_one_that_missed_a_batch_do_not_outvote_its_release() {
     }
 }
 
-#[test]
-fn an_old_disk_and_a_replica_that_missed_a_batch_do_not_outvote_its_leader() {
+/// Node 2 is back on an old disk, and node 3 has missed a batch. Both run the other rules, and still load.
+pub fn old_disk_and_laggard() -> (Group, Released) {
     let mut group = Group::start();
     start(&mut group, &NODES[1..], OTHER_RULES);
     wait_until_serving(&mut group, &NODES);
@@ -226,6 +226,12 @@ fn an_old_disk_and_a_replica_that_missed_a_batch_do_not_outvote_its_leader() {
     group.disks.insert(NODES[1], copy);
     (group.cut, group.loading) = (None, NODES[1..].to_vec());
     start(&mut group, &NODES[1..], OTHER_RULES);
+    (group, released)
+}
+
+#[test]
+fn an_old_disk_and_a_replica_that_missed_a_batch_do_not_outvote_its_leader() {
+    let (mut group, mut released) = old_disk_and_laggard();
     released.watch(&mut group, 500);
     // Both give their hashes at the same moment.
     group.loading.clear();
@@ -395,7 +401,7 @@ fn a_backup_on_a_third_build_heeds_both_its_own_and_that_of_its_peers() {
 }
 
 /// Starts these nodes on the other rules, as with `--give-up-results-of`.
-fn give_up_old_results(group: &mut Group, nodes: &[NodeId]) {
+pub fn give_up_old_results(group: &mut Group, nodes: &[NodeId]) {
     for node in nodes {
         group.disks.get_mut(node).unwrap().give_up_results_of(OLD);
     }

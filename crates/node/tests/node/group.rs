@@ -143,7 +143,7 @@ impl Group {
             limits: self.limits,
         };
         let logs = self.disks.get(&me).map(|log| (KERNEL, log.clone())).into_iter().collect();
-        self.disks.entry(me).and_modify(|log| log.has_given_up = false);
+        self.disks.entry(me).and_modify(|log| log.given_up = None);
         self.nodes.insert(me, Node::new(config, logs, self.now()));
     }
 
@@ -155,6 +155,12 @@ impl Group {
     /// Lets a node that was [killed](Self::kill) go on, as after a pause.
     pub fn resume(&mut self, node: NodeId) {
         self.down.retain(|&it| it != node);
+    }
+
+    /// Gives a node the memory and the disk that it has in a group whose run has been the same so far.
+    pub fn roll_back(&mut self, node: NodeId, mut earlier: Self) {
+        self.nodes.extend(earlier.nodes.remove_entry(&node));
+        self.disks.extend(earlier.disks.remove_entry(&node));
     }
 
     pub fn has_done(&self, node: NodeId, step: Stop) -> bool {

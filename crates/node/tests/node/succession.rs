@@ -78,3 +78,13 @@ fn a_lead_moves_once_to_the_machine_whose_host_takes_least_and_back_when_that_ha
     rob(&mut group, 10, [0, 9, 20, 2, 0]);
     assert!(group.is_served_by(FIVE[0]));
 }
+
+#[test]
+fn a_leader_that_stays_hemmed_in_is_tried_ever_more_seldom() {
+    let mut group = hemmed_in();
+    for _ in 0..600 {
+        group.ask(FIVE[2], command());
+        group.pass(Duration::from_secs(1));
+    }
+    assert!(handovers(&group) <= 10, "{} handovers", handovers(&group));
+}

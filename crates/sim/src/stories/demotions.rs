@@ -89,8 +89,7 @@ fn once_a_member_that_was_away_says_that_it_serves_the_group_can_spare_another()
 }
 
 /// The removal was decided while all three served, and took effect only after the demotion.
-#[test]
-fn a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing() {
+fn a_voter_is_removed_during_a_demotion() -> Stage {
     let mut stage = Stage::after_an_absence(&tidewater(), true);
     stage.world.stop(NODES[1], Death::Killed);
     stage.world.place(KERNEL, [1, 3, 4].map(NodeId).to_vec());
@@ -99,6 +98,32 @@ fn a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing() 
         stage.world.post(node, Event::Removed(vec![NODES[1]]));
     }
     stage.wait(ms(5_000));
+    stage
+}
+
+/// See `journal/bugs/k68-forced-removal-shuts-a-kernel.md`.
+#[test]
+#[should_panic(expected = "the kernel waits")]
+fn a_kernel_goes_on_by_itself_though_a_voter_is_removed_during_a_demotion() {
+    let mut stage = a_voter_is_removed_during_a_demotion();
+    stage.wait(ms(60_000));
+    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+}
+
+/// See `journal/bugs/k116-kernel-waits-for-a-dead-node.md`.
+#[test]
+#[should_panic(expected = "the kernel waits")]
+fn two_of_three_go_on_after_a_power_cut_from_which_the_third_never_returns() {
+    let mut stage = Stage::of_three(&tidewater());
+    NODES.into_iter().for_each(|node| stage.world.stop(node, Death::PowerLoss));
+    NODES[..2].iter().for_each(|&node| stage.world.start(node));
+    stage.wait(ms(60_000));
+    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+}
+
+#[test]
+fn a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing() {
+    let mut stage = a_voter_is_removed_during_a_demotion();
     stage.world.judge.adjourned = true;
     stage.world.vouch(KERNEL);
     stage.wait(ms(30_000));

@@ -9,6 +9,7 @@ mod keys_on_disk;
 mod links;
 mod outages;
 mod searches;
+mod sleepers;
 mod slow_links;
 mod splits;
 mod surges;

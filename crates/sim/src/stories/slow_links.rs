@@ -16,7 +16,7 @@ const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const HOUR_MS: i64 = 3_600_000;
 
 impl Stage {
-    fn of_three(app: &App) -> Self {
+    pub(super) fn of_three(app: &App) -> Self {
         let world = world(app, Shape::new(1, 1, 1));
         let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
         stage.found(Shape::new(3, 1, 3));
@@ -24,19 +24,19 @@ impl Stage {
     }
 
     /// Opens a new firm, which holds a symbol with so long a name.
-    fn open_with(&mut self, door: NodeId, padding_bytes: usize) -> String {
+    pub(super) fn open_with(&mut self, door: NodeId, padding_bytes: usize) -> String {
         let opening = json!({"cash": 1, "holdings": {"X".repeat(1 + padding_bytes): 1}});
         self.call(Node(door), call(&format!("firm/f{}", self.keys), "open", opening), None)
     }
 
     #[track_caller]
-    fn assert_takes_calls(&mut self) {
+    pub(super) fn assert_takes_calls(&mut self) {
         let answer = self.open_with(NODES[0], 0);
         assert!(answer.ends_with("done"), "{answer}{}", self.world.describe());
     }
 }
 
-fn tidewater() -> App {
+pub(super) fn tidewater() -> App {
     App::new(crank_forge::app("tidewater"), Optimize::None).abridged()
 }
 
@@ -192,4 +192,25 @@ fn a_leader_that_cannot_know_the_time_refuses_input_and_says_what_mends_that() {
     stage.world.set_clock(NODES[1], 0);
     stage.wait(ms(1_000));
     stage.assert_takes_calls();
+}
+
+#[test]
+fn a_group_starts_and_serves_with_a_third_of_a_second_of_delay_each_way() {
+    let app = tidewater();
+    for size in [3, 5] {
+        let mut stage = Stage::of_three(&app);
+        stage.found(Shape::new(size, 1, size as _));
+        let nodes = || (1..=size).map(NodeId);
+        for from in nodes() {
+            stage.world.stop(from, Death::Killed);
+            let others = nodes().filter(|&to| to != from);
+            stage.world.network.delays.extend(others.map(|to| ((from, to), ms(330))));
+        }
+        nodes().for_each(|node| stage.world.start(node));
+        stage.wait(ms(20_000));
+        for _ in 0..10 {
+            stage.assert_takes_calls();
+            stage.wait(ms(1_000));
+        }
+    }
 }

@@ -76,7 +76,9 @@ impl Reluctance {
 
     pub fn begin(&mut self, cx: &Context) {
         let first = cx.config.timing.first_reluctance();
-        let is_repeat = cx.since(self.until) < self.span;
+        // A leader that is hemmed in fails only after it has waited for its followers.
+        let is_repeat = !self.span.is_zero()
+            && cx.since(self.until) < self.span + cx.config.timing.followers_awaited_for();
         self.span = match is_repeat {
             true => (self.span * 2).min(first * (1 << RELUCTANCE_DOUBLINGS_MAX)),
             false => first,

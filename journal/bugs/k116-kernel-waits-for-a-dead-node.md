@@ -1,0 +1,10 @@
+# A kernel waits for a dead node, though a majority is up
+
+**Open.** This is K116, which a review found. No fix is possible while any one disk may be an old copy.
+
+Say that nodes 1 and 3 confirm a batch which node 2 misses. Then the power fails, node 3 never returns, and node 1 starts on a copy from before that batch.
+Nodes 1 and 2 now have the very disks that they would have if the batch had never been. If they went on in that case, they would lose a confirmed batch in this one, with only one bad disk.
+
+A setting that trusts the disks would give that promise up. An operator can already say that the third disk is gone, by starting an empty node in its place, and the kernel then goes on.
+
+`two_of_three_go_on_after_a_power_cut_from_which_the_third_never_returns` is expected to fail.
