@@ -218,6 +218,44 @@ impl Map {
         }
     }
 
+    /// What must be written anew if this copy differs from all that a registry of the same version holds.
+    ///
+    /// A registry that went on from old disks uses versions again, and no delta would ever show that. Its word
+    /// stands where it has one, except that no removal, revocation or switch of rules is taken back.
+    pub fn settle_with(&self, registry: Delta) -> Vec<Fact> {
+        let mut theirs = Self::empty(self.charter.clone());
+        theirs.apply(registry);
+        let settle = |(written, ours): (Version, Fact)| {
+            let found = theirs.word_on(&ours);
+            let settled = match (ours.clone(), found.clone()) {
+                (Fact::Node(_, it), _) if it.standing == Standing::Removed => ours.clone(),
+                (Fact::Note(name, value), _) if name.starts_with(Self::REVOKED) => {
+                    let value = value.max(theirs.note(&name).cloned());
+                    Fact::Note(name, value)
+                }
+                (Fact::Policy(own), Some(Fact::Policy(it))) => {
+                    Fact::Policy(Policy { rules: own.rules.max(it.rules), ..it })
+                }
+                (_, Some(found)) => found,
+                // A forced recovery has given it up.
+                (_, None) if written.0 >> 32 < self.version.0 >> 32 => return None,
+                (ours, None) => ours,
+            };
+            (found != Some(ours)).then_some(settled)
+        };
+        self.since(Version::default()).facts.into_iter().filter_map(settle).collect()
+    }
+
+    /// What this copy says of the same thing.
+    fn word_on(&self, fact: &Fact) -> Option<Fact> {
+        Some(match fact {
+            Fact::Node(node, _) => Fact::Node(*node, self.node(*node)?.clone()),
+            Fact::Group(kernel, _) => Fact::Group(*kernel, self.group(*kernel)?.clone()),
+            Fact::Policy(_) => Fact::Policy(*self.policy()),
+            Fact::Note(name, _) => Fact::Note(name.clone(), self.notes.get(name)?.1.clone()),
+        })
+    }
+
     /// Whether only this copy lists a node, because it joined in batches that were given up. A registry that
     /// is reopened writes every node that it knows of again, in its new era.
     pub(crate) fn is_forgotten(&self, node: NodeId) -> bool {

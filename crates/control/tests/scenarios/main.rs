@@ -1,5 +1,6 @@
 //! The steward on a toy cluster.
 
+mod forks;
 mod former_members;
 mod stuck_moves;
 mod world;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_control::{Delta, Fact, Group, Map, Version};
-use crank_kernel::{Answer, Code, Command, KernelId, Problem, Query, Revision};
+use crank_kernel::{Answer, Code, Command, Era, KernelId, Problem, Query, Revision};
 use crank_node::{Event, Freshness, Operation, Placement, Reply, Wanted};
 use crank_storage::Memo;
 use tokio::sync::watch;
@@ -242,12 +242,36 @@ impl Control {
 
     /// Catches up with the registry. Returns what the registry itself lacks, if anything.
     async fn sync(&self, deadline: Instant) -> Result<Option<Delta>, Problem> {
-        let query = Query::Registry { after: self.map().version().0 };
+        let (version, era, news) = self.read(self.map().version(), deadline).await?;
+        self.learn(news);
+        Ok(self.map().owed_to(version, era))
+    }
+
+    /// Compares all of this copy with the registry, and [settles](Map::settle_with) what differs. Nothing if that must wait.
+    async fn compare(&self) -> Option<()> {
+        let deadline = Instant::now() + self.patience;
+        self.sync(deadline).await.ok()?.is_none().then_some(())?;
+        let map = self.map();
+        let (version, _, all) = self.read(Version::default(), deadline).await.ok()?;
+        let facts = (version == map.version()).then(|| map.settle_with(all))?;
+        if facts.is_empty() {
+            return Some(());
+        }
+        tracing::warn!("the control kernel has lost changes of the map that this node knows of");
+        self.commit(&map, facts, deadline).await.ok()
+    }
+
+    /// The registry's version and era, and what it holds beyond a version.
+    async fn read(
+        &self,
+        after: Version,
+        deadline: Instant,
+    ) -> Result<(Version, Era, Delta), Problem> {
+        let query = Query::Registry { after: after.0 };
         match self.perform(Operation::Read(query, Freshness::Linearizable), deadline).await {
             Reply::Read(Answer::Registry { version, era, news }, _) => {
                 let unreadable = || unavailable("it holds what this release cannot read");
-                self.learn(Delta::from_revision(&news).ok_or_else(unreadable)?);
-                Ok(self.map().owed_to(Version(version), era))
+                Ok((Version(version), era, Delta::from_revision(&news).ok_or_else(unreadable)?))
             }
             Reply::Refused(problem) | Reply::Unknown(problem) => Err(unavailable(problem)),
             _ => Err(unavailable("it gave another answer than was asked for")),

@@ -10,6 +10,7 @@ use crank_kernel::BatchIndex;
 use crank_node::{Intervention, NodeId, ReplicaStatus};
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Control;
@@ -38,11 +39,13 @@ pub struct Rounds {
 impl Rounds {
     /// Returns only if this node can no longer be a member, and says why.
     pub async fn run(self) -> String {
+        let was_away = Notify::new();
         tokio::select! {
             why = self.keep_profile() => why,
             why = self.peers.dismissal() => why,
             never = self.peers.call_on_seeds(&self.profile) => never,
-            never = self.keep_informed() => never,
+            never = self.keep_informed(&was_away) => never,
+            never = self.keep_comparing(&was_away) => never,
             never = self.keep_house() => never,
         }
     }
@@ -62,10 +65,21 @@ impl Rounds {
         }
     }
 
-    async fn keep_informed(&self) -> String {
+    /// While this node was down or out of reach, the control kernel may have gone on from old disks.
+    async fn keep_comparing(&self, was_away: &Notify) -> String {
+        loop {
+            sleep(NEGLECT).await;
+            if self.control.compare().await.is_some() {
+                was_away.notified().await;
+            }
+        }
+    }
+
+    async fn keep_informed(&self, was_away: &Notify) -> String {
         loop {
             sleep(NEGLECT).await;
             if !self.surveyor.take_was_asked() {
+                was_away.notify_one();
                 let map = self.control.map();
                 let others = map.nodes().map(|(node, _)| node).filter(|&node| node != self.me);
                 let asked = others.sample(&mut rand::rng(), GOSSIPS);

@@ -68,6 +68,9 @@ impl Trust {
         config.alpn_protocols = vec![Tls::PETITION.into()];
         let (config, mut seeds, mut whys) = (Arc::new(config), self.seeds.clone(), Vec::new());
         seeds.shuffle(&mut rand::rng());
+        // A petition takes as long as a question to a witness, and the seed then asks its own.
+        let slow = self.witnesses.get().map(|it| 2 * it.patience());
+        let limit = PETITION_LIMIT.max(slow.unwrap_or_default());
         for seed in seeds {
             let ask = async {
                 let tcp = TcpStream::connect(&seed).await?;
@@ -75,7 +78,7 @@ impl Trust {
                 write(&mut socket, petition).await?;
                 read::<Result<Issued, Problem>>(&mut socket).await
             };
-            let why = match timeout(PETITION_LIMIT, ask).await {
+            let why = match timeout(limit, ask).await {
                 Ok(Ok(Err(problem))) if problem.code == Code::Unavailable => problem.detail,
                 Ok(Ok(verdict)) => return verdict,
                 Ok(Err(error)) => error.to_string(),

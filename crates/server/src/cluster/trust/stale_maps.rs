@@ -183,6 +183,8 @@ fn nodes_that_start_together_hear_each_other_though_all_witnesses_are_slow() {
     (1..=STALE).for_each(|node| cluster.slow_down(node));
     let nodes = [1, 2, 3, 4, STALE].map(|node| cluster.start(node, cluster.old.clone()));
     wait_until(|| nodes[0].is_heard_by(2));
+    let token = || Petition::Token { admin: cluster.admin.clone(), terms: terms() };
+    wait_until(|| nodes[0].petitions(token()).is_ok());
 }
 
 #[test]

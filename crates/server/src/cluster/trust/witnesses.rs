@@ -69,6 +69,8 @@ pub struct Witnesses {
     processes: Mutex<BTreeMap<NodeId, Process>>,
     /// The peers about which a long round is under way.
     unadmitted: Mutex<BTreeSet<NodeId>>,
+    /// How long the last answer of each node took, even if its round had ended by then.
+    delays: Arc<Mutex<BTreeMap<NodeId, Duration>>>,
 }
 
 struct Round {
@@ -107,9 +109,9 @@ impl Witnesses {
         settings: Settings,
         tls: Arc<ClientConfig>,
     ) -> Self {
-        let (latest, processes, unadmitted) = Default::default();
+        let (latest, processes, unadmitted, delays) = Default::default();
         let lease = Arc::new(Lease::load(&settings.data_dir, settings.security.map_lease));
-        Self { me, control, settings, tls, lease, latest, processes, unadmitted }
+        Self { me, control, settings, tls, lease, latest, processes, unadmitted, delays }
     }
 
     pub fn lease(&self) -> &Arc<Lease> {
@@ -166,7 +168,7 @@ impl Witnesses {
 
     /// The seeds, each with whether it has just shown that it has the authority's key.
     pub async fn seeds(&self, am_issuer: bool) -> Vec<(NodeId, bool)> {
-        let (map, deadline) = (self.map(), Instant::now() + PATIENCE);
+        let (map, deadline) = (self.map(), Instant::now() + self.patience());
         let ask = async |seed| match seed == self.me {
             true => (seed, am_issuer),
             false => (
@@ -284,7 +286,7 @@ impl Witnesses {
             return Arc::clone(&round.testimony);
         }
         let (began, dated) = (Instant::now(), Moment::now());
-        let testimony = Arc::new(self.ask_around(began + PATIENCE).await);
+        let testimony = Arc::new(self.ask_around(began + self.patience()).await);
         Arc::clone(&latest.insert(Round { began, dated, testimony }).testimony)
     }
 
@@ -319,6 +321,17 @@ impl Witnesses {
         testimony
     }
 
+    /// How long a round may take: twice what it last took to hear a majority of the control kernel, within bounds.
+    pub fn patience(&self) -> Duration {
+        let (map, delays) = (self.map(), self.delays.lock());
+        let voters = map.group(map.control()).map_or(&[][..], |group| &group.wanted);
+        let delay = |node| delays.get(node).copied().or((*node == self.me).then(Duration::default));
+        let mut known = Vec::from_iter(voters.iter().filter_map(delay));
+        known.sort_unstable();
+        let needed = known.get(voters.len() / 2).copied().unwrap_or_default();
+        (2 * needed).clamp(PATIENCE, LONG_PATIENCE)
+    }
+
     fn choose(&self, map: &Map) -> BTreeSet<NodeId> {
         let others = map.nodes().map(|(node, _)| node).filter(|&node| node != self.me);
         let bystanders = others.sample(&mut rand::rng(), BYSTANDERS);
@@ -332,13 +345,19 @@ impl Witnesses {
     /// Whether that node is an issuer, and what it says.
     async fn ask(&self, map: &Map, node: NodeId) -> Option<(bool, Answer)> {
         let address = self.control.incarnations.address(map, node)?;
-        let tcp = connect(self.settings.dial(&address)).await.ok()?;
-        let name = crank_trust::Tls::name_of(Holder::Node(node.0));
-        let mut stream = super::secure(&self.tls, tcp, name).await.ok()?;
-        stream.is_of(map.charter().id).then_some(())?;
+        let address = self.settings.dial(&address).to_owned();
         let inquiry = Inquiry { cluster: map.charter().id, node: self.me, version: map.version() };
-        handshake::say(&mut stream, &Greeting::Inquiry(inquiry)).await.ok()?;
-        let answer = handshake::hear(&mut stream, NEWS_BYTES_MAX).await.ok()?;
-        Some((stream.is_issuers(), answer))
+        let (tls, delays, began) =
+            (Arc::clone(&self.tls), Arc::clone(&self.delays), Instant::now());
+        let exchange = async move {
+            let name = crank_trust::Tls::name_of(Holder::Node(node.0));
+            let mut stream = super::secure(&tls, connect(&address).await.ok()?, name).await.ok()?;
+            stream.is_of(inquiry.cluster).then_some(())?;
+            handshake::say(&mut stream, &Greeting::Inquiry(inquiry)).await.ok()?;
+            let answer = handshake::hear(&mut stream, NEWS_BYTES_MAX).await.ok()?;
+            delays.lock().insert(node, began.elapsed());
+            Some((stream.is_issuers(), answer))
+        };
+        tokio::spawn(timeout_at(began + LONG_PATIENCE, exchange)).await.ok()?.ok()?
     }
 }
