@@ -26,6 +26,8 @@ pub struct Options {
     pub until: Option<BatchIndex>,
     /// Run every batch, instead of beginning at the last checkpoint.
     pub from_start: bool,
+    /// Or else begin at the last checkpoint up to this batch.
+    pub from: Option<BatchIndex>,
 }
 
 /// A replay under way.
@@ -71,8 +73,8 @@ impl Auditor<'_> {
         checklist: &Checklist<'_>,
         inspect: &(dyn Fn(KernelId, &Kernel) + Sync),
     ) -> Verdict {
-        let Options { kernel, until, from_start } = *options;
-        let after = if from_start { BatchIndex(0) } else { BatchIndex(u64::MAX) };
+        let Options { kernel, until, from_start, from } = *options;
+        let after = if from_start { BatchIndex(0) } else { from.unwrap_or(BatchIndex(u64::MAX)) };
         let is_complete = kernel.is_none() && until.is_none() && from_start;
         let (whole, ledger) = (BTreeMap::new(), is_complete.then(Ledger::new));
         let mut replay = Replay { auditor: *self, whole, ledger, checklist, inspect };

@@ -218,7 +218,7 @@ fn rerun(keeps_signatures: bool, change: impl FnOnce(&mut Vec<Batch>)) -> Memory
     }
     reindex(&store);
     let export = Export::open(Arc::new(store.clone())).unwrap();
-    let options = Options { kernel: None, until: None, from_start: true };
+    let options = Options { kernel: None, until: None, from_start: true, from: None };
     assert!(Auditor::new(&export, &SANDBOX, &Progress::default()).replay(&options).ok);
     store
 }

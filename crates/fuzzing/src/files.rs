@@ -38,7 +38,7 @@ static EXPORT: LazyLock<Files> = LazyLock::new(|| {
     let mut files = store.files().clone();
     let index = take_index(&mut files);
     let export = forge(files, index, 0..KERNELS as usize).expect("a forger gets past the index");
-    let options = Options { kernel: None, until: None, from_start: true };
+    let options = Options { kernel: None, until: None, from_start: true, from: None };
     let verdict = Auditor::new(&export, &SANDBOX, &Progress::default()).replay(&options);
     assert!(verdict.ok, "nothing to bend: {:?}", verdict.errors);
     store.files().clone()
@@ -72,7 +72,7 @@ pub fn replay(choices: &mut Unstructured<'_>) -> Result<()> {
     let mended = (0..2).filter(|_| choices.arbitrary().unwrap_or(true));
     let Some(export) = forge(files, index, mended) else { return Ok(()) };
     let until = choices.arbitrary::<Option<u8>>()?.map(|batch| BatchIndex(batch.into()));
-    let options = Options { kernel: None, until, from_start: choices.arbitrary()? };
+    let options = Options { kernel: None, until, from_start: choices.arbitrary()?, from: None };
     for (id, Kept { hashes, .. }) in (0..).zip(&ARCHIVES.0) {
         let options = Options { kernel: Some(KernelId(id)), ..options };
         let verdict = Auditor::new(&export, &SANDBOX, &Progress::default()).replay(&options);

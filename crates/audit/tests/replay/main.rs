@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 static SCRIPTS: LazyLock<[Vec<Recorded>; 2]> =
     LazyLock::new(|| [0, 1].map(|kernel| script(KernelId(kernel), settings(2), 30, 5)));
 
-const FROM_START: Options = Options { kernel: None, until: None, from_start: true };
+const FROM_START: Options = Options { kernel: None, until: None, from_start: true, from: None };
 
 /// For each node and kernel, an archive's store and the replica's tail.
 struct Cluster(Vec<[(MemoryStore, Vec<Recorded>); 2]>);

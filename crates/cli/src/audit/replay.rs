@@ -28,6 +28,9 @@ pub struct Options {
     /// Trust the last checkpoint, and run only the batches after it
     #[arg(long)]
     quick: bool,
+    /// With --quick, trust the checkpoint at or before this batch instead, as where the cluster changed its build
+    #[arg(long, value_name = "BATCH", requires_all = ["quick", "kernel"])]
+    from: Option<u64>,
     #[command(flatten)]
     against: Against,
 }
@@ -46,7 +49,12 @@ struct Proved<'a> {
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let (kernel, until) = (self.kernel.map(KernelId), self.until.map(BatchIndex));
-        let options = crank_audit::Options { kernel, until, from_start: !self.quick };
+        let options = crank_audit::Options {
+            kernel,
+            until,
+            from_start: !self.quick,
+            from: self.from.map(BatchIndex),
+        };
         let export = self.source.open()?;
         let (mut proof, mut receipts) =
             (self.against.check_keys(&export)?, self.against.receipts()?);

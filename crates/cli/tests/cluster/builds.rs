@@ -63,11 +63,25 @@ fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
     cluster.terminate(&cluster.all()).unwrap();
     start_all(&mut cluster, &new);
     cluster.wait_until_serving().unwrap();
+    let seam = replica(&cluster, 0, 1).unwrap().committed.unwrap().to_string();
     assert!(conflict(&cluster).contains(NEW_ANSWER));
     for node in cluster.all() {
         let hash = cluster.hash_at(node, 0, receipt["batch"].as_u64().unwrap()).unwrap();
         assert_eq!(hash, receipt["hash"]);
     }
+
+    // Neither build replays all of that history, but each proves its part.
+    let export = cluster.folder().join("export").display().to_string();
+    crate::stage::crank(&cluster, &["history", "export", &export]);
+    let replays = |program: &Path, flags: &[&str]| {
+        let words = [program.to_str().unwrap(), "replay", &export, "--kernel", "0"];
+        let words = Vec::from_iter(words.iter().chain(flags).map(|&word| word.to_owned()));
+        cluster.run(&words).unwrap().status.success()
+    };
+    assert!(!replays(Path::new(OLD), &[]) && !replays(&new, &[]));
+    assert!(replays(Path::new(OLD), &["--until", &seam]));
+    assert!(replays(&new, &["--quick", "--from", &seam]));
+    assert!(!replays(&new, &["--quick", "--from", "0"]));
 }
 
 /// No request of this load gets the answer in which the builds differ.
