@@ -68,6 +68,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Failover](failover.md): failed nodes, restarts and idleness, as measured.
 - [Slow leaders](slow-leaders.md): signs of a slow or silent machine that load does not produce.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
+- [Taking a node's place](taking-a-place.md): when a copied folder counts as a move.
 - [The model check of rejoining](rejoin-model.md): its scenarios, and the harm that each rule prevents.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.

@@ -1,6 +1,29 @@
-# A machine that resumes from a snapshot has forgotten its promises
+# A disk that changed under a running node went unnoticed
 
-**Open.** This is K128, from reading. It was not reproduced, and no fix was built.
+**Fixed in part.** This is K128, which a review found by reading.
 
-A process that is rolled back together with its disk does not [rejoin](../../docs/internals/rejoin.md), since it has not restarted. From within, that looks like a pause.
-To rejoin after every pause would keep a paused replica out while another is dead, though a majority runs. A hypervisor's generation id could tell the two apart, where there is one.
+## How it showed
+
+A node whose folder was emptied, swapped or rolled back went on confirming writes that the folder did not hold.
+
+## Cause
+
+A node reads its log only as it starts.
+
+## Fix
+
+The node dates an empty file, `stamp`, in each second in which it has written. If the folder comes to hold another stamp or none, it exits with 1, and its next start rejoins as with any old disk.
+
+## What no fix can reach
+
+A process that is rolled back together with its disk has the very state of one that was paused. If its leader is dead and the third replica has missed the batch, it also hears the same, and a paused one must then go on.
+Only a hypervisor could tell it. Likewise, a device that is rolled back under a mounted file system is hidden by the system's cache.
+
+## Test
+
+`a_node_whose_folder_is_taken_from_under_it_stops_and_rejoins` and `a_stamp_is_gone_once_an_earlier_copy_is_put_back_in_any_way`.
+`a_process_that_is_rolled_back_and_one_that_missed_a_batch_do_not_go_on_without_it` is expected to fail.
+
+## Cost
+
+One look at a file each second. A change goes unnoticed for that long.

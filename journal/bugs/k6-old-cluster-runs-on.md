@@ -12,15 +12,18 @@ A restore left no mark that the old cluster could see.
 
 ## Fix
 
-An export notes the store that it was taken from, and a restore writes `superseded` there. Nodes look for that every second, and before a restarted group goes on. They then exit with 2. `crank dev` and `--rehearsal` write no such file.
+An export notes the store that it was taken from, and a restore writes `superseded` there, [however long that takes](fence-is-tried-only-once.md). Nodes look for that every second, before a restarted group goes on,
+and before they answer anybody after a freeze of two seconds. They then exit with 2, and hand nothing over. `crank dev` and `--rehearsal` write no such file.
 
-An old cluster that cannot reach its store runs on, as does one whose export was taken from its nodes. One that wakes may confirm requests until it has looked.
-Only a lease would end that, and then a store that is down would stop a healthy cluster, which the manual promises it does not.
+## What no fix can reach
+
+An old cluster that cannot reach its store runs on. Only a lease would end that, and then a store that is down would stop a healthy cluster, which the manual promises it does not.
+An export that was taken from the nodes names no store, so its restore stops nobody.
 
 ## Test
 
-`a_restore_from_its_store_stops_the_old_cluster_but_a_rehearsal_does_not`.
+`a_restore_from_its_store_stops_the_old_cluster_but_a_rehearsal_does_not` and `a_cluster_that_was_frozen_through_a_restore_confirms_nothing_as_it_wakes`.
 
 ## Cost
 
-Each node reads the store once a second. A drill with `crank node --restore` needs `--rehearsal`.
+Each node reads the store once a second, and waits up to a second for it after a freeze. A drill with `crank node --restore` needs `--rehearsal`.

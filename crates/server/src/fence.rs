@@ -3,13 +3,23 @@
 //! An export notes the store that it was taken from. A restore leaves a file there, for which the old nodes keep looking.
 
 use crank_storage::{ObjectStore, SharedStore, Store, StoreError};
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::timeouts::custody::ROUND;
+use crate::timeouts::fence::LOOK_PATIENCE;
 
 /// In an export: the store's cluster, and on the next line its place.
 const SOURCE: &str = "source";
+
+/// The cluster whose place a restored one takes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    cluster: String,
+    store: String,
+    successor: String,
+}
 
 /// Notes in an export which shared store it was taken from.
 pub fn note_source(export: &dyn Store, location: &str) -> Result<(), StoreError> {
@@ -21,24 +31,61 @@ pub fn note_source(export: &dyn Store, location: &str) -> Result<(), StoreError>
     export.put(SOURCE, format!("{}\n{location}", open(location)?.cluster()).into())
 }
 
-/// Fences the cluster from whose store an export was taken. Returns whether there was one.
-pub(crate) fn raise(export: &str, successor: &str) -> Result<bool, StoreError> {
-    let source = ObjectStore::open(export)?.get(SOURCE)?.unwrap_or_default();
-    let source = String::from_utf8_lossy(&source);
-    let Some((cluster, location)) = source.rsplit_once('\n') else { return Ok(false) };
-    let store = open(location)?;
-    if store.cluster() == cluster { store.fence(successor).map(|()| true) } else { Ok(false) }
+impl Predecessor {
+    /// The cluster from whose store an export was taken, if it was taken from one.
+    pub fn of(export: &str, successor: String) -> Result<Option<Self>, StoreError> {
+        let source = ObjectStore::open(export)?.get(SOURCE)?.unwrap_or_default();
+        let source = String::from_utf8_lossy(&source);
+        let found = source.rsplit_once('\n').map(|(cluster, store)| (cluster.into(), store.into()));
+        Ok(found.map(|(cluster, store)| Self { cluster, store, successor }))
+    }
+
+    /// Tells it to stop, unless another cluster has that place by now.
+    pub fn fence(&self) -> Result<(), StoreError> {
+        let store = open(&self.store)?;
+        if store.cluster() == self.cluster && store.why_fenced().is_none() {
+            store.fence(&self.successor)?;
+            tracing::info!("has told the old cluster to stop, through its shared store");
+        }
+        Ok(())
+    }
 }
 
-/// Returns once this node's cluster is fenced, and says so.
-pub(crate) async fn until_raised(store: Option<SharedStore>) -> String {
+/// Tries until a cluster is fenced. Its store may have failed together with its nodes, and come back with them.
+pub(crate) async fn keep_raising(predecessor: Option<Predecessor>) {
+    while let Some(old) = predecessor.clone()
+        && let Ok(Err(_)) = spawn_blocking(move || old.fence()).await
+    {
+        sleep(ROUND).await;
+    }
+}
+
+/// Ends the process once this node's cluster is fenced.
+pub(crate) async fn keep_looking(store: Option<SharedStore>) -> ! {
     while let Some(store) = store.clone() {
-        if let Ok(Some(why)) = spawn_blocking(move || store.why_fenced()).await {
-            return why;
-        }
+        let _ = spawn_blocking(move || exit_if_raised(&store)).await;
         sleep(ROUND).await;
     }
     std::future::pending().await
+}
+
+/// Looks once, for a node that has been frozen and has yet to answer anybody. A store that hangs is not awaited for long.
+pub(crate) fn look_on_waking(store: SharedStore) {
+    let (done, looked) = std::sync::mpsc::channel::<()>();
+    let _ = std::thread::Builder::new().name("fence".to_owned()).spawn(move || {
+        exit_if_raised(&store);
+        drop(done);
+    });
+    let _ = looked.recv_timeout(LOOK_PATIENCE);
+}
+
+/// Nothing is handed over, since that would confirm more requests.
+fn exit_if_raised(store: &SharedStore) {
+    if let Some(why) = store.why_fenced() {
+        tracing::error!("stopping: {why}");
+        crate::Stderr::drain();
+        std::process::exit(2);
+    }
 }
 
 fn open(location: &str) -> Result<SharedStore, StoreError> {

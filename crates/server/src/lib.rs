@@ -28,6 +28,7 @@ mod compiler;
 mod crash;
 mod custody;
 mod fence;
+mod folder_watch;
 mod http;
 mod indexer;
 mod listen;

@@ -29,7 +29,7 @@ use crate::listen::Backlog;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::Peers;
-use crate::restoring::restore;
+use crate::restoring::{predecessor, restore};
 use crate::restraint::keep_room;
 use crate::runtime::archives::Archives;
 use crate::runtime::driver::{Driver, Hands};
@@ -160,7 +160,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let ended = tokio::select! {
         () = stop => Ok(()),
         why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
-        why = crate::fence::until_raised(api.custody.store().cloned()) => Err(StartError::Dismissed(why)),
+        never = crate::fence::keep_looking(api.custody.store().cloned()) => never,
         successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
     };
     tracing::info!("stopping: handing over");
@@ -225,8 +225,10 @@ fn start(
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
     crate::memory::watch(inbox.clone(), Arc::clone(&metrics))?;
+    crate::folder_watch::start(settings.data_dir.clone(), Arc::clone(&metrics))?;
     let custody = Custody::open(&settings, me, &map)?;
     restore((&settings, &map, &own), (folder, &custody), &sandbox, &mut saved)?;
+    tokio::spawn(crate::fence::keep_raising(predecessor(&settings, &map, me)));
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let runs = Runs::start(settings.threads.runs, map.control(), &inbox)?;

@@ -29,6 +29,16 @@ pub mod inquiry {
     pub const SHELF_LIFE: Duration = Duration::from_millis(200);
 }
 
+/// For `fence.rs`.
+pub mod fence {
+    use super::Duration;
+
+    /// A node that has stood still for longer may have been taken for dead, and restored elsewhere.
+    pub const FROZEN_MIN: Duration = Duration::from_secs(2);
+    /// How long it then waits for the shared store to say so.
+    pub const LOOK_PATIENCE: Duration = Duration::from_secs(1);
+}
+
 /// For `catalog.rs`.
 pub mod catalog {
     use super::Duration;
@@ -185,7 +195,7 @@ pub mod trust_vigil {
 pub mod trust_witnesses {
     use super::Duration;
 
-    /// For one round of questions. Two fit in the time that a peer gives a handshake.
+    /// For one round of questions, unless answers have been slow. Two fit in the time that a peer gives a handshake.
     pub const PATIENCE: Duration = Duration::from_millis(1200);
     /// For a round that no handshake waits for. A question takes three round trips, and this allows for links on which a handshake only just ends.
     pub const LONG_PATIENCE: Duration = Duration::from_secs(9);

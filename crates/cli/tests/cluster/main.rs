@@ -28,6 +28,7 @@ mod events;
 mod examples;
 mod failing_disks;
 mod feeds;
+mod fences;
 mod format_upgrade;
 mod formats;
 mod founding;

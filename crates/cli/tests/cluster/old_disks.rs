@@ -9,7 +9,7 @@ use tidewater::actors;
 use crate::lost_disks::{vouch, wait_until_shut};
 use crate::stage::{crank, expect_notices, fresh_id, hosts, open_firm_on, replica, setup, start};
 
-fn back_up(cluster: &mut Cluster, nodes: &[u64]) {
+pub fn back_up(cluster: &mut Cluster, nodes: &[u64]) {
     cluster.kill(nodes).unwrap();
     for folder in nodes.iter().map(|&node| &cluster.node(node).data_dir) {
         let copied =
@@ -19,7 +19,7 @@ fn back_up(cluster: &mut Cluster, nodes: &[u64]) {
     cluster.restart(nodes).and_then(|()| cluster.wait_until_serving()).unwrap();
 }
 
-fn put_back(cluster: &mut Cluster, nodes: &[u64]) {
+pub fn put_back(cluster: &mut Cluster, nodes: &[u64]) {
     for &node in nodes {
         cluster.wipe(node).unwrap();
         let folder = &cluster.node(node).data_dir;
@@ -100,5 +100,17 @@ fn a_copy_from_when_the_kernel_had_one_replica_does_not_take_itself_for_the_grou
             .filter(|it| it.status < 500)
     };
     assert_eq!(cluster.wait_for("the copy's first answer", answer).unwrap().status, 200);
+    cluster.wait_until_serving().unwrap();
+}
+
+#[test]
+fn a_node_whose_folder_is_taken_from_under_it_stops_and_rejoins() {
+    let mut cluster = start(3, 1);
+    cluster.expect_to_end(&[3]);
+    std::fs::rename(&cluster.node(3).data_dir, cluster.folder().join("away")).unwrap();
+    cluster.wait_until_ended(3).unwrap();
+    // Its last writes may have made some of the folder again.
+    let _ = cluster.wipe(3);
+    cluster.restart(&[3]).unwrap();
     cluster.wait_until_serving().unwrap();
 }

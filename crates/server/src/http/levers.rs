@@ -11,6 +11,7 @@ use crank_kernel::{
 };
 use crank_node::Reply;
 use crank_trust::Need;
+use futures_util::stream::{self, StreamExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -180,6 +181,12 @@ async fn limit(State(api): Shared, by: Author, body: Body) -> Answered {
 /// Kernels under different rules work together, so this needs no moment at which all switch.
 async fn adopt_rules(State(api): Shared, by: Author, body: Body) -> Answered {
     let NewRules { rules, note } = api.read_json(body).await?;
+    // A kernel that does not serve may be waiting for an earlier build, which the switch would lock out.
+    if rules > api.control.map().policy().rules {
+        let asks = (0..api.settings.kernel.kernels).map(|it| standing(&api, KernelId(it)));
+        let mut answers = stream::iter(Vec::from_iter(asks)).buffer_unordered(KERNELS_AT_ONCE as _);
+        while answers.next().await.transpose()?.is_some() {}
+    }
     // The map goes first. It refuses unless every node knows them, and then lets in none that does not.
     let require = |map: &Map| {
         by.check()?;

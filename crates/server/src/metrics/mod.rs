@@ -88,7 +88,8 @@ impl Counter {
         self.0.fetch_add(count, Relaxed);
     }
 
-    fn get(&self) -> u64 {
+    /// How many there have been.
+    pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
     }
 }

@@ -29,6 +29,7 @@ use crate::runtime::outlets::{LineReply, Outlets};
 use crate::runtime::pool::PATIENCE;
 use crate::runtime::runs::Runs;
 use crate::runtime::usage::UsageMeter;
+use crate::timeouts::fence::FROZEN_MIN;
 
 /// Clients can send far more than a node can take. The rest waits, so that peers, the log and the kernels are still heard.
 const ERRANDS_PER_ROUND: usize = 1024;
@@ -110,13 +111,14 @@ impl Driver {
 
     fn run(mut self, mail: &Mailbox<Mail>) {
         let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
-        let mut meter = UsageMeter::new();
+        let (mut meter, mut last_round) = (UsageMeter::new(), now());
         loop {
             let sleep = self.node.deadline() - Instant(STARTED.elapsed());
             let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
             let sleep = if self.errands.is_empty() { sleep } else { Duration::ZERO };
             mail.take(sleep, self.node.awaits_beat(), &mut letters);
-            let now = now();
+            let now = self.wake(last_round);
+            last_round = now;
             if let Some(usage) = meter.read(*STARTED + now.steady.0) {
                 self.node.handle(now, Event::Usage(usage));
                 self.metrics.is_contended.store(self.node.is_contended(), Relaxed);
@@ -130,6 +132,19 @@ impl Driver {
                 // Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
                 std::thread::sleep(self.node.rests_until() - Instant(STARTED.elapsed()));
             }
+        }
+    }
+
+    /// The time at which a round begins. After a freeze, that is once the node has looked for [a fence](crate::fence).
+    fn wake(&self, last_round: Now) -> Now {
+        let woke = now();
+        let by_wall = Duration::from_millis(woke.wall.0.saturating_sub(last_round.wall.0));
+        match &self.hands.inquirer.store {
+            Some(store) if by_wall.max(woke.steady - last_round.steady) > FROZEN_MIN => {
+                crate::fence::look_on_waking(store.clone());
+                now()
+            }
+            _ => woke,
         }
     }
 
