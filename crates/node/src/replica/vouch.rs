@@ -15,7 +15,7 @@ use crate::Remark;
 use crate::archive::Halt;
 use crate::consensus::{Consensus, Memory};
 use crate::context::Context;
-use crate::id::era_of;
+use crate::id::{era_after, era_of};
 use crate::rejoin::{Boot, Disk, Rejoin, are_gone};
 
 impl Replica {
@@ -34,7 +34,7 @@ impl Replica {
         // The clock makes it later than an era that only lost disks knew of.
         let known = era_of(self.consensus.term()).max(self.kernel_era());
         let seconds = u32::try_from(cx.now.wall.0 / 1000).unwrap_or(0);
-        let era = Era(seconds.max(known.0.saturating_add(1)));
+        let era = era_after(known, seconds);
         self.resign(cx);
         if are_gone(&self.members, &cx.removed) && self.rejoin.is_caught_up() {
             // Only a replica that is rejoining hears witnesses, and this one may have to seat other voters.
