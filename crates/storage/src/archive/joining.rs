@@ -10,7 +10,7 @@
 
 use crank_kernel::{BatchIndex, Era, Hash};
 
-use super::{Archive, Remark, Result};
+use super::{Archive, Remark, Result, rereading};
 use crate::checkpoint::landmark;
 use crate::segment::{self, Segment, Span};
 use crate::{StoreError, Summary};
@@ -65,7 +65,21 @@ impl Archive {
     /// Sets aside the segment that contradicts the history's digest at a batch, if one does. Says whether there was room.
     pub(super) fn make_way_for(&mut self, batch: BatchIndex, digest: Hash) -> Result<bool> {
         let rival = self.contradicting(batch, digest)?;
-        self.set_aside(rival.as_slice())
+        Ok(self.set_aside(rival.as_slice())? && self.set_aside_damaged(batch)?)
+    }
+
+    /// Sets aside the file that holds a batch, if it is damaged. It cannot be compared with a new neighbour, yet its name
+    /// would join that to the segments on its other side. Says whether there was room.
+    pub(super) fn set_aside_damaged(&mut self, batch: BatchIndex) -> Result<bool> {
+        let rotten = self.rotten.iter().copied().find(|span| span.contains(batch));
+        let (Some(span), None) = (rotten, self.history.holding(batch)) else { return Ok(true) };
+        let mark = if self.unread.contains(&span) { rereading::MARK } else { "damaged" };
+        let room = self.copy_aside(span, mark)?;
+        if room {
+            self.store.delete(&span.name())?;
+            self.rotten.remove(&span);
+        }
+        Ok(room)
     }
 
     /// Sets aside what is in the place of a segment that this replica has cut. All replicas cut the same

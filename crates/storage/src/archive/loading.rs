@@ -18,6 +18,7 @@ use super::message::{Chunk, File, Message};
 use super::{Archive, ArchiveError, Phase, Remark, Result};
 use crate::Summary;
 use crate::checkpoint::{CheckpointError, Layer, Manifest, PieceId};
+use crate::segment::Span;
 
 /// A donor whose checkpoint could not be had is ignored for this long, to give the others a turn.
 const SHUN_TICKS: u64 = 3;
@@ -235,9 +236,9 @@ impl Archive {
         loading.transfer.as_mut().expect("a transfer is under way")
     }
 
-    /// Rebuilds the newest checkpoint that the history leads to and holds the agreed root of.
+    /// Rebuilds a checkpoint that the history leads to and holds the agreed root of.
     fn replay_history(&mut self, at_least: BatchIndex) -> Result {
-        let Some((checkpoint, summary)) = self.newest_in_history(at_least)? else {
+        let Some((checkpoint, summary)) = self.checkpoint_in_history(at_least)? else {
             self.remark(Remark::Stranded(at_least));
             self.report(Report::Stranded);
             return Ok(());
@@ -333,20 +334,28 @@ impl Archive {
         Ok(true)
     }
 
-    fn newest_in_history(&mut self, at_least: BatchIndex) -> Result<Option<(Checkpoint, Summary)>> {
-        let mut batch = self.history.complete_until();
-        // A forced recovery may have given up what lies beyond a checkpoint.
-        if self.kept.checkpoint.batch > BatchIndex(0) {
-            batch = batch.min(self.kept.checkpoint.batch);
+    /// A forced recovery may have given up what lies beyond the kept checkpoint. If its manifest is lost, the first one
+    /// that will do is taken, and the log says what came after.
+    fn checkpoint_in_history(
+        &mut self,
+        at_least: BatchIndex,
+    ) -> Result<Option<(Checkpoint, Summary)>> {
+        let (kept, complete) = (self.kept.checkpoint.batch, self.history.complete_until());
+        let mut spans = Vec::from_iter(
+            self.history.overlapping(Span { first: BatchIndex(1), last: complete.max(at_least) }),
+        );
+        spans.retain(|span| (at_least..=complete).contains(&span.last));
+        if kept > BatchIndex(0) {
+            spans.retain(|span| span.last <= kept);
+            spans.reverse();
         }
-        while let Some(span) = self.history.holding(batch).filter(|_| batch >= at_least) {
+        for span in spans {
             if let Some((_, segment)) = self.read_segment(span)?
                 && let (Some(root), Ok(summary)) = (segment.root(), segment.summary(span.last))
             {
                 let history = summary.fingerprint();
                 return Ok(Some((Checkpoint { batch: span.last, root, history }, summary)));
             }
-            batch = BatchIndex(span.first.0 - 1);
         }
         Ok(None)
     }

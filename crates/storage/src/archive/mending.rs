@@ -107,6 +107,8 @@ impl Archive {
             let is_aside = (is_unreadable || is_stored) && self.copy_aside(span, mark)?;
             if is_aside && is_stored {
                 self.store.delete(&span.name())?;
+            } else {
+                self.rotten.insert(span);
             }
         }
         Ok(found)
@@ -292,8 +294,12 @@ impl Archive {
     /// Writes a segment in the place of those that it proves wrong. Says whether there was room.
     pub(super) fn fill_gap(&mut self, span: Span, file: Bytes, rivals: &[Span]) -> Result<bool> {
         self.mending.found(span);
-        let room = self.set_aside(rivals)? && self.put(&span.name(), file)?;
+        let room = self.set_aside(rivals)?
+            && self.set_aside_damaged(BatchIndex(span.first.0 - 1))?
+            && self.set_aside_damaged(span.last.next())?
+            && self.put(&span.name(), file)?;
         if room {
+            self.rotten.remove(&span);
             self.history.insert(span);
         }
         Ok(room)

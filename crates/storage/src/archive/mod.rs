@@ -144,6 +144,8 @@ pub struct Archive {
     is_stored_unsaved: bool,
     /// The segments that the disk could not read.
     unread: BTreeSet<Span>,
+    /// The segments that were found damaged, and whose files still have their names.
+    rotten: BTreeSet<Span>,
     /// The last `Report::History`, `Lacking` and `Stored`.
     reported: Option<(BatchIndex, Option<BatchIndex>, BatchIndex)>,
     /// The last `Report::Checking`, or what the replica takes it to be.
@@ -216,6 +218,7 @@ impl Archive {
             checked: None,
             is_stored_unsaved: false,
             unread: BTreeSet::new(),
+            rotten: BTreeSet::new(),
             reported: None,
             reported_checked: None,
             phase: Phase::Idle,

@@ -68,6 +68,28 @@ fn a_replica_that_fetches_a_later_checkpoint_replaces_its_given_up_segments() {
 }
 
 #[test]
+fn a_damaged_segment_joins_no_given_up_one_to_the_history() {
+    for messages in [0, 40, 60, usize::MAX] {
+        let mut group = two_ahead(24);
+        group.keep_until(2, 8);
+        let planted = plant(&group, 2, &[12, 16, 20, 24]);
+        group.members[2].disk.flip(&planted[3].span().name());
+        catch_up(&mut group, messages);
+    }
+}
+
+/// The segments beyond the start of its log may be of another past.
+#[test]
+fn a_lone_replica_without_a_manifest_replays_no_further_than_its_log_needs() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 16);
+    group.members[0].disk.flip(MANIFEST);
+    group.restart(0, 8);
+    group.until(is_loaded(0));
+    assert_eq!(group.members[0].kept, 8);
+}
+
+#[test]
 fn a_wiped_replica_keeps_no_segment_that_a_left_out_peer_gave_it() {
     let mut group = two_ahead(24);
     plant(&group, 0, &[12, 16, 20, 24]);
