@@ -231,6 +231,19 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="CrankArchiveFailing"}'}
 
+  - name: the shared store loses a file
+    interval: 1m
+    input_series:
+      - {series: 'crank_archive_damage_total{job="crank", instance="a"}', values: 0x5 1x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 60m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankArchiveDamaged"}'}
+
   - name: calls turn slow
     interval: 1m
     input_series:

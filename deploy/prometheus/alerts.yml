@@ -166,6 +166,13 @@ groups:
           summary: "The shared store is down, or refuses"
           action: "Nothing is lost, but disks fill. `cannot archive` in a log says why."
 
+      - alert: CrankArchiveDamaged
+        expr: sum by (job) (increase(crank_archive_damage_total[1d])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The shared store has lost history"
+          action: "`store_damaged` in a log names the file. Put it back from an export or an earlier version."
+
       - alert: CrankRulesOutdated
         expr: max by (job) (crank_rules_outdated) == 1
         labels: {severity: warning}

@@ -9,8 +9,8 @@ use crank_control::{Fact, Map};
 use crank_kernel::{KernelId, Time};
 use crank_node::NodeId;
 use crank_storage::{
-    Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, SharedStore, Signer, Store, StoreError,
-    Tuning, Uploader, former_places,
+    Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, Scrub, SharedStore, Signer, Store,
+    StoreError, Tuning, Uploader, UploaderError, former_places,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -55,8 +55,13 @@ pub struct Custody {
     former: Vec<SharedStore>,
 }
 
-/// An uploader, and whether its last round failed.
-type Trip = (Box<Uploader>, bool);
+/// What one replica does at the shared store.
+struct Trip {
+    uploader: Uploader,
+    scrub: Scrub,
+    /// Whether its last round failed.
+    has_failed: bool,
+}
 
 /// Whether the store is ready to be written, once that has been tried.
 type Prepared = Option<Result<(), StoreError>>;
@@ -186,7 +191,7 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     let Some(shared) = api.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
     tokio::spawn(settle_store(Arc::clone(&api), shared, settled));
-    let mut trips = BTreeMap::<KernelId, JoinHandle<Trip>>::new();
+    let mut trips = BTreeMap::<KernelId, JoinHandle<Box<Trip>>>::new();
     loop {
         sleep(ROUND).await;
         let Some(prepared) = prepared.borrow().clone() else { continue };
@@ -212,7 +217,12 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
                 None => {
                     let local_batches = api.settings.archiving.tuning.local_batches;
                     let uploader = Uploader::new(&local, shared.clone(), local_batches);
-                    (Box::new(uploader.moved_from(api.custody.former.clone())), false)
+                    let uploader = uploader.moved_from(api.custody.former.clone());
+                    Box::new(Trip {
+                        uploader,
+                        scrub: Scrub::new(&local, shared),
+                        has_failed: false,
+                    })
                 }
             };
             let leader = replica.leader;
@@ -230,13 +240,13 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
 }
 
 fn go_round(
-    trip: Trip,
+    mut trip: Box<Trip>,
     (kernel, leader): (KernelId, Option<NodeId>),
     prepared: Result<(), StoreError>,
     api: &ApiState,
     hands: &Hands,
-) -> Trip {
-    let (mut uploader, had_failed) = trip;
+) -> Box<Trip> {
+    let (uploader, had_failed) = (&mut trip.uploader, trip.has_failed);
     let (before, leads) = (uploader.stored(), leader == Some(api.custody.node));
     let began = Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     // A leader whose tail is damaged resigns, and its successor sends one.
@@ -250,6 +260,16 @@ fn go_round(
     let result = result.and(leader.map_or(Ok(()), |_| uploader.mark_current(began)));
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
+    }
+    // A store that is away has been waited for once already.
+    if leads && !matches!(result, Err(UploaderError::Store(_))) {
+        for rot in trip.scrub.round(began.0).unwrap_or_default() {
+            api.metrics.archive_damage.add(1);
+            let words = format!(
+                "the shared store is damaged: {rot}; put that back from an export or an earlier version"
+            );
+            api.metrics.remark(kernel, "store_damaged", Level::ERROR, &words);
+        }
     }
     api.metrics.archive_failures.add(result.is_err().into());
     match &result {
@@ -268,5 +288,6 @@ fn go_round(
         }
         _ => {}
     }
-    (uploader, result.is_err())
+    trip.has_failed = result.is_err();
+    trip
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! archive.json                    its format, whose it is, and the kernels' settings
 //! store-id                        what tells it from any other place, such as its empty mount point
+//! kernels/7/store-id, begun-7     the same for a kernel's folder, and the sign that it was given one
 //! superseded                      if it is there, another cluster was restored from it, and its own must stop
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
@@ -84,7 +85,7 @@ impl SharedStore {
         let mut id = Hash::default();
         getrandom::fill(&mut id.0).map_err(|error| StoreError::Failed(error.to_string()))?;
         self.store.put_new(ID, format!("{id}\n").into())?;
-        self.found_id()?.ok_or(StoreError::Failed(format!("its {ID} is gone")))
+        read_id(&*self.store, ID)?.ok_or(StoreError::Failed(format!("its {ID} is gone")))
     }
 
     /// Makes the place the successor of the cluster's store, which had this id.
@@ -112,6 +113,18 @@ impl SharedStore {
         self.name_owner()
     }
 
+    /// Fails unless a kernel's folder is the one in which its history was begun. It may lie on a mount of its own.
+    pub(crate) fn confirm_folder(&self, kernel: KernelId) -> Result<(), StoreError> {
+        let Some(id) = self.id() else { return Ok(()) };
+        let (root, name) = (self.root(), format!("kernels/{kernel}/{ID}"));
+        let begun = format!("begun-{kernel}");
+        if root.get(&begun)?.is_none() {
+            root.put_new(&name, format!("{id}\n").into())?;
+            root.put_new(&begun, format!("{name}\n").into())?;
+        }
+        check_id(&root, &name, id)
+    }
+
     /// Says whose it is, unless it is another's. Two histories in one store would ruin both.
     fn name_owner(&self) -> Result<(), StoreError> {
         if !Self::is_in(&*self.store)? {
@@ -132,17 +145,7 @@ impl SharedStore {
 
     /// Fails unless the place is the cluster's store at this moment.
     fn check(&self) -> Result<(), StoreError> {
-        let Some(id) = self.id() else { return self.check_owner() };
-        if self.found_id()?.as_deref() == Some(id) {
-            return Ok(());
-        }
-        Err(StoreError::Failed(format!(
-            "it is not this cluster's store, whose file {ID} says {id}; is a mount missing?"
-        )))
-    }
-
-    fn found_id(&self) -> Result<Option<String>, StoreError> {
-        Ok(self.store.get(ID)?.map(|file| String::from_utf8_lossy(&file).trim().into()))
+        self.id().map_or_else(|| self.check_owner(), |id| check_id(&*self.store, ID, id))
     }
 
     /// Its cluster's name.
@@ -214,6 +217,19 @@ impl SharedStore {
     pub fn at(&self, store: Arc<dyn Store>) -> Self {
         Self { store, ..self.clone() }
     }
+}
+
+fn read_id(store: &dyn Store, name: &str) -> Result<Option<String>, StoreError> {
+    Ok(store.get(name)?.map(|file| String::from_utf8_lossy(&file).trim().into()))
+}
+
+fn check_id(store: &dyn Store, name: &str, id: &str) -> Result<(), StoreError> {
+    if read_id(store, name)?.as_deref() == Some(id) {
+        return Ok(());
+    }
+    Err(StoreError::Failed(format!(
+        "it is not this cluster's store, whose file {name} says {id}; is a mount missing?"
+    )))
 }
 
 impl Owner {

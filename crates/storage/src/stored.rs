@@ -72,6 +72,21 @@ impl Stored {
         self.0.iter().copied().find(|it| it.span.first > batch)
     }
 
+    /// The batches that it should hold, and that none of these segments does. They must be in order.
+    pub fn gaps_in(&self, segments: &[Span]) -> Vec<Span> {
+        let mut gaps = Vec::new();
+        for Stretch { span, .. } in &self.0 {
+            let mut first = span.first;
+            for held in segments.iter().filter(|it| span.contains(it.last)) {
+                gaps.push(Span { first, last: BatchIndex(held.first.0 - 1) });
+                first = first.max(held.last.next());
+            }
+            gaps.push(Span { first, last: span.last });
+        }
+        gaps.retain(|gap| gap.first <= gap.last);
+        gaps
+    }
+
     pub fn add(&mut self, stretch: Stretch) {
         self.0.extend((stretch.span.first <= stretch.span.last).then_some(stretch));
         self.0.sort_by_key(|it| it.span);

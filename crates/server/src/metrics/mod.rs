@@ -50,6 +50,7 @@ pub struct Metrics {
     pub disk_short: AtomicBool,
     pub memory: Mutex<(crank_kernel::Memory, crate::memory::Usage)>,
     pub archive_failures: Counter,
+    pub archive_damage: Counter,
     pub files_fetched: Mutex<BTreeMap<KernelId, u64>>,
     pub peer_messages_dropped: Counter,
     pub peer_connections_refused: Counter,
@@ -80,6 +81,8 @@ enum Ending {
     Failed,
     Stalled,
     Unknown,
+    /// It is saved, and has yet to end.
+    Running,
 }
 
 impl Counter {
@@ -143,8 +146,8 @@ impl Metrics {
                 Reply::Read(..) | Reply::Combined(_) => (Ending::Ok, Some(&mut reads)),
                 // These are the longest waits of all, and leaving them out would flatter.
                 Reply::Unknown(_) => (Ending::Unknown, Some(&mut calls)),
-                // A call that is only saved has yet to end.
-                _ => (Ending::Ok, None),
+                Reply::Saved(..) => (Ending::Running, None),
+                Reply::Done(_) => (Ending::Ok, None),
             };
             endings[ending as usize] += 1;
             waits.into_iter().for_each(|waits| waits.count(waited, 1));
@@ -173,4 +176,13 @@ impl Metrics {
             _ => tracing::debug!(kernel, kind, "kernel {kernel}: {remark}"),
         }
     }
+}
+
+#[test]
+fn a_call_that_has_not_ended_is_not_counted_as_ok() {
+    let (metrics, (batch, digest, hash)) = (Metrics::default(), Default::default());
+    let key = crank_kernel::KeyDigest(digest);
+    let request = crank_kernel::RequestId { kernel: KernelId(0), batch, key };
+    metrics.reply(&Reply::Saved(request, batch, hash), Duration::ZERO);
+    assert_eq!([Ending::Ok, Ending::Running].map(|it| metrics.endings[it as usize].get()), [0, 1]);
 }

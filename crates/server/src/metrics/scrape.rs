@@ -133,6 +133,11 @@ impl Scrape<'_> {
                 "Failed tries at the shared store.",
                 metrics.archive_failures.get(),
             ),
+            (
+                "crank_archive_damage_total",
+                "Times that a file of the shared store was found damaged or missing.",
+                metrics.archive_damage.get(),
+            ),
             ("crank_rounds_total", "Rounds of the node's loop.", metrics.rounds.get()),
             (
                 "crank_runs_total",

@@ -286,6 +286,9 @@ impl Uploader {
                 }
             }
         }
+        if !compared.is_empty() {
+            self.shared.confirm_folder(self.kernel)?;
+        }
         Ok(compared)
     }
 
@@ -344,6 +347,7 @@ impl Uploader {
         if self.holds(span, segment.digest())? {
             self.is_carrying = false;
         } else if leads || self.is_carrying || self.still > PATIENCE_ROUNDS {
+            self.shared.confirm_folder(self.kernel)?;
             self.check_unforked(span)?;
             self.deliver_landmark(span.last)?;
             self.is_carrying = self.store.put_new(&span.name(), segment.encode())?;

@@ -10,6 +10,7 @@ mod read_errors;
 mod script;
 mod scrub;
 mod shared;
+mod store_scrub;
 mod tails;
 mod unsent_gaps;
 mod unsteady_store;

@@ -78,6 +78,31 @@ fn nothing_is_left_to_the_mount_point_whenever_the_mount_drops() {
     }
 }
 
+#[test]
+fn nothing_is_left_to_the_mount_point_of_a_kernel_s_own_mount() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(8);
+    depot.round(0, true).unwrap();
+    let mounted = depot.disk.memory.files().clone();
+    let empty =
+        |disk: &Disk| disk.list("kernels").unwrap().iter().try_for_each(|it| disk.delete(it));
+    empty(&depot.disk).unwrap();
+    depot.keep_until(40);
+    for restarts in [false, false, true, false] {
+        if restarts {
+            depot.uploaders[0] = depot.uploader(0);
+        }
+        let error = depot.round(0, true).unwrap_err().to_string();
+        assert!(error.contains("is a mount missing?"), "{error}");
+    }
+    assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (0, 10));
+
+    empty(&depot.disk).unwrap();
+    mounted.into_iter().try_for_each(|(name, file)| depot.disk.put(&name, file)).unwrap();
+    depot.round(0, true).unwrap();
+    assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (10, 2));
+}
+
 /// A lone replica whose segments are all stored, and the name of one that it still has too.
 pub fn stored_but_not_yet_pruned() -> (Depot, String) {
     let mut depot = Depot::new(1);
