@@ -22,4 +22,4 @@ Only the options in bold were built, so the others are arguments.
 **Wrong guesses.** I took the repeated cancel for one more kind to match. But a peer matches only while its incident is open, and without a second cancel the request would have succeeded though it was refunded.
 So the task must be given up where it lies. I also thought that a peer could see for itself that a call was undone. The undo may go to a third kernel.
 
-**What is left.** Consent can pay twice. Peers name only what they still keep, 4 MiB each. Nothing stops an old cluster that lives on.
+**What is left.** Consent can pay twice. Peers name what they still keep, and their histories up to 2,000,000 more. Nothing stops an old cluster that lives on.

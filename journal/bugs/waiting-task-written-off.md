@@ -65,7 +65,7 @@ If the peer's history lacks a frame of the lost batches, whatever was ready to r
 
 - The peer has lost the frame in an earlier vouch of its own, and the sender could not name it even then. That takes a first loss of over 6,000 frames of one stream, or over 2 MiB divided by the number of kernels, and then
   a second loss, at the sender, that reaches back before the first. It is also so if the peer loses the frames between its tally and the search.
-- That part of the history is gone from every replica, or its leader cannot read it in twenty tries, or in two if the store fails.
+- That part of the history is gone from every replica, or its leader cannot read it in twenty tries. A store that is away is waited for.
 
 To go on would not be safe. The peer's lost batches may have passed the request on to a third kernel, whose incident has been closed since, and the leg would be made twice. `lost_searches` has that past, and demands that it is not.
 The first case is hard and not impossible, since the third kernel's history has that message. Every kernel's history would have to be searched for the frames of every other's losses, which was not built.

@@ -3,7 +3,7 @@
 //! The cut is consistent, so one kernel whose history ends early holds back all that have heard from it.
 //! Such an export is still the best that can be had, but nobody must take it for the whole.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crank_kernel::{Batch, BatchIndex, KernelId, Time};
 use crank_storage::{MARK_LAG_MAX_MS, Summary};
@@ -33,6 +33,14 @@ pub(crate) fn shortfalls(
     });
     let mut shortfalls: Vec<_> = gaps.chain(damaged).chain(leaderless).collect();
     let Some(lag_max_ms) = lag_max_ms else { return Ok(shortfalls) };
+    let ends = sources.iter().map(Source::latest).collect::<Result<Vec<_>, _>>()?;
+    for (kernel, end) in sources.iter().map(|it| it.kernel).zip(&ends) {
+        if ends.iter().filter_map(|it| it.heard.get(&kernel)).any(|heard| heard.0 > end.era) {
+            shortfalls.push(format!(
+                "the history of kernel {kernel} ends before its forced recovery, so its last batches may have been given up"
+            ));
+        }
+    }
     for (source, kept) in sources.iter().zip(cut).filter(|(it, kept)| kept.batch < it.end()) {
         let (kernel, first, last) = (source.kernel, kept.batch.next(), source.end());
         let lost_ms = time_near(source, last)?.0.saturating_sub(time_near(source, first)?.0);
@@ -46,6 +54,21 @@ pub(crate) fn shortfalls(
         }
     }
     Ok(shortfalls)
+}
+
+/// Reads the kernels' marks, and says when it began to. After a quiet spell one mark leaps, so the others get time to follow.
+pub(crate) fn settled_marks(
+    read: impl Fn() -> Result<Vec<Option<Time>>, ExportError>,
+) -> Result<(Instant, Vec<Option<Time>>), ExportError> {
+    let deadline = Instant::now() + Duration::from_millis(MARK_LAG_MAX_MS);
+    loop {
+        let (began, marks) = (Instant::now(), read()?);
+        let newest = marks.iter().flatten().max().copied().unwrap_or_default();
+        if began > deadline || marks.iter().flatten().all(|it| newest.0 - it.0 <= MARK_LAG_MAX_MS) {
+            return Ok((began, marks));
+        }
+        std::thread::sleep(Duration::from_millis(500));
+    }
 }
 
 /// Names the kernels of which a copy has had no news for longer than of the others.
@@ -95,4 +118,11 @@ fn awaited(
     let heard = source.segment(batch)?.summary(batch).map_err(|_| source.missing(batch))?.heard;
     let end = |kernel: KernelId| cut.get(kernel.0 as usize).map(Summary::moment);
     Ok(heard.into_iter().find(|&(kernel, heard)| end(kernel) < Some(heard)).map(|it| it.0))
+}
+
+#[test]
+fn the_marks_of_idle_kernels_are_waited_for() {
+    let (old, new, reads) = (Some(Time(1)), Some(Time(3_600_000)), std::cell::Cell::new(0));
+    let read = || Ok(vec![new, if reads.replace(1) == 0 { old } else { new }]);
+    assert_eq!(settled_marks(read).unwrap().1, [new, new]);
 }

@@ -112,7 +112,7 @@ impl<'a> Source<'a> {
     }
 
     /// The furthest end that a checkpoint, a tail or the shared store shows, in the latest era.
-    fn latest(&self) -> Result<Summary, ExportError> {
+    pub fn latest(&self) -> Result<Summary, ExportError> {
         let ends = side_by_side(&self.tails, |tail| tail.summary(tail.span().last));
         let mut ends = Vec::from_iter(ends.into_iter().flatten());
         for (node, inventory) in &self.inventories {

@@ -8,13 +8,14 @@
 //!    of earlier eras, so the tally stays true. The peer also names its releases, whose announcements
 //!    may have been lost, and so may the news of its own losses.
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap). If a peer has forgotten some of
-//!    that, it has the peer's history [searched](crate::streams::search).
+//!    that, it has the peer's history [searched](crate::streams::search), and takes a [census].
 //! 3. It works out what the lost batches [may have gone on with](crate::recovery::doubt). If there is no gap anywhere, no kernel ever saw
 //!    them, and all of it goes on. Otherwise it [gives up](crate::recovery::write_off) what they may have passed on,
 //!    a [roll call](crate::recovery::roll_call) finds the calls that are gone, and the peers list the [work that was cut in two](crate::recovery::lost_work).
 //!
 //! Only the reopened kernel changes its numbers, so any number of kernels can do this at once.
 
+pub mod census;
 pub mod doubt;
 pub mod lost_splits;
 pub mod lost_work;
@@ -131,7 +132,7 @@ impl State {
                 && self.search_of(peer).is_some_and(|it| xxh3_64(&it.messages) == question)
                 && self.eras.recovery().awaited.contains(&peer)
             {
-                self.eras.evidence.add_finding(peer, found);
+                self.take_finding(peer, found);
                 self.eras.recovery().awaited.retain(|&awaited| awaited != peer);
                 self.resume_if_reconciled(at, work)?;
             }
@@ -213,8 +214,11 @@ impl State {
         let batch = self.eras.recovery().batch;
         // A peer that has lost batches too may have answered in those.
         self.eras.evidence.lacks_answers |= self.eras.peer_reopened_in >= batch;
-        if self.choose_suspects()? {
-            self.eras.recovery().awaited = self.eras.evidence.unnamed.keys().copied().collect();
+        self.eras.recovery().awaited = match self.choose_suspects()? {
+            true => self.eras.evidence.unnamed.keys().copied().collect(),
+            false => self.go_on_with_census(),
+        };
+        if !self.eras.recovery().awaited.is_empty() {
             self.eras.ask_at = Some(self.head.time);
             return Ok(());
         }
@@ -228,7 +232,10 @@ impl State {
         gaps.iter_mut().for_each(|gap| gap.in_doubt *= u64::from(was_seen));
         gaps.retain(|gap| (gap.lost, gap.orphaned, gap.in_doubt) != (0, 0, 0));
         let has_gaps = !gaps.is_empty();
-        let evidence = mem::take(&mut self.eras.evidence);
+        let mut evidence = mem::take(&mut self.eras.evidence);
+        if evidence.searched.contains(&Sign::ANY) {
+            evidence.add_traces(self.traces.noted_since(self.eras.recovery().time));
+        }
         let passed_on = self.doubt(&evidence)?;
         let doubted = Vec::from_iter(self.eras.doubts.keys().copied().map(Sign::of_request));
         if self.repeats_need_consent() {
@@ -283,10 +290,9 @@ impl State {
 
     /// The question to a peer's history, while there is one.
     fn search_of(&self, peer: KernelId) -> Option<Packet> {
-        let evidence = &self.eras.evidence;
-        let (unnamed, _) = evidence.unnamed.get(&peer).filter(|_| !evidence.suspects.is_empty())?;
+        let frames = self.frames_in_question(peer)?;
         let mut question = Vec::new();
-        append(&mut question, &(self.eras.own, unnamed, &evidence.suspects));
+        append(&mut question, &(self.eras.own, frames, &self.eras.evidence.suspects));
         Some(Packet {
             probe: true,
             resend: true,

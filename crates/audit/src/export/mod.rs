@@ -4,7 +4,6 @@
 mod part;
 
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
 
 use crank_kernel::{BatchIndex, KernelId};
 use crank_storage::checkpoint::{PieceId, landmark};
@@ -15,7 +14,7 @@ use serde::Serialize;
 
 use self::part::{Part, intact_files};
 use crate::index::{INDEX, Index, Listing, Text};
-use crate::shortfall::{shortfalls, stale_kernels};
+use crate::shortfall::{settled_marks, shortfalls, stale_kernels};
 use crate::source::Source;
 use crate::{End, IndexError, Origin, Progress, SnapshotCut, cut};
 
@@ -118,8 +117,8 @@ pub fn export_until(
             cause: error.to_string(),
         })
     };
-    let began = Instant::now();
-    let marks = (0..kernels).into_par_iter().map(KernelId).map(mark).collect::<Result<Vec<_>>>()?;
+    let (began, marks) =
+        settled_marks(|| (0..kernels).into_par_iter().map(KernelId).map(mark).collect())?;
     let sources =
         (0..kernels).into_par_iter().map(|id| Source::survey(origin, KernelId(id), known(id)));
     let sources = sources.collect::<Result<Vec<_>>>()?;

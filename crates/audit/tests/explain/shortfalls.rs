@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crank_audit::{
     AuditError, Auditor, History, Live, Origin, Progress, SharedStore, Subject, export,
 };
-use crank_kernel::{Batch, BatchIndex, Hash, KernelId, NodeId, Settings, Time};
+use crank_kernel::{Batch, BatchIndex, Era, Hash, Input, KernelId, NodeId, Packet, Settings, Time};
 use crank_node::archive::Recorded;
 use crank_storage::segment::{Segment, Span};
 use crank_storage::{Inventory, MemoryStore, Reader, Store, Uploader};
@@ -54,6 +54,22 @@ fn an_export_is_short_if_a_tail_is_damaged_or_missing() {
     assert!(shortfalls(&store).contains("the tail of kernel 1"));
     files.delete("kernels/1/tail").unwrap();
     assert!(shortfalls(&store).contains("the tail of kernel 1"));
+}
+
+#[test]
+fn an_export_is_short_if_a_peer_has_heard_of_a_forced_recovery_that_the_store_lacks() {
+    let (store, _) = store(1, 100);
+    let (from, to, folder) = (KernelId(1), KernelId(0), store.kernel(KernelId(0)));
+    let tail = Segment::decode(to, &folder.get("tail").unwrap().unwrap()).unwrap();
+    let (mut batches, era) = (tail.batches().unwrap(), Era(1));
+    let (batch, cut, ack, first, count, messages, probe, resend) = Default::default();
+    let question = Packet { from, to, era, batch, cut, ack, first, count, messages, probe, resend };
+    let time = Batch::decode(&batches.last().unwrap().batch).unwrap().time;
+    let batch = Batch { time, inputs: vec![Input::Packet(question)], ..Batch::default() }.encode();
+    batches.push(Recorded { index: tail.span().last.next(), batch, hash: Hash::default() });
+    let tail = Segment::new(to, &mut tail.before().clone(), &batches).unwrap();
+    folder.put("tail", tail.encode()).unwrap();
+    assert!(shortfalls(&store).contains("kernel 1 ends before its forced recovery"));
 }
 
 #[test]

@@ -170,7 +170,11 @@ impl State {
                 self.apps.adopt(Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?);
                 self.prepare_imbalance_for(*rules)?;
                 self.prepare_lives_for(*rules)?;
+                let asked_consent = self.repeats_need_consent();
                 self.head.adopted = *rules;
+                if !asked_consent {
+                    self.withhold_for_earlier_losses();
+                }
                 self.announce_pauses()?;
             }
         }

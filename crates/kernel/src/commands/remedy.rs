@@ -1,6 +1,6 @@
 //! What an operator can do about a dead letter or a stalled task.
 //!
-//! Nothing here writes an actor's state, and a stalled handler is never run again: part of it has
+//! Nothing here writes an actor's state, unless it [mends a lost change](super::lost_changes), and a stalled handler is never run again: part of it has
 //! happened. Books are mended the way that they are kept, by calling methods. A *repair* is such a call,
 //! made in the name of the actor that failed to make it, and its outcome is noted on the incident. When
 //! the books balance, the operator closes the incident, and may tell its client how things ended.
@@ -71,15 +71,23 @@ impl State {
         let commands = incident.repairs.chunk_by(|one, other| one.command == other.command).count();
         let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
         require(commands < REPAIRS_MAX, Code::Conflict, advice)?;
-        let is_escrows = matches!(remedy, Remedy::Call(it) if it.method == ESCROW);
-        let advice =
-            "only the escrow may send that; to end a stalled task's holds, close its incident";
-        require(!is_escrows, Code::Forbidden, advice)?;
         let goes_on = match self.repeats_need_consent() {
             true => incident.is_notice(GOES_ON),
             false => incident.failure.message.starts_with(GOES_ON),
         };
-        let (sender, mut calls) = calls_for((kind, goes_on), &incident, remedy)?;
+        let (sender, mut calls) = match remedy {
+            Remedy::Call(call) if call.method == ESCROW => {
+                let is_cut_short = self.repeats_need_consent()
+                    && kind == Kind::Stalled
+                    && incident.failure.kind == FailureKind::Stalled
+                    && incident.holds.is_empty()
+                    && self.repair_may_repeat(kind, &incident);
+                let advice = "only the escrow may send that; to end a stalled task's holds, close its incident";
+                require(is_cut_short, Code::Forbidden, advice)?;
+                (call.actor.clone(), vec![incident.change_for(call)?])
+            }
+            _ => calls_for((kind, goes_on), &incident, remedy)?,
+        };
         // An undo is a call from an actor to itself, whoever has sent it.
         let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.is_receivers_undo(call);
         let senders = calls.iter().map(|it| if is_undo(it) { &it.actor } else { &sender });

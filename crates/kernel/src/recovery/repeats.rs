@@ -64,12 +64,16 @@ impl State {
 
     /// Whether a key may have been in use by some time. One without a date may be repeated for a whole window.
     fn may_be_from_before(&self, time: Time, claim: Claim) -> bool {
-        let window_ms = self.keys.window_ms();
-        let kept_ms = window_ms.saturating_add(delay_max_ms(window_ms));
         match claim.made {
             Some(made) => !self.keys.is_too_far_ahead(made, time),
-            None => self.head.time.0.saturating_sub(time.0) <= kept_ms,
+            None => self.may_get_keys_from_before(time),
         }
+    }
+
+    /// Whether a key that was used by some time may still be repeated.
+    pub fn may_get_keys_from_before(&self, time: Time) -> bool {
+        let window_ms = self.keys.window_ms();
+        self.head.time.0.saturating_sub(time.0) <= window_ms.saturating_add(delay_max_ms(window_ms))
     }
 
     /// The mark of a message from a kernel that was reopened, which tells its receiver what only this kernel knows.

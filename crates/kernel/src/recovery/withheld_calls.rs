@@ -85,6 +85,14 @@ impl State {
         }
     }
 
+    /// Makes up for rules that began no withholding, as long as a lost request may be sent again. When a peer lost batches is not kept.
+    pub fn withhold_for_earlier_losses(&mut self) {
+        let is_recent = |loss| self.may_get_keys_from_before(loss);
+        if self.eras.last_own_loss().is_some_and(is_recent) || !self.eras.peers.is_empty() {
+            self.begin_withholding();
+        }
+    }
+
     /// Whether an incident is the notice, or that of a withheld call.
     pub fn is_about_withholding(&self, incident: u64) -> bool {
         self.eras.withholding == Withholding::Noticed(incident)

@@ -65,6 +65,9 @@ pub(crate) struct Evidence {
 }
 
 impl Sign {
+    /// Stands for every sign, and is no hash.
+    pub const ANY: Self = Self(u64::MAX);
+
     fn of(value: &impl Serialize) -> Self {
         Self(xxh3_64(encode(&mut Vec::new(), value)) >> 8)
     }
@@ -77,6 +80,11 @@ impl Sign {
     /// Of the undos and repairs of a request.
     pub fn of_undo(account: Account) -> Self {
         Self::of(&("undo", Self::of_request(account)))
+    }
+
+    /// Counts as searched once no more is asked of that peer in a census.
+    pub fn of_census(peer: KernelId) -> Self {
+        Self::of(&("census", peer))
     }
 
     pub fn of_message(lineage: Lineage) -> Self {
@@ -150,6 +158,10 @@ impl Evidence {
     /// All that the peers have named of what they sent.
     pub fn traces(&self) -> impl Iterator<Item = Sign> {
         self.sent.iter().copied()
+    }
+
+    pub fn add_traces(&mut self, signs: impl Iterator<Item = Sign>) {
+        self.sent.extend(signs);
     }
 
     /// Those of the expected requests that lost batches may have passed on.

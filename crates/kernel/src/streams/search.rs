@@ -3,6 +3,9 @@
 //! No bounded state can name all the requests that any number of lost batches have passed on. But the peer's history has every
 //! packet that it took in. So a reopened kernel names the requests that it would have to write off, and asks which of them are in
 //! the forgotten frames. The peer's node answers, not its kernel. The answer is logged like any packet, so replicas agree.
+//!
+//! A *census* names no suspects, and asks for all that a few of the frames were for. The [reopened kernel](crate::recovery::census) then
+//! also knows the requests that have no work left there, should their clients send them again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +36,7 @@ pub(crate) struct Unnamed {
 type Question = (Era, Unnamed, BTreeSet<Sign>);
 
 /// A hash of the question, and the suspects that were found. Nothing, if some of the frames were not.
+/// A census then gives what it has found, and [`Sign::ANY`].
 pub(crate) type Finding = (u64, Option<BTreeSet<Sign>>);
 
 /// A reopened kernel's question to a peer's history, and how far that has been read.
@@ -69,6 +73,17 @@ impl Search {
         (self.asker, self.question) == (other.asker, other.question)
     }
 
+    /// Whether it asks for the frames just before those of another, so that no later batches need be read.
+    pub fn goes_on_from(&self, other: &Self) -> bool {
+        self.is_census()
+            && other.unseen.is_empty()
+            && (self.asker, self.unnamed.last) == (other.asker, other.unnamed.after)
+    }
+
+    fn is_census(&self) -> bool {
+        self.suspects.contains(&Sign::ANY)
+    }
+
     /// Reads the stretch of history before the last that it has read. `heard` is the asker's latest batch before that stretch.
     pub fn read(&mut self, heard: Option<(Era, BatchIndex)>, batches: impl Iterator<Item = Batch>) {
         let (mut era, _) = heard.unwrap_or_default();
@@ -90,7 +105,12 @@ impl Search {
     /// What the [answer](Packet::with_finding) carries. Unless all the frames were seen, it clears no request.
     pub fn finding(&self) -> Bytes {
         let mut bytes = Vec::new();
-        append(&mut bytes, &(self.question, self.unseen.is_empty().then_some(&self.found)));
+        let found = match (self.unseen.is_empty(), self.is_census()) {
+            (true, _) => Some(self.found.clone()),
+            (false, true) => Some(&self.found | &self.suspects),
+            (false, false) => None,
+        };
+        append(&mut bytes, &(self.question, found));
         bytes.into()
     }
 
@@ -107,12 +127,16 @@ impl Search {
             let Ok(sign) = Sign::of_frame(&frame) else { continue };
             let is_own = self.unnamed.own.get(&number) == Some(&frame.checksum());
             self.note(packet.era, number, sign.filter(|_| !is_own));
+            if self.is_census() && !is_own {
+                self.note(packet.era, number, Sign::of_undo_in(&frame).ok().flatten());
+            }
         }
     }
 
     fn note(&mut self, era: Era, number: u64, sign: Option<Sign>) {
         if self.unnamed.after < number && number <= self.unnamed.last {
-            self.found.extend(sign.filter(|it| self.suspects.contains(it)));
+            let sign = sign.filter(|it| self.is_census() || self.suspects.contains(it));
+            self.found.extend(sign);
             // A reopening that was lost may have sent its own frame again, though the peer had taken another for that number.
             let own = &self.unnamed.own;
             if era <= self.unnamed.era || (own.len() < ENTRIES_MAX && !own.contains_key(&number)) {

@@ -10,7 +10,7 @@ use crate::messages::lineage::Lineage;
 use crate::streams::evidence::Sign;
 use crate::{Fault, Time};
 
-/// Only a forced recovery and its repairs add to it, and a testimony has a bound.
+/// Only a forced recovery and its repairs add to it, and a testimony and a census have bounds.
 pub(crate) struct Traces {
     /// With the time at which each was last noted.
     signs: Table<Sign, Time>,
@@ -23,6 +23,14 @@ impl Traces {
 
     pub fn note(&mut self, signs: impl IntoIterator<Item = Sign>, now: Time) {
         signs.into_iter().for_each(|sign| _ = self.signs.insert(sign, now));
+    }
+
+    pub fn len(&self) -> usize {
+        self.signs.len()
+    }
+
+    pub fn noted_since(&self, time: Time) -> impl Iterator<Item = Sign> {
+        self.signs.range(..).filter(move |it| *it.1 >= time).map(|it| *it.0)
     }
 
     /// When this kernel last learnt that its lost batches had a part in a request.

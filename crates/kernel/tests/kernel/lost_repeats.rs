@@ -1,7 +1,9 @@
 //! What lost batches may have done is not done again, unless an operator says so.
 
+use std::collections::BTreeMap;
+
 use bank_actors::{Op, Target};
-use crank_kernel::{Code, Command, Incident, KernelId, Key, Remedy, Request};
+use crank_kernel::{Code, Command, Incident, Invocation, KernelId, Key, Remedy, Request};
 use probe_actors::Step::{self, Add, Book, Call, Fetch, Refuse, Send, Sleep};
 
 use crate::cluster::{Cluster, encode};
@@ -120,6 +122,46 @@ fn a_transfer_is_made_once_whether_a_peer_or_an_operator_sends_its_call_again() 
 }
 
 #[test]
+fn the_half_of_a_transfer_that_is_lost_can_be_made_and_the_half_that_stands_taken_back() {
+    // The deal and the payer are on kernel 1, and the payee is on kernel 2.
+    for (loser, words, change, cash) in
+        [(2, "there is gone", 5, [95, 105]), (1, "this stands", -5, [100, 100])]
+    {
+        let (mut cluster, [_, b, c]) = Cluster::of_ledgers(Calm, 0);
+        let survives = cluster.batch(loser);
+        cluster
+            .call(&format!("ledger/{b}"), "run", &[Op::Transfer(b.clone(), c.clone(), 5, None)])
+            .bytes();
+        cluster.drain();
+        cluster.lose(loser, survives);
+        cluster.drain();
+        let is_payees = |it: &Incident| {
+            it.failure.message.contains(words)
+                && it.invocation.iter().any(|it| it.actor.address().id == c)
+        };
+        let incident = cluster.all_incidents().into_iter().find(is_payees).unwrap();
+        let by = |change: i64| {
+            let argument = encode(&BTreeMap::from([("cash", change)])).into();
+            Remedy::Call(Invocation { argument, ..incident.invocation.clone().unwrap() })
+        };
+        assert_eq!(
+            cluster.resolve_accepting_repeat(&incident, by(6)).refusal().code,
+            Code::Forbidden
+        );
+        assert_eq!(cluster.resolve(&incident, by(change)).refusal().code, Code::MayRepeat);
+        let exact = Remedy::Call(incident.invocation.clone().unwrap());
+        let repair = if change > 0 { exact } else { by(change) };
+        assert_eq!(cluster.resolve_accepting_repeat(&incident, repair), Fate::Done);
+        cluster.drain();
+        assert_eq!(
+            cluster.resolve_accepting_repeat(&incident, by(change)).refusal().code,
+            Code::Conflict
+        );
+        assert_eq!([cluster.cash(&b), cluster.cash(&c)], cash);
+    }
+}
+
+#[test]
 fn a_call_whose_undo_went_to_a_third_kernel_is_not_answered_as_if_it_stood() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     let (wallet, survives) = (cluster.id_on(0, "puppet", "wallet"), cluster.batch(1));
@@ -155,7 +197,7 @@ fn a_cancel_that_was_lost_refunds_once_though_its_incidents_are_discarded() {
 
 #[test]
 fn a_lost_request_that_reached_a_peer_is_refused_under_any_kind_of_key() {
-    for (is_text, is_forgotten) in [(true, false), (false, false), (false, true)] {
+    for (is_text, is_forgotten) in [(true, false), (false, false), (false, true), (true, true)] {
         let (mut cluster, [a, b, _]) = stage(Calm, 0);
         let key =
             if is_text { Key::Text("a".into()) } else { cluster.uuid_ahead_by(5 * MINUTE_MS) };
@@ -173,6 +215,62 @@ fn a_lost_request_that_reached_a_peer_is_refused_under_any_kind_of_key() {
         assert_eq!(cluster.count(&b), 6);
         cluster.assert_replays(1);
     }
+}
+
+#[test]
+fn a_lost_request_is_refused_however_many_messages_came_after_it() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let survives = cluster.batch(0);
+    let requests = ["first", "second", "third"].map(|key| {
+        let request = cluster.script(&a, Key::Text(key.into()), &[Call(b.clone(), vec![Add(5)])]);
+        cluster.send(request.clone()).bytes();
+        cluster.tell(&a, &vec![Send(b.clone(), vec![]); 14_000]);
+        cluster.drain();
+        request
+    });
+    cluster.lose(0, survives);
+    cluster.drain();
+    for request in requests {
+        assert_eq!(cluster.send(request).refusal().code, Code::KeyExpired);
+    }
+    let new = cluster.script(&a, Key::Text("new".into()), &[Call(b.clone(), vec![Add(1)])]);
+    cluster.send(new).bytes();
+    assert_eq!(cluster.count(&b), 16);
+}
+
+#[test]
+fn a_lost_cancel_refunds_once_though_the_peer_has_forgotten_the_undo() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let ticket = cluster.begin(&a, &[Call(b.clone(), vec![Book(5)]), Sleep(10 * MINUTE_MS)]);
+    cluster.drain();
+    let survives = cluster.batch(0);
+    cluster.begin_cancel(ticket);
+    cluster.drain();
+    cluster.tell(&a, &flood(&b));
+    cluster.drain();
+    cluster.lose(0, survives);
+    cluster.drain();
+    cluster.discard_all();
+    cluster.begin_cancel(ticket);
+    cluster.drain();
+    assert_eq!(cluster.count(&b), 0);
+}
+
+#[test]
+fn a_loss_from_before_the_switch_of_rules_has_calls_withheld_after_it() {
+    let settings = Cluster::new(1, &["probe"], Calm, 0).settings;
+    let mut cluster = Cluster::under_rules(2, &settings, &["probe"], Calm, 0);
+    let (survives, request) =
+        (cluster.batch(0), cluster.script("a", Key::Text("a".into()), &[pay()]));
+    cluster.submit(request.clone());
+    cluster.drain();
+    cluster.lose(0, survives);
+    cluster.drain();
+    cluster.command(&Command::AdoptRules { rules: 3 }).unwrap();
+    cluster.submit(request);
+    cluster.drain();
+    assert_eq!(open(&cluster), []);
+    cluster.incident_with("POST http://outside/pay");
 }
 
 #[test]

@@ -128,7 +128,8 @@ fn suspects_that_are_too_many_for_one_question_are_all_looked_for() {
         cluster.pull(&format!("puppet/{}", cluster.id_on(0, "puppet", stem)), Command::Resume);
     }
     cluster.drain();
-    assert_eq!((cluster.count(&b), asked), (6_500_100, 2));
+    // The third question is the census.
+    assert_eq!((cluster.count(&b), asked), (6_500_100, 3));
 }
 
 #[test]
