@@ -1,16 +1,22 @@
 # K121: another server gets a request after its undo
 
-**Open.** An independent check of the documents listed it. No full fix is possible without that server.
+**Fixed in part.** An independent check of the documents listed it. No full fix is possible without that server.
 
 A `ctx.fetch` times out, its undo is sent, and the first request is carried out afterwards.
 
-## Why no fix reaches it
+## What was built
 
-A request that has left can wait in a proxy or in the server's own queue for any time. From here that looks the same as a request that was lost. These options were weighed, and none was built:
+The ordinary case is a server that is slower than the timeout. The node hung up and sent the undo at once, so the refund came before the charge was done.
+Now an attempt that has timed out stays open for as long again, from 5 to 30 s. The actor hears `timeout` on time, but its request's next calls to that server wait until the attempt has ended (`outbound/overdue.rs`).
+The test is `an_undo_does_not_overtake_a_request_on_which_its_server_is_still_working`. It costs such an undo up to 30 s. A node keeps 128 such calls, and none across a change of leader, or if the call had to wait for room.
+
+## Why no fix reaches the rest
+
+A request that has left can wait in a proxy or in the server's own queue for any time. From here that looks the same as a request that was lost. These options were weighed:
 
 | Option | Verdict |
 |---|---|
-| Wait before the undo | Any wait can be outlasted |
+| Wait longer before the undo | Any wait can be outlasted |
 | Repeat the call under its key until it is answered, and only then undo | It carries out calls whose actor has been told of a timeout. At a server that ignores keys it charges twice and refunds once. And it never ends if that request always fails, though its undo would succeed |
 | Send no undo after a timeout, and stall | An operator knows no more than the node does, and the guide promises the undo |
 

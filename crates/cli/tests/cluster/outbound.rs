@@ -183,6 +183,23 @@ fn a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left() 
 }
 
 #[test]
+fn an_undo_does_not_overtake_a_request_on_which_its_server_is_still_working() {
+    let server = Server::start();
+    let flags = ["--allow-outbound", &server.url];
+    let mut cluster = puppets(1, 1).shape(1, 1, 1).flags(CALM).flags(flags).start().unwrap();
+    let undo = json!({"Undoable": [0, [server.fetch("DELETE", "/")]]});
+    let script = json!([undo, {"Fetch": ["POST", server.url, 4000]}, "Refuse"]);
+    let began = std::time::Instant::now();
+    let never_answer = |_: &mut Cluster| {
+        let (_charge, refund) = (server.next(), server.next());
+        // No delay of the test's own can make this fail.
+        assert!(refund.line == "DELETE /" && began.elapsed().as_secs() >= 9);
+        refund.answer("200 OK", "");
+    };
+    during(&mut cluster, script, never_answer).unwrap_err();
+}
+
+#[test]
 fn a_status_counts_even_if_its_response_cannot_be_read() {
     let server = Server::start();
     let flags = ["--allow-outbound", &server.url];

@@ -25,6 +25,21 @@ pub struct Fetch {
     pub request: Bytes,
     /// Batches that a restore or a reopening gave up may have made it too, under the same key.
     pub may_be_repeat: bool,
+    /// Whose work it is.
+    #[serde(skip)]
+    pub requester: Requester,
+}
+
+/// Tells the calls of one client's request from those of others, so that a node can keep them in order.
+///
+/// It is no part of the state. So it is unknown for a call that was read back from there, and all compare as equal.
+#[derive(Debug, Clone, Copy, Default, Eq)]
+pub struct Requester(pub Option<[u8; 4]>);
+
+impl PartialEq for Requester {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// What came of a call.

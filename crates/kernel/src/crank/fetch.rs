@@ -37,6 +37,7 @@ impl Crank<'_> {
             || (self.state.head.rules()?.shares_fetches && fetches.has_spare_room_for(&call))
         {
             self.observe(|trace| trace.fetches.push(fetch.clone()));
+            fetch.requester = crate::Requester(Some(origin.account.request));
             self.state.fetches.open(fetch, call, &mut self.work.fetches);
             return Ok(());
         }

@@ -418,8 +418,15 @@ impl<'a> Writer<'a, '_> {
             (self.task, &mut self.crank.work.effects.offspring);
         let (key, delivery) = (lineage.next_fetch(request, *offspring, now), self.crank.id);
         let (app, request) = (self.program.manifest.name.clone(), Bytes::copy_from_slice(request));
-        let fetch =
-            Fetch { key, delivery, opened: delivery.batch, app, request, may_be_repeat: false };
+        let fetch = Fetch {
+            key,
+            delivery,
+            opened: delivery.batch,
+            app,
+            request,
+            may_be_repeat: false,
+            requester: Default::default(),
+        };
         self.crank.work.effects.fetches.push((fetch, waiter));
         Ok(call)
     }

@@ -70,7 +70,8 @@ fn fetch(old: &[u8]) -> Result<Stored, Fault> {
     let old::Fetch { key, delivery, opened, app, request, may_be_repeat, vat, waiter: who } =
         decode_own(old)?;
     let (key, delivery, opened) = (FetchKey(key), delivery.into(), BatchIndex(opened));
-    let fetch = Fetch { key, delivery, opened, app, request, may_be_repeat };
+    let fetch =
+        Fetch { key, delivery, opened, app, request, may_be_repeat, requester: Default::default() };
     let waiter = waiter(who)?.ok_or_else(|| damaged("nobody waits for a call to the outside"))?;
     Ok(Stored::new(encode(&mut Vec::new(), &(fetch, vat, waiter))))
 }

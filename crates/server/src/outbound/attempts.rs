@@ -178,6 +178,7 @@ mod tests {
             app,
             request: serde_cbor_2::to_vec(&request).unwrap().into(),
             may_be_repeat: false,
+            requester: Default::default(),
         };
         Call::prepare(&fetch, &allowed).unwrap()
     }
@@ -281,6 +282,19 @@ mod tests {
             tokio::join!(make(call_to(Method::POST, 5_900, serve), &turns), give_turn).0,
             Ok(200)
         );
+    }
+
+    #[tokio::test]
+    async fn a_short_call_that_gets_no_connection_is_unsent() {
+        let (give, full) = std::sync::mpsc::channel();
+        let call = call_to(Method::POST, 500, move |listener| {
+            // A listener whose queue is full drops SYNs.
+            let address = listener.local_addr().unwrap();
+            let connect = || TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok();
+            give.send((Vec::from_iter(std::iter::from_fn(connect)), listener)).unwrap();
+        });
+        let _queue = full.recv().unwrap();
+        assert_eq!(make(call, &Semaphore::new(1)).await, Err(FailureKind::Unsent));
     }
 
     #[tokio::test]

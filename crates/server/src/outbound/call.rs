@@ -1,17 +1,22 @@
 //! An actor's request to another server, and one attempt at it.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use crank_abi::{FETCH_BYTES_MAX, HttpRequest, HttpResponse};
 use crank_kernel::Fetch;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, Method, Url};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Allowed;
-use crate::timeouts::outbound_attempts::{PATIENCE, PATIENCE_MAX};
+use super::departure::Departure;
+use crate::timeouts::outbound_attempts::{CONNECT_LIMIT, PATIENCE, PATIENCE_MAX};
 
 const HEADER_BYTES_MAX: usize = 16 << 10;
 // Twice, for the encoding of many small headers.
@@ -42,7 +47,11 @@ pub struct Call {
     headers: HeaderMap,
     body: Bytes,
     pub patience: Duration,
+    /// The attempts whose time ran out.
+    open: Mutex<Vec<Exchange>>,
 }
+
+type Exchange = BoxFuture<'static, reqwest::Result<Ending>>;
 
 /// How one attempt ended.
 pub enum Ending {
@@ -80,27 +89,57 @@ impl Call {
         if patience.is_zero() {
             return Err("its timeout is 0".to_owned());
         }
-        Ok(Self { origin, method, url, headers, body: request.body.into(), patience })
+        Ok(Self {
+            origin,
+            method,
+            url,
+            headers,
+            body: request.body.into(),
+            patience,
+            open: Mutex::default(),
+        })
     }
 
     pub fn only_reads(&self) -> bool {
         self.method.is_safe()
     }
 
+    /// Those that may yet change something.
+    pub fn into_open_attempts(self) -> Vec<Exchange> {
+        if self.only_reads() { Vec::new() } else { self.open.into_inner() }
+    }
+
     pub async fn attempt(&self, client: &Client, deadline: Instant) -> Ending {
         let request = client.request(self.method.clone(), self.url.clone());
         let mut request = request.headers(self.headers.clone());
+        let left = Arc::new(Notify::new());
+        request =
+            request.body(reqwest::Body::wrap(Departure::new(self.body.clone(), left.clone())));
         if !(self.body.is_empty() && self.only_reads()) {
             // Some servers refuse a POST that does not say so even when it is empty.
-            request = request.header("content-length", self.body.len()).body(self.body.clone());
+            request = request.header("content-length", self.body.len());
         }
-        match timeout_at(deadline, async { read(request.send().await?).await }).await {
+        let mut exchange: Exchange = Box::pin(async move { read(request.send().await?).await });
+        let time_is_up = async {
+            sleep_until(deadline).await;
+            // One that is still connecting may yet prove to be unsent.
+            _ = timeout(2 * CONNECT_LIMIT, left.notified()).await;
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = &mut exchange => Ok(ended),
+            () = time_is_up => Err(()),
+        };
+        match ended {
             Ok(Ok(ending)) => ending,
             Ok(Err(error)) if error.is_connect() || error.is_builder() => {
                 Ending::Unsent(root_cause(&error))
             }
             Ok(Err(error)) => Ending::Unanswered(root_cause(&error)),
-            Err(_) => Ending::Unanswered("the server did not answer in time".to_owned()),
+            Err(_) => {
+                self.open.lock().push(exchange);
+                Ending::Unanswered("the server did not answer in time".to_owned())
+            }
         }
     }
 }

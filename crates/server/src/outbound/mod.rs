@@ -6,6 +6,8 @@
 mod allowed;
 mod attempts;
 mod call;
+mod departure;
+mod overdue;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -22,6 +24,7 @@ use tokio::task::JoinSet;
 pub use self::allowed::Allowed;
 use self::attempts::Attempts;
 use self::call::Call;
+use self::overdue::Overdue;
 use crate::listen::open_files_max;
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::outbound_attempts::CONNECT_LIMIT;
@@ -44,6 +47,7 @@ struct Caller {
     turns: Vec<Semaphore>,
     /// Made at the first call, since it reads the system's certificates.
     client: OnceLock<Result<Client, String>>,
+    overdue: Overdue,
     inbox: Inbox,
 }
 
@@ -51,7 +55,13 @@ impl Calls {
     pub fn new(allowed: Allowed, inbox: Inbox) -> Self {
         let share = (open_files_max() / 8 / allowed.len().max(1)).clamp(TURNS_MIN, TURNS_MAX);
         let turns = (0..allowed.len()).map(|_| Semaphore::new(share)).collect();
-        let caller = Arc::new(Caller { allowed, turns, client: OnceLock::new(), inbox });
+        let caller = Arc::new(Caller {
+            allowed,
+            turns,
+            client: OnceLock::new(),
+            overdue: Overdue::default(),
+            inbox,
+        });
         Self { runtime: Handle::current(), caller, running: Mutex::default() }
     }
 
@@ -73,11 +83,14 @@ impl Caller {
         let mut attempts = Attempts::new(is_inherited);
         let (answer, effects) = match Call::prepare(&fetch, &self.allowed) {
             Ok(call) => {
+                self.overdue.make_way(fetch.requester, &call).await;
                 let answer = match self.client.get_or_init(connect) {
                     Ok(client) => attempts.make(&call, client, &self.turns[call.origin]).await,
                     Err(why) => attempts.fail(why),
                 };
-                (answer, attempts.may_have_acted() && !call.only_reads())
+                let effects = attempts.may_have_acted() && !call.only_reads();
+                self.overdue.keep(fetch.requester, call);
+                (answer, effects)
             }
             // Another node's list may have let it through.
             Err(why) => (attempts.fail(&why), attempts.may_have_acted()),
