@@ -53,8 +53,8 @@ impl Remote {
     }
 
     /// The same, with a body.
-    pub async fn post(&self, path: &str, body: &Value) -> Result<Value> {
-        Ok(self.gateway()?.ask(Method::POST, path, &body.to_string()).await?)
+    pub async fn post(&self, path: &str, body: &impl serde::Serialize) -> Result<Value> {
+        Ok(self.gateway()?.ask(Method::POST, path, &serde_json::to_string(body)?).await?)
     }
 
     /// For a request that may be repeated: sends it until it has a final answer, or time runs out.

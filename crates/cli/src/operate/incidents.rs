@@ -5,6 +5,7 @@ use std::fmt::Write;
 use anyhow::Result;
 use crank_client::Method;
 use crank_kernel::ActorId;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::Why;
@@ -28,16 +29,16 @@ pub enum Command {
         actor: ActorId,
         method: String,
         /// The argument
-        #[arg(value_name = "JSON", value_parser = crate::actors::json::<Value>, default_value = "null")]
+        #[arg(value_name = "JSON", value_parser = crate::actors::json::<Box<RawValue>>, default_value = "null")]
         #[arg(allow_negative_numbers = true)]
-        argument: Value,
+        argument: Box<RawValue>,
     },
     /// Close a stalled task whose work you have finished: commit its holds, and give its request this result
     Succeed {
         #[command(flatten)]
         incident: Incident,
-        #[arg(value_name = "JSON", value_parser = crate::actors::json::<Value>, allow_negative_numbers = true)]
-        result: Value,
+        #[arg(value_name = "JSON", value_parser = crate::actors::json::<Box<RawValue>>, allow_negative_numbers = true)]
+        result: Box<RawValue>,
     },
     /// Close a stalled task whose effects you have undone: release its holds, and have its request fail
     Fail {
@@ -73,25 +74,43 @@ pub struct Repair {
     accept_repeat: bool,
 }
 
+#[derive(serde::Serialize)]
+struct Resolution {
+    remedy: Remedy,
+    key: Option<String>,
+    accept_repeat: bool,
+    note: String,
+}
+
+/// Values go as they were typed. Parsing them would round long integers, and hide a member that is named twice.
+#[derive(serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Remedy {
+    Retry,
+    Discard,
+    Call { r#type: String, id: String, method: String, args: Box<RawValue> },
+    Succeed(Box<RawValue>),
+    Fail(String),
+}
+
 impl Command {
     pub async fn run(self, report: Report) -> Result<()> {
         let (sent, closed) = ("is being repaired; the list shows how that ends", "is closed");
         let accept_repeat = matches!(&self, Self::Retry(repair) | Self::Call { repair, .. } if repair.accept_repeat);
         let (incident, remedy, effect) = match self {
             Self::List(kernels) => return list(kernels, report).await,
-            Self::Retry(repair) => (repair.incident, json!("retry"), sent),
-            Self::Call { repair, actor: ActorId { actor_type, id }, method, argument } => {
-                let call =
-                    json!({"type": actor_type, "id": id, "method": method, "args": argument});
-                (repair.incident, json!({"call": call}), sent)
-            }
-            Self::Succeed { incident, result } => (incident, json!({"succeed": result}), closed),
-            Self::Fail { incident, reason } => (incident, json!({"fail": reason}), closed),
-            Self::Discard(incident) => (incident, json!("discard"), closed),
+            Self::Retry(repair) => (repair.incident, Remedy::Retry, sent),
+            Self::Call { repair, actor: ActorId { actor_type, id }, method, argument } => (
+                repair.incident,
+                Remedy::Call { r#type: actor_type, id, method, args: argument },
+                sent,
+            ),
+            Self::Succeed { incident, result } => (incident, Remedy::Succeed(result), closed),
+            Self::Fail { incident, reason } => (incident, Remedy::Fail(reason), closed),
+            Self::Discard(incident) => (incident, Remedy::Discard, closed),
         };
         let Incident { name: (kernel, number), key, why, remote } = incident;
-        let body =
-            json!({"remedy": remedy, "key": key, "accept_repeat": accept_repeat, "note": why.note});
+        let body = Resolution { remedy, key, accept_repeat, note: why.note };
         let path = format!("/v1/kernels/{kernel}/incidents/{number}/resolve");
         report.result(&remote.post(&path, &body).await?, format!("{kernel}:{number} {effect}"));
         Ok(())

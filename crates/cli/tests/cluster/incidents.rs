@@ -66,6 +66,10 @@ fn a_stalled_request_is_finished_by_hand_and_its_client_learns_the_outcome() {
         (stalled(cluster)["repairs"][0]["ended"]["outcome"] == "returned").then_some(())
     };
     cluster.wait_for("the repair", mended).unwrap();
+    for (args, key) in [(r#"[{"Add": 6}]"#, "k"), (r#"[{"Add": 1, "Add": 2}]"#, "new")] {
+        let other = ["incidents", "call", name, "puppet/c", "perform", args, "--key", key];
+        assert!(!cluster.crank().args(other).output().unwrap().status.success(), "{args}");
+    }
     crank(&cluster, &["incidents", "succeed", name, r#"["by hand"]"#, "--note", "ticket 41"]);
 
     assert_eq!(

@@ -72,6 +72,8 @@ pub(crate) struct Rules {
 
     /// An event goes only into the feeds of its own app's actors.
     pub guards_feeds: bool,
+    /// An operator's call is refused if another was made for its incident under the same key.
+    pub keeps_repair_keys_apart: bool,
 }
 
 const VERSIONS: [Rules; 3] = [Rules::version(1), Rules::version(2), Rules::version(3)];
@@ -107,6 +109,7 @@ impl Rules {
             rings_beside_floods: version >= 3,
 
             guards_feeds: version >= 3,
+            keeps_repair_keys_apart: version >= 3,
         }
     }
 

@@ -50,6 +50,16 @@ impl State {
         if incident.repairs.iter().any(|repair| repair.command == command) {
             return Ok(None);
         }
+        if matches!(remedy, Remedy::Call(_)) && self.head.rules()?.keeps_repair_keys_apart {
+            let had_key = |it: &crate::Repair| {
+                let earlier = (key, &Remedy::Call(it.invocation.clone()));
+                !matches!(it.outcome, Some(Outcome::Failed(_)))
+                    && it.command == Hash::of(encode(&mut work.scratch, &earlier))
+            };
+            let advice =
+                "another call was made for this incident under that key, and has not failed";
+            require(!incident.repairs.iter().any(had_key), Code::KeyConflict, advice)?;
+        }
         // A discard does not call a repair back, and a letter that was discarded must never run.
         let is_quiet = incident.repairs.iter().all(|repair| repair.outcome.is_some());
         let gives_up = kind == Kind::Stalled && *remedy == Remedy::Discard;

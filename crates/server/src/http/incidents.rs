@@ -60,14 +60,8 @@ struct Resolution {
 enum Wanted {
     Retry,
     Discard,
-    Call {
-        r#type: String,
-        id: String,
-        method: String,
-        #[serde(default)]
-        args: Value,
-    },
-    Succeed(Value),
+    Call { r#type: String, id: String, method: String, args: Option<Box<RawValue>> },
+    Succeed(Box<RawValue>),
     Fail(String),
 }
 
@@ -236,17 +230,21 @@ impl TryFrom<Wanted> for Remedy {
     type Error = ApiError;
 
     fn try_from(wanted: Wanted) -> Result<Self, ApiError> {
-        let cbor = |value: Value| -> Result<Bytes, ApiError> {
-            Ok(Argument::parse(value.to_string().as_bytes()).map_err(ApiError::bad_json)?.0)
+        let cbor = |value: &RawValue| -> Result<Bytes, ApiError> {
+            Ok(Argument::parse(value.get().as_bytes()).map_err(ApiError::bad_json)?.0)
         };
         Ok(match wanted {
             Wanted::Retry => Self::Retry,
             Wanted::Discard => Self::Discard,
             Wanted::Call { r#type, id, method, args } => {
                 let actor = ActorId::new(r#type, id);
-                Self::Call(Invocation { actor, method, argument: cbor(args)? })
+                Self::Call(Invocation {
+                    actor,
+                    method,
+                    argument: cbor(args.as_deref().unwrap_or(RawValue::NULL))?,
+                })
             }
-            Wanted::Succeed(result) => Self::Decide(Outcome::Returned(cbor(result)?)),
+            Wanted::Succeed(result) => Self::Decide(Outcome::Returned(cbor(&result)?)),
             Wanted::Fail(why) => {
                 Self::Decide(Outcome::Failed(Failure::new(FailureKind::Error, why)))
             }
