@@ -166,12 +166,14 @@ impl Crank<'_> {
         if self.trace.is_some() {
             self.note_escrow_waits();
         }
+        let is_first_step = self.is_first_step(task);
         self.account(task);
         if run.program.is_old {
             task.undos.list_only();
         }
         let written = self.written_topics(run.name);
-        self.count_imbalance(task, image.is_some())?;
+        let wakes = written.as_ref().is_some_and(|it| self.may_wake(run.name, it));
+        self.count_imbalance(task, is_first_step && image.is_none() && !wakes)?;
         self.count_footprint(task)?;
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();

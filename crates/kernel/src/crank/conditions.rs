@@ -99,6 +99,11 @@ impl Crank<'_> {
         topics
     }
 
+    /// Whether a crank's writes may end some task's wait for a condition. What that has read is unknown once it has been woken.
+    pub fn may_wake(&self, actor: &ActorName, WrittenTopics(written, _): &WrittenTopics) -> bool {
+        !written.is_empty() && self.state.conditions.count_at(actor) > 0
+    }
+
     /// Takes over the waits that a committed crank has begun, and rings the alarms of those that have read what it wrote.
     #[cold]
     pub fn wake_readers(

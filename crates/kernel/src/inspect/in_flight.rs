@@ -12,14 +12,18 @@ use crank_abi::{Caller, FailureKind};
 use crate::api::id::{Due, InVat};
 use crate::api::in_flight::{InFlight, InFlightKind};
 use crate::crank::parts::holds::abandoned_task;
-use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Verdict, Waiter};
+use crate::messages::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
 use crate::parts::{ESCROW, wire};
 use crate::state::State;
+use crate::streams::era::Withholding;
 use crate::tasks::task::{Task, open_start};
-use crate::{Attempt, Fault, Incident, KernelId, RequestId, Source, escrow};
+use crate::{Attempt, Fault, Incident, KernelId, RequestId, Source, Time, escrow};
 
 /// How many of the open trades that lie on one kernel a cut names, and how many of the suspects.
 pub(super) const NAMED_MAX: usize = 16;
+
+/// The start of the year 9999. Programs that read tables fail on much later times.
+const LATEST_SHOWN: Time = Time(253_370_764_800_000);
 
 /// Which work to list.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,6 +72,8 @@ impl State {
         let stalled = self
             .incidents
             .all_stalled()
+            // That notice stands for no work. Each call that is withheld has an incident of its own.
+            .filter(|it| !is_counted || self.eras.withholding != Withholding::Noticed(it.number))
             .map(|it| (InFlightKind::Stalled, it, it.may_have_changed_escrow()));
         let dead_letters = self
             .incidents
@@ -93,7 +99,8 @@ impl State {
             Ok::<_, Fault>(())
         };
         self.visit_messages(&mut |message, sent| show(message, None, sent))?;
-        let show = |(due, alarm): (&InVat<Due>, _)| show(alarm, Some(due.0.0), None);
+        let latest = if is_counted { LATEST_SHOWN } else { Time(u64::MAX) };
+        let show = |(due, alarm): (&InVat<Due>, _)| show(alarm, Some(due.0.0.min(latest)), None);
         match wanted {
             Wanted::All => self.alarms.range(..).try_for_each(show),
             Wanted::ForClose if is_counted => {
@@ -183,10 +190,9 @@ fn is_trading(task: &Task) -> bool {
         || task.calls.iter().any(|call| call.purpose.is_escrows())
 }
 
-/// A client's handler that has had no effect is no half of anything, and the escrow's own tasks act for a handler.
+/// Even a handler that has had no effect may have been woken by a debit. The escrow's own tasks act for a handler.
 fn is_suspect(task: &Task) -> bool {
-    let is_first = matches!(task.start.lane.from, Sender::Client(_));
-    !is_trading(task) && (!is_first || task.undos.has_effects()) && is_apps(&task.start)
+    !is_trading(task) && is_apps(&task.start)
 }
 
 /// Whether a message runs one of an app's methods. Damage is reported by its delivery or the scrub.

@@ -91,6 +91,37 @@ fn a_credit_that_creates_its_actor_keeps_the_day_open_until_its_debit() {
 }
 
 #[test]
+fn a_debit_of_one_step_keeps_the_day_open_until_the_task_that_it_woke_has_credited() {
+    let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[Op::Until(1, MONTH_MS), Op::Sleep(200), leg(1, &b, 10)]);
+    assert!(cluster.can_close());
+    cluster.run_ops(&a, &[Op::Apply(-10, false), Op::Field(1, false)]);
+    assert!(cluster.cash(&a) + cluster.cash(&b) == 190 && !cluster.can_close());
+    cluster.pass_time(1000);
+    cluster.run_ops(&a, &[reminder()]);
+    assert!(cluster.can_close());
+}
+
+#[test]
+fn a_payment_of_one_step_that_waited_for_the_branches_lets_the_day_close() {
+    let (mut cluster, [a, ..]) = Cluster::of_ledgers(Calm, 0);
+    cluster.call(&format!("ledger/{a}"), "fund", &999_900).bytes();
+    cluster.call(&format!("ledger/{a}"), "split", &()).bytes();
+    cluster.run_ops(&a, &[reminder()]);
+    cluster.run_ops(&a, &[Op::Apply(-999_999, false)]);
+    cluster.pass_time(1000);
+    assert!(cluster.cash(&a) == 1 && cluster.can_close());
+}
+
+#[test]
+fn a_timer_for_the_far_future_is_shown_with_a_date_that_can_be_read() {
+    let (mut cluster, [a, ..]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[Op::Later(u64::MAX / 4, Vec::new())]);
+    let (ends, _) = cluster.close_after(Imbalance::default()).unwrap();
+    assert_eq!(CutEnd::suspects(&ends).next().unwrap().time.unwrap().0, 253_370_764_800_000);
+}
+
+#[test]
 fn half_a_trade_from_before_the_switch_of_the_rules_keeps_the_day_open() {
     let (mut cluster, [a, b, _]) =
         Cluster::under_rules(2, &Settings::new(3), &["bank"], Calm, 0).with_ledgers();

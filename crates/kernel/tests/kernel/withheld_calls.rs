@@ -118,3 +118,19 @@ fn a_cluster_that_lost_nothing_withholds_nothing() {
     assert_eq!(sent(&cluster).len(), 1);
     cluster.assert_no_incidents();
 }
+
+#[test]
+fn a_withheld_call_keeps_the_day_open_but_the_notice_does_not() {
+    let mut cluster = Cluster::new(3, &["probe"], crate::network::Weather::Calm, 0);
+    let puppet = cluster.id_on(0, "puppet", "p");
+    cluster.begin(&puppet, &[Step::Sleep(SLEEP_MS), fetch("POST", "pay")]);
+    cluster.drain();
+    cluster.command(&Command::Restored { mark: 7 }).unwrap();
+    cluster.pass_time(SLEEP_MS);
+    let is_open = |cluster: &mut Cluster, number| {
+        crank_kernel::CutEnd::open_trades(&cluster.counted_cut(number).0).next().is_some()
+    };
+    assert!(is_open(&mut cluster, 1));
+    cluster.resolve_accepting_repeat(&incident(&cluster, "/pay").unwrap(), Remedy::Retry);
+    assert!(incident(&cluster, "this kernel withholds").is_some() && !is_open(&mut cluster, 2));
+}

@@ -12,9 +12,9 @@ use crate::parts::rows::{ACCOUNTS, read_account};
 use crate::tasks::task::{Phase, Task, open_start};
 
 impl Crank<'_> {
-    /// Counts the changes of a crank that is about to be committed.
-    pub fn count_imbalance(&mut self, task: &Task, runs_on: bool) -> Result<(), Fault> {
-        if !self.state.head.rules()?.counts_imbalance || !self.may_be_a_leg(task, runs_on)? {
+    /// Counts the changes of a crank that is about to be committed. It `is_alone` if it is a request's first step and its last, and wakes no task.
+    pub fn count_imbalance(&mut self, task: &Task, is_alone: bool) -> Result<(), Fault> {
+        if !self.state.head.rules()?.counts_imbalance || !self.may_be_a_leg(task, is_alone)? {
             return Ok(());
         }
         for written in self.state.actors.written() {
@@ -28,23 +28,30 @@ impl Crank<'_> {
         Ok(())
     }
 
-    fn may_be_a_leg(&self, task: &Task, runs_on: bool) -> Result<bool, Fault> {
+    fn may_be_a_leg(&self, task: &Task, is_alone: bool) -> Result<bool, Fault> {
         let effects = &self.work.effects;
         if effects.has_no_guest {
             let start = open_start(&task.start)?;
             return Ok(matches!(start.manner, Manner::Call(_)) || abandoned_task(start).is_some());
         }
         // A request that is over after one crank has no other leg.
-        Ok(!is_admission(task)
-            || runs_on
+        Ok(!is_alone
             || !effects.calls.is_empty()
             || effects.forwarded_to.is_some()
             || effects.offspring.has_messages())
     }
-}
 
-fn is_admission(task: &Task) -> bool {
-    matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)))
+    /// Whether a client's request has done nothing before this crank, except to wait for its change to the escrow.
+    pub fn is_first_step(&self, task: &Task) -> bool {
+        let has_only_waited = || {
+            task.claims.len() > 0
+                && !task.undos.has_effects()
+                && !task.offspring.has_messages()
+                && task.calls.iter().next().is_none()
+        };
+        matches!(task.start.lane.from, Sender::Client(_))
+            && (matches!(task.phase, Phase::New) || has_only_waited())
+    }
 }
 
 fn owned(row: Option<Value<'_>>) -> Result<i64, Fault> {
