@@ -4,7 +4,7 @@
 //! all earlier batches. The signature at the cut therefore proves the whole export. Those at checkpoints
 //! prove the state there, say where a forgery begins, and are all that there is if the cluster is gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{BatchIndex, KernelId, Time};
 use crank_node::NodeId;
@@ -29,6 +29,9 @@ pub struct Signed {
     /// They say that no batch is left out that is older than this. If it is long before the export was
     /// asked for, the export is an old one.
     pub as_of: Time,
+    /// Most of them say that the next batch, if there was one, is no later than this.
+    #[serde(skip)]
+    pub(crate) next_by: Time,
     /// How many checkpoints a majority signed on the way.
     pub checkpoints: usize,
 }
@@ -102,10 +105,17 @@ impl Export {
                     as_of: it.as_of,
                 })
         });
-        let (signers, times): (BTreeSet<_>, Vec<_>) =
-            endorsed.map(|it| (it.signature.node, it.as_of)).unzip();
-        let as_of = times.into_iter().min().unwrap_or_default();
-        let version = succession.version_of(&signers, as_of);
+        let endorsed = Vec::from_iter(endorsed.map(|it| (it.signature.node, it.as_of)));
+        let as_of = endorsed.iter().map(|&(_, time)| time).min().unwrap_or_default();
+        let (signers, mut times): (BTreeSet<_>, Vec<_>) =
+            BTreeMap::from_iter(endorsed).into_iter().unzip();
+        times.sort_unstable();
+        // One that lacks the next batch signs the time of its own clock.
+        let next_by = times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        // Former members could sign any `as_of`, so the batches themselves must be from their time too.
+        let is_former = succession.version_of(&signers, Time(u64::MAX)).is_none();
+        let dated = if is_former { as_of.max(self.latest_time(kernel)?) } else { as_of };
+        let version = succession.version_of(&signers, dated);
         // A later group could sign any later end, and that would cover this one.
         let are_successors =
             version > Some(summary.members.epoch) && signers.len() > keyring.replicas / 2;
@@ -132,7 +142,19 @@ impl Export {
             );
             return Err(listing.finding(vouched.next(), INDEX, error));
         }
-        Ok(Signed { kernel, batch: listing.batch, signers, as_of, checkpoints })
+        Ok(Signed { kernel, batch: listing.batch, signers, as_of, next_by, checkpoints })
+    }
+
+    /// The latest time of any of a kernel's batches since the upgrade.
+    fn latest_time(&self, kernel: KernelId) -> Result<Time, Finding> {
+        let spans = self.spans(kernel).into_par_iter().filter(|it| it.last > self.seam(kernel));
+        let latest = spans.map(|span| {
+            let batches = self.segment(kernel, span)?.batches().into_iter().flatten();
+            let times =
+                batches.flat_map(|it| crank_kernel::Batch::decode(&it.batch)).map(|it| it.time);
+            Ok(times.max().unwrap_or_default())
+        });
+        latest.try_reduce(Time::default, |one, other| Ok(one.max(other)))
     }
 
     fn link(&self, kernel: KernelId, span: Span, keyring: &Keyring) -> Result<Link, Finding> {

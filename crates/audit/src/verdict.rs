@@ -96,7 +96,8 @@ impl Finding {
         Self { kernel, batch, file: format!("kernels/{kernel}/{name}"), error: error.to_string() }
     }
 
-    pub(crate) fn in_index(kernel: KernelId, batch: BatchIndex, error: impl ToString) -> Self {
+    /// One about the list of a history's files.
+    pub fn in_index(kernel: KernelId, batch: BatchIndex, error: impl ToString) -> Self {
         Self { kernel, batch, file: INDEX.into(), error: error.to_string() }
     }
 

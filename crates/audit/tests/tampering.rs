@@ -370,6 +370,17 @@ fn former_members_sign_only_for_an_export_from_before_the_auditor_saw_them_gone(
 }
 
 #[test]
+fn former_members_cannot_sign_for_later_batches_by_backdating_the_end() {
+    let mut logs = HONEST.clone();
+    logs[1].last_mut().unwrap().time = Time(NOW.0 + 9);
+    let store = Nodes::run(&logs, &[2, 3]).export();
+    let mut keyring = keyring(&[1, 2, 3, 4, 5], holders(&[1, 2, 3], 0));
+    assert!(passes(&store, &keyring));
+    keyring.note(holders(&[1, 4, 5], 9), Time(NOW.0 + 1));
+    assert!(!passes(&store, &keyring));
+}
+
+#[test]
 fn a_later_group_signs_for_an_end_from_before_it_held_the_kernel() {
     let store = moving([&[1, 2, 3]; 3], &[4, 5]);
     for (version, is_good) in [(3, true), (2, false)] {

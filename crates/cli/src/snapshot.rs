@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use crank_audit::{Export, ObjectStore, SnapshotCut, SnapshotRows};
+use crank_audit::{Export, ObjectStore, Signed, SnapshotCut, SnapshotRows};
 use crank_client::{Method, Snapshot};
 use crank_storage::Store;
 use serde_json::json;
@@ -142,7 +142,7 @@ impl Options {
                 bail!("no majority of kernel {kernel} has signed it");
             }
         }
-        let export = self.proven_export(place)?;
+        let (export, _) = self.proven_export(place)?;
         let rows = self
             .machine
             .ask(&export, "tabulating", |it| it.tabulate_snapshot(snapshot, folder))??;
@@ -158,9 +158,11 @@ impl Options {
     fn check(&self, place: &str, report: Report) -> Result<()> {
         let (folder, scratch) = (&self.destination, tempfile::tempdir()?);
         let snapshot = read(&folder.join(DESCRIPTION))?;
-        let check =
-            |it: crank_audit::Auditor<'_>| it.check_snapshot(&snapshot, folder, scratch.path());
-        let differing = self.machine.ask(&self.proven_export(place)?, "checking", check)??;
+        let (export, ends) = self.proven_export(place)?;
+        let check = |it: crank_audit::Auditor<'_>| {
+            it.check_snapshot(&snapshot, &ends, folder, scratch.path())
+        };
+        let differing = self.machine.ask(&export, "checking", check)??;
         let json = json!({"ok": differing.is_empty(), "id": snapshot.id, "differing": differing});
         let signed = if self.against.has_keys() {
             "a majority has signed"
@@ -179,8 +181,8 @@ impl Options {
         Ok(())
     }
 
-    /// The history, once it has been held to any keys and receipts that were given.
-    fn proven_export(&self, place: &str) -> Result<Export> {
+    /// The history, once it has been held to any keys and receipts that were given, and its ends as those keys have signed them.
+    fn proven_export(&self, place: &str) -> Result<(Export, Vec<Signed>)> {
         let export = Export::at(place).with_context(|| format!("cannot read {place}"))?;
         let (mut proof, receipts) = (self.against.check_keys(&export)?, self.against.receipts()?);
         let checked = self
@@ -189,7 +191,7 @@ impl Options {
         proof.add(&receipts, checked);
         match proof.errors.first() {
             Some(finding) => bail!("the history cannot be trusted: {finding}"),
-            None => Ok(export),
+            None => Ok((export, proof.signed.unwrap_or_default())),
         }
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::reader::SnapshotReader;
 pub use self::tables::SnapshotRows;
-use crate::{AuditError, Auditor, Finding};
+use crate::{AuditError, Auditor, Finding, Signed};
 
 /// Enough of a hash to tell a batch from one that a forced recovery has put in its place.
 const HASH_DIGITS: usize = 16;
@@ -75,12 +75,19 @@ impl SnapshotEnd {
 
 impl Auditor<'_> {
     /// Nobody signs a snapshot's time and id, so they are held to the history. The time is the latest of the
-    /// kernels' own, which is given, and of their next batches. Without all of those, that is only a lower bound.
-    fn check_time(&self, snapshot: &SnapshotCut, reached: Time) -> Result<(), AuditError> {
+    /// kernels' own, which is given, and of their next batches. Where the history lacks one of those, only its signed end bounds that.
+    fn check_time(
+        &self,
+        snapshot: &SnapshotCut,
+        reached: Time,
+        signed: &[Signed],
+    ) -> Result<(), AuditError> {
         let next = |id| self.time_of(id, snapshot.batch(id).next());
         let times = self.kernels(None).into_iter().map(next).collect::<Result<Vec<_>, _>>()?;
         let least = times.iter().flatten().copied().fold(reached, Time::max);
-        let fits = snapshot.time_ms == least || (snapshot.time_ms > least && times.contains(&None));
+        let by = |kernel| signed.get(kernel).map_or(Time(u64::MAX), |it: &Signed| it.next_by);
+        let bounds = times.iter().enumerate().map(|(kernel, time)| time.unwrap_or(by(kernel)));
+        let fits = (least..=bounds.fold(reached, Time::max)).contains(&snapshot.time_ms);
         if fits && snapshot.id.starts_with(&snapshot.id_start()) {
             return Ok(());
         }

@@ -73,6 +73,15 @@ impl Auditor<'_> {
         snapshot: &SnapshotCut,
         folder: &Path,
     ) -> Result<SnapshotRows, AuditError> {
+        self.tabulate_signed(snapshot, &[], folder)
+    }
+
+    fn tabulate_signed(
+        &self,
+        snapshot: &SnapshotCut,
+        signed: &[crate::Signed],
+        folder: &Path,
+    ) -> Result<SnapshotRows, AuditError> {
         let (kernels, first) = (self.kernels(None), KernelId(0));
         let checkpoint = self.history.outline(first)?.checkpoint_by(snapshot.batch(first));
         let written = in_turns(&kernels, self.seats(first, checkpoint), |&id| {
@@ -82,7 +91,11 @@ impl Auditor<'_> {
         });
         let (counts, remainders): (Vec<_>, Vec<Remainder>) =
             written.into_iter().collect::<Result<_, _>>()?;
-        self.check_time(snapshot, remainders.iter().map(|it| it.time).max().unwrap_or_default())?;
+        self.check_time(
+            snapshot,
+            remainders.iter().map(|it| it.time).max().unwrap_or_default(),
+            signed,
+        )?;
         let mut files = Files::create(folder, ACROSS_KERNELS)?;
         files.add_remainders(remainders)?;
         let rows = counts.into_iter().fold(files.close()?, SnapshotRows::plus);
@@ -94,13 +107,15 @@ impl Auditor<'_> {
     }
 
     /// Works a snapshot's tables out again in `scratch`, and returns the files in `folder` that do not have the same rows.
+    /// `signed` has every kernel's end, in order, if the signatures have been checked.
     pub fn check_snapshot(
         &self,
         snapshot: &SnapshotCut,
+        signed: &[crate::Signed],
         folder: &Path,
         scratch: &Path,
     ) -> Result<Vec<PathBuf>, AuditError> {
-        self.tabulate_snapshot(snapshot, scratch)?;
+        self.tabulate_signed(snapshot, signed, scratch)?;
         let mut differing = Vec::new();
         for (table, _) in TABLES {
             let entries = [folder, scratch].map(|it| fs::read_dir(it.join(table)));

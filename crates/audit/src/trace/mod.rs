@@ -41,7 +41,7 @@ pub enum Subject {
 pub struct Trace {
     /// The request. None if the first delivery here did not admit one.
     pub request: Option<String>,
-    /// What its client was told, if it has ended.
+    /// What its client was told, if it has ended, or what an operator has decided since.
     pub outcome: Option<OutcomeView>,
     /// Each is followed by those that it caused, and they by theirs.
     pub deliveries: Vec<Branch>,
@@ -168,12 +168,16 @@ impl<'a> Auditor<'a> {
             search.round(1)?;
             search.follow_all(limit)?;
         }
+        let request = request.or(search.found[0].admitted);
+        let decision =
+            request.and_then(|it| search.scouts.get(&it.kernel)?.decision_on(it)).map(Into::into);
         // A large kernel takes a while to free.
         let (scouts, mut legend) = (std::mem::take(&mut search.scouts), Legend::default());
         for learned in side_by_side(scouts.into_values(), Scout::into_legend) {
             legend.add(learned);
         }
-        Ok(search.into_trace(request, &legend))
+        let trace = search.into_trace(request, &legend);
+        Ok(Trace { outcome: decision.or(trace.outcome), ..trace })
     }
 
     /// Brings up to so many of the kernels that a request will probably reach to its time, side by side.
@@ -252,7 +256,6 @@ impl Search<'_> {
 
     fn into_trace(mut self, request: Option<RequestId>, legend: &Legend) -> Trace {
         let first = self.found.remove(0);
-        let request = request.or(first.admitted);
         let mut children = BTreeMap::<_, Vec<_>>::new();
         self.found.sort_by_key(|delivery| std::cmp::Reverse((delivery.time, delivery.id)));
         for delivery in self.found {

@@ -46,6 +46,8 @@ pub(super) struct Scout<'a> {
     times: BTreeMap<BatchIndex, Time>,
     /// For the deliveries that were found.
     legend: Legend,
+    /// The outcomes that operators gave in the batches whose remedies it has followed.
+    decided: Vec<crank_kernel::Finished>,
 }
 
 struct Window {
@@ -67,8 +69,8 @@ struct Remedies {
 
 impl<'a> Scout<'a> {
     pub fn new(auditor: Auditor<'a>, kernel: KernelId) -> Self {
-        let (cursor, window, claimed, times, legend) = Default::default();
-        Self { auditor, kernel, cursor, window, claimed, times, legend }
+        let (cursor, window, claimed, times, legend, decided) = Default::default();
+        Self { auditor, kernel, cursor, window, claimed, times, legend, decided }
     }
 
     pub fn holds_kernel(&self) -> bool {
@@ -77,6 +79,14 @@ impl<'a> Scout<'a> {
 
     pub fn drop_kernel(&mut self) {
         (self.cursor, self.window) = (None, None);
+    }
+
+    pub fn decision_on(&self, request: RequestId) -> Option<&crank_kernel::Outcome> {
+        self.decided
+            .iter()
+            .filter(|it| it.request == request)
+            .max_by_key(|it| it.batch)
+            .map(|it| &it.outcome)
     }
 
     pub fn into_legend(self) -> Legend {
@@ -196,7 +206,8 @@ impl<'a> Scout<'a> {
                 self.auditor.cursor_after(self.kernel, BatchIndex(attempt.batch.0 - 1))?;
             let before = Place::of(&cursor.kernel);
             let mut remedies = Remedies { incident, sent: Vec::new() };
-            cursor.step(Some(&mut remedies))?;
+            let outputs = cursor.step(Some(&mut remedies))?;
+            self.decided.extend(outputs.into_iter().flat_map(|it| it.decisions));
             leads.extend(
                 remedies.sent.into_iter().map(|sent| Lead::sent(cause, sent, &before, time)),
             );

@@ -46,6 +46,13 @@ fn the_outcome_that_an_operator_gave_to_a_stalled_request_is_borne_out() {
 }
 
 #[test]
+fn a_trace_has_the_outcome_that_an_operator_gave() {
+    let (record, end) = decided(&encode(&"settled by hand"));
+    let trace = record.auditor(1).trace(crank_audit::Subject::Request(end.request), 100).unwrap();
+    assert!(matches!(trace.outcome, Some(crank_audit::OutcomeView::Returned { .. })), "{trace:?}");
+}
+
+#[test]
 fn every_digit_of_a_result_counts_but_not_how_it_is_laid_out() {
     // {"b": 1.5, "a": [2 ** 64]}, the latter as a big integer.
     let cbor = b"\xa2\x61b\xf9\x3e\x00\x61a\x81\xc2\x49\x01\0\0\0\0\0\0\0\0";

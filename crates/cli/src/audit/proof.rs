@@ -56,7 +56,7 @@ pub struct Against {
 #[derive(Default, Serialize)]
 pub struct Proof {
     /// Null if no keys were given.
-    signed: Option<Vec<Signed>>,
+    pub signed: Option<Vec<Signed>>,
     /// How many were borne out.
     receipts: usize,
     /// How many lines and answers among them were no receipts.

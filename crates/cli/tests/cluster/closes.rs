@@ -199,6 +199,22 @@ fn a_check_finds_a_hidden_table_and_a_false_date() {
 }
 
 #[test]
+fn a_check_with_keys_finds_a_later_date_where_the_history_ends_at_the_snapshot() {
+    let cluster = setup(1, 2).shape(1, 2, 1).flags(CALM).start().unwrap();
+    let [folder, keys] = ["day", "keys"].map(|it| path(&cluster, it));
+    crank(&cluster, &["history", "keys", &keys]);
+    crank(&cluster, &["snapshot", &folder]);
+    let check = ["snapshot", &folder, "--check", "--keys", &keys];
+    passes(&cluster, &check);
+    let file = format!("{folder}/snapshot.json");
+    let mut described: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    described["time_ms"] = json!(4_102_444_800_000_u64);
+    described["id"] = json!("21000101T000000Z-0123456789ab");
+    fs::write(&file, described.to_string()).unwrap();
+    assert_eq!(offline(&cluster, &check).0, 1);
+}
+
+#[test]
 fn a_snapshot_is_not_written_beside_a_history_that_stays_unsigned() {
     let cluster = setup(1, 1).shape(1, 1, 1).flags(CALM).start().unwrap();
     let [first, second, history, keys] =
