@@ -1,20 +1,8 @@
-# A repeated 202 names another batch after a restart
+# A repeated 202 named another batch after a restart (K84)
 
-**Fixed in part.** An independent check of the clients found it.
+**Fixed.** An independent check of the clients found it.
 
-K84. A call that still runs is repeated under its key after a restart. Its 202 has the same `request` as at first, but another `batch` and `hash`.
-Promise: D6 (a key has one answer, with request, batch and hash, on every node and after any restart).
-Takes: a clean restart of the nodes.
-Cause: crates/node/src/replica/leader/intake.rs answers with the batch of the repeat unless the first one's hash is still in memory (crates/node/src/node.rs).
-
-## Fix
-
-If a leader's 202 names the batch of the repeat, the door takes the first batch's hash from the index (`first_receipt.rs`), for plain calls and for lines of a batch.
-
-## Test
-
-`a_running_call_keeps_its_receipt_through_a_restart` in `crates/cli/tests/cluster/keys.rs`.
-
-## Cost
-
-One look-up for each repeat of an old running call. If no index answers within 1.5 s, the 202 still names the repeat's batch, which is a true receipt but another one.
+- **The cause.** A leader has only recent hashes in memory, and otherwise answered with the batch of the repeat.
+- **The fix.** The door takes the first batch's hash from the index (`first_receipt.rs`). A 202 always names the batch that saved the call. If no index answers within 1.5 s, it has no hash, as a poll's has none.
+- **The test.** `a_running_call_keeps_its_receipt_through_a_restart` and `an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good`.
+- **The cost.** One look-up for each repeat of an old running call.

@@ -23,7 +23,7 @@ node has read its disk. An intervention names a deadline by the clocks of the no
 
 Closing every connection after any gap would be simpler, but a busy machine would then drop healthy clients.
 
-Not covered: a freeze that neither clock of the machine shows, until the wall clock has been set right.
+A freeze that neither clock of the machine shows was [covered later](k32-freeze-that-no-clock-shows.md).
 
 ## Test
 

@@ -3,8 +3,8 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use crank_kernel::{ActorId, BatchIndex, BranchBooks, KernelId, KeyDigest, RequestId, Time};
@@ -26,6 +26,8 @@ pub struct Index {
     folder: PathBuf,
     /// By kernel.
     recent: Vec<Mutex<Recent>>,
+    /// By kernel, the last batch that no replay can reach for now.
+    lost: Vec<AtomicU64>,
     /// None until it is needed, and after a failure.
     store: Mutex<Option<Arc<Store>>>,
     /// The last failure that a reader has met, for the writer to act on.
@@ -50,6 +52,7 @@ impl Index {
         Self {
             folder,
             recent,
+            lost: (0..kernels).map(|_| AtomicU64::new(0)).collect(),
             store: Mutex::default(),
             failure: Mutex::default(),
             poisonings: AtomicU32::new(0),
@@ -111,6 +114,14 @@ impl Index {
         }
         let store = self.opened().filter(|_| after < Place::at(kernel, recent[0].after()));
         let disk = store.as_ref().map(|store| store.snapshot(kernel)).transpose();
+        let read = |view: View| {
+            let start = view.start();
+            let is_lost = start.batch.0 <= self.lost[kernel.0 as usize].load(Relaxed);
+            Ok(read(view)?.map_err(|why| match why {
+                Unanswered::Gap(_) if is_lost => Unanswered::Lost(start),
+                why => why,
+            }))
+        };
         disk.and_then(|disk| read(View::new(kernel, recent, disk))).unwrap_or_else(|error| {
             let why = Unanswered::Unreadable(error.to_string());
             self.note_failure(error);
@@ -245,6 +256,11 @@ impl Index {
     /// Notes that a kernel's batches up to this one are in an earlier format, and so are no gap.
     pub fn set_origin(&self, kernel: KernelId, origin: BatchIndex) -> Result<(), StoreError> {
         self.opened().map_or(Ok(()), |store| store.amend(kernel, |it| it.set_origin(origin)))
+    }
+
+    /// Notes up to which batch a kernel's history here cannot be replayed, or with 0 that all of it can.
+    pub fn set_lost(&self, kernel: KernelId, until: BatchIndex) {
+        self.lost[kernel.0 as usize].store(until.0, Relaxed);
     }
 
     /// Frees the room of what a kernel has dropped.

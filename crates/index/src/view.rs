@@ -49,6 +49,9 @@ pub enum Unanswered {
     /// Its disk has failed it.
     #[error("{0}")]
     Unreadable(String),
+    /// It lacks batches up to this place, and its replica's history cannot give them.
+    #[error("the history lacks batches before {}", rfc3339(.0.time))]
+    Lost(Place),
 }
 
 pub(crate) struct View {
@@ -73,6 +76,11 @@ impl View {
         let span = disk.as_ref().and_then(|disk| disk.coverage().last_span()).filter(joins);
         let start = span.map(|span| span.after).filter(|start| start.batch < first.batch);
         Self { kernel, start: start.unwrap_or(first), recent, disk }
+    }
+
+    /// It has every batch after this place.
+    pub fn start(&self) -> Place {
+        Place::at(self.kernel, &self.start)
     }
 
     pub fn find(&self, key: KeyDigest) -> Answered<KeyState> {

@@ -10,8 +10,9 @@ use crank_kernel::{Command, Input, KernelId, Time, delay_max_ms};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Now;
 use crate::context::Context;
+use crate::leap::Leaps;
+use crate::{Now, Operation};
 
 /// Two dates of one operation differ by so much only if a word was held up.
 const HELD_UP_MS: u64 = 50;
@@ -38,7 +39,10 @@ pub struct Arrival {
 
 /// The time that each kernel's leader last told a door, and when.
 #[derive(Default)]
-pub struct KernelTimes(FxHashMap<KernelId, (Time, Now)>);
+pub struct KernelTimes {
+    told: FxHashMap<KernelId, (Time, Now)>,
+    leaps: Leaps,
+}
 
 impl Date {
     /// Whether this is nearer the truth than another date of the same operation.
@@ -75,12 +79,21 @@ impl Arrival {
 
 impl KernelTimes {
     pub fn hear(&mut self, kernel: KernelId, time: Time, now: Now) {
-        self.0.insert(kernel, (time, now));
+        self.told.insert(kernel, (time, now));
+        self.leaps.hear(kernel, time, now);
+    }
+
+    /// How an operation came, allowing for a [freeze](crate::leap) that no clock here shows.
+    pub fn arrival_of(&self, operation: &Operation, arrival: Arrival) -> Arrival {
+        match operation {
+            Operation::Call(call, _) if call.key.made_at().is_none() => self.leaps.add_to(arrival),
+            _ => arrival,
+        }
     }
 
     /// The date of an operation, if a leader has told the time lately.
     pub fn date(&self, cx: &Context, kernel: KernelId, arrival: Arrival) -> Option<Date> {
-        let &(Time(time), at) = self.0.get(&kernel)?;
+        let &(Time(time), at) = self.told.get(&kernel)?;
         let time = Time(time.saturating_add(cx.since(at.steady).as_millis() as u64));
         let is_recent = elapsed(at, cx.now) <= cx.config.timing.told_time_lasts();
         is_recent.then(|| arrival.date(time, cx.now))
@@ -93,7 +106,7 @@ fn is_step_of_deploy(command: &Command) -> bool {
 }
 
 /// By whichever clock says more, since the steady one stands still while a machine is suspended.
-fn elapsed(from: Now, to: Now) -> Duration {
+pub fn elapsed(from: Now, to: Now) -> Duration {
     (to.steady - from.steady).max(Duration::from_millis(to.wall.0.saturating_sub(from.wall.0)))
 }
 

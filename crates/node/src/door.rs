@@ -250,7 +250,8 @@ impl Door {
                 Waiter::Client(_) => true,
             },
             Response::TooOld(time) if pending.date.is_none() => {
-                pending.date = Some(pending.arrival.date(time, cx.now));
+                let arrival = cx.kernel_times.arrival_of(&pending.operation, pending.arrival);
+                pending.date = Some(arrival.date(time, cx.now));
                 pending.sent = None;
                 pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
             }
@@ -456,7 +457,8 @@ impl Pending {
         });
         let slip = slip(cx, id, *numbers);
         if self.date.is_none() && self.is_call() {
-            self.date = cx.kernel_times.date(cx, kernel, self.arrival);
+            let arrival = cx.kernel_times.arrival_of(&self.operation, self.arrival);
+            self.date = cx.kernel_times.date(cx, kernel, arrival);
         }
         let (date, revocation, operation) =
             (self.date, self.revocation, Arc::clone(&self.operation));

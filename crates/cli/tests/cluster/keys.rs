@@ -1,5 +1,6 @@
 //! A key has one effect, however it is written and however late it comes.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
@@ -77,4 +78,42 @@ fn a_running_call_keeps_its_receipt_through_a_restart() {
     let line = crank_client::Request::call("drill", "d", "nap").args(&nap).unwrap().key("k");
     assert_eq!(json!(cluster.send(&line.until_saved()).unwrap().hash), first["hash"]);
     assert_eq!(body(&post(&cluster, 1, "drill/d/nap", &headers, &nap.to_string()), 202), first);
+}
+
+#[test]
+fn an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good() {
+    let flags =
+        ["--key-window-ms", "4000", "--checkpoint-bytes", "2000", "--request-timeout-ms", "4000"];
+    let mut cluster = setup(1, 1).shape(1, 1, 1).flags(flags).start().unwrap();
+    let call =
+        |cluster: &_| post(cluster, 1, "drill/d/nap", &[("idempotency-key", "k")], r#"{"ms": 1}"#);
+    let headers = [("idempotency-key", "long"), ("prefer", "respond-async")];
+    let submit =
+        |cluster: &_| body(&post(cluster, 1, "drill/e/nap", &headers, r#"{"ms": 900000}"#), 202);
+    let (first, saved) = (body(&call(&cluster), 200), submit(&cluster));
+    wait_until_forgotten(&mut cluster, &first);
+    cluster.terminate(&[1]).unwrap();
+    let folder = cluster.node(1).data_dir.clone();
+    fs::remove_dir_all(folder.join("index")).unwrap();
+    let files = fs::read_dir(folder.join("kernels/0/history")).unwrap().map(Result::unwrap);
+    let begins_by = |it: &fs::DirEntry| {
+        it.file_name().to_str().unwrap()[..16].parse().ok() <= saved["batch"].as_u64()
+    };
+    let segment = files.filter(begins_by).map(|it| it.path()).max().unwrap();
+    fs::write(&segment, "rot").unwrap();
+    cluster.restart(&[1]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert_eq!(problem(&call(&cluster), 503, Refused).code, "unavailable");
+    let again = submit(&cluster);
+    assert_eq!((&again["batch"], again.get("hash")), (&saved["batch"], None));
+
+    _ = fs::remove_file(segment);
+    let is_gone = |cluster: &crank_harness::Cluster| {
+        (cluster.get(1, "/v1/keys/drill/d/k").ok()?.status == 410).then_some(())
+    };
+    cluster.wait_for("the look-up to be given up", is_gone).unwrap();
+    let feed =
+        |after| cluster.get(1, &format!("/v1/feeds/firm/a?follow=false{after}")).unwrap().status;
+    assert_eq!([feed("&after=0"), feed("")], [410, 200]);
+    body(&post(&cluster, 1, "drill/d/nap", &[("idempotency-key", "new")], r#"{"ms": 1}"#), 200);
 }

@@ -27,7 +27,10 @@ pub struct Success {
 /// What to tell the client of a call or a view.
 pub fn interpret(kernel: KernelId, reply: Reply) -> Result<Success, ApiError> {
     match reply {
-        Reply::Saved(request, batch, hash) => Ok(Success::running(request, batch, Some(hash))),
+        // A key has one receipt, so the hash of a repeat's batch is never given.
+        Reply::Saved(request, batch, hash) => {
+            Ok(Success::running(request, request.batch, (batch == request.batch).then_some(hash)))
+        }
         Reply::Finished(finished) => ended(finished),
         Reply::Read(Answer::View(result), batch) => viewed(result, kernel, batch, Vec::new()),
         Reply::Combined(combined) => {

@@ -81,7 +81,8 @@ impl EarlierUse {
             Operation::Read(Query::Request(any, call.principal.clone()), Freshness::Linearizable);
         let latest = match api.inbox.perform(kernel, read, deadline - asked).await {
             Reply::Read(Answer::Request(RequestState::Absent), _) => {
-                let until = asked + Duration::from_millis(api.settings.kernel.key_window_ms / 4);
+                let lasts = Duration::from_millis(api.settings.kernel.key_window_ms / 4);
+                let until = asked + lasts.min(crank_node::KEYS_WORD_LASTS);
                 api.young_kernels.0.write().insert(kernel, until);
                 return Ok(false);
             }
@@ -97,8 +98,8 @@ impl EarlierUse {
                               call's answer, and a new call needs a new key";
                 Err(Problem::new(Code::KeyExpired, detail))
             }
-            // A gap can last for hours or for good, and new calls must not wait for that.
-            Ok(_) | Err(Untold::EarlierFormat(_) | Untold::Gap(_)) => Ok(false),
+            // These batches will never be indexed, so to wait for them would end all calls with such keys.
+            Ok(_) | Err(Untold::EarlierFormat(_) | Untold::Lost(_)) => Ok(false),
             Err(Untold::Late(why)) => {
                 let detail =
                     format!("no index of kernel {kernel} says whether this key was used: {why}");

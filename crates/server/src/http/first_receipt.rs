@@ -15,7 +15,7 @@ pub fn is_missing_from(reply: &Reply) -> bool {
     matches!(reply, Reply::Saved(request, batch, _) if request.batch != *batch)
 }
 
-/// If no index answers in time, the reply stays as it is. That is true too, and the client must hear that its call is saved.
+/// If no index answers in time, the reply stays as it is. The client then hears that its call is saved, but gets no hash.
 pub async fn restore(api: &ApiState, principal: &str, reply: Reply) -> Reply {
     let Reply::Saved(request, ..) = reply else { return reply };
     let deadline = Instant::now() + RECEIPT_PATIENCE;

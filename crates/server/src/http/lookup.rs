@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crank_index::{KeyState, Unanswered};
 use crank_kernel::{
     ActorId, BatchIndex, Code, Finished, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query,
-    Request,
+    Request, RequestId, RequestState,
 };
 use crank_node::{Freshness, Operation, Reply};
 use crank_trust::Need;
@@ -35,8 +35,8 @@ pub const INDEXES_MAX: usize = 4;
 pub enum Untold {
     /// None has it, but its call may be from before an upgrade.
     EarlierFormat(String),
-    /// All have been asked, and some batches are missing.
-    Gap(String),
+    /// All have been asked, and each lacks batches that its history lacks too.
+    Lost(String),
     Late(String),
 }
 
@@ -82,15 +82,14 @@ async fn look_up(
     let mut request = Request { principal, key: given.key.clone(), actor, method, argument };
     let (latest, mut state) = (api.latest_batch(kernel).await?, Ok(KeyState::Unused));
     for key in given.quoted.into_iter().chain([given.key]) {
-        if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_))) {
+        if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_) | Untold::Lost(_))) {
             request.key = key;
             state = find(&api, (kernel, latest), (&request.principal, request.digest()), deadline)
                 .await;
-        }
-        while matches!(state, Err(Untold::Gap(_))) && Instant::now() + RETRY_PAUSE < deadline {
-            sleep(RETRY_PAUSE).await;
-            state = find(&api, (kernel, latest), (&request.principal, request.digest()), deadline)
-                .await;
+            if matches!(state, Err(Untold::EarlierFormat(_) | Untold::Lost(_))) {
+                let kept = api.kept_answer(kernel, &request, deadline).await?;
+                state = kept.map_or(state, |it| Ok(KeyState::Finished(it)));
+            }
         }
     }
     if matches!(state, Ok(KeyState::Unused)) {
@@ -128,26 +127,29 @@ pub async fn find(
     deadline: Instant,
 ) -> Result<KeyState, Untold> {
     let mut why = "no index has answered in time".to_owned();
-    let mut gaps = 0;
+    let mut lacking = Vec::new();
     for turn in 0.. {
         // An index that is only busy or behind may have the batches that the others lack.
-        let gaps_before = std::mem::take(&mut gaps);
+        let lacked = std::mem::take(&mut lacking);
         let ask = async {
-            sleep(RETRY_PAUSE * (turn as u32).saturating_sub(1)).await;
+            if !(1..INDEXES_MAX).contains(&lacked.len()) {
+                sleep(RETRY_PAUSE * (turn as u32).saturating_sub(1)).await;
+            }
             let (_turn, node) = (ASKING.take(principal).await, api.indexes.choose(kernel, turn));
-            api.indexes.ask(node, Question::Key { kernel, at_least, key }, turn).await
+            let answer = api.indexes.ask(node, Question::Key { kernel, at_least, key }, turn).await;
+            answer.map(|it| (node, it))
         };
         match timeout_at(deadline, ask).await {
-            Ok(Ok(Answer::Key(Ok(state)))) => return Ok(state),
-            Ok(Ok(Answer::Key(Err(unanswered)))) => {
+            Ok(Ok((_, Answer::Key(Ok(state))))) => return Ok(state),
+            Ok(Ok((node, Answer::Key(Err(unanswered))))) => {
                 why = unanswered.to_string();
                 match unanswered {
                     Unanswered::EarlierFormat(_) => return Err(Untold::EarlierFormat(why)),
-                    Unanswered::Gap(_) | Unanswered::Unreadable(_) => gaps = gaps_before + 1,
+                    Unanswered::Lost(_) => lacking = [lacked, vec![node]].concat(),
                     _ => {}
                 }
-                if gaps >= INDEXES_MAX {
-                    return Err(Untold::Gap(why));
+                if lacking.len() >= INDEXES_MAX && api.indexes.are_most(kernel, &lacking) {
+                    return Err(Untold::Lost(why));
                 }
             }
             Ok(Err(silence)) => why = silence,
@@ -167,7 +169,11 @@ impl Untold {
                 );
                 ApiError::refused(StatusCode::GONE, "not_indexed", detail)
             }
-            Self::Gap(why) | Self::Late(why) => not_indexed(kernel, &why),
+            Self::Lost(why) => {
+                let detail = format!("{why}, and no later one has this key");
+                ApiError::refused(StatusCode::GONE, "not_indexed", detail)
+            }
+            Self::Late(why) => not_indexed(kernel, &why),
         }
     }
 }
@@ -189,6 +195,27 @@ impl ApiState {
             return Err(Problem::new(Code::Forbidden, detail).into());
         }
         Ok(self.kernel_of(actor, self.catalog.vats(&actor.actor_type, Instant::now()).await?))
+    }
+
+    /// How the call with this key has ended, if the kernel itself still keeps that.
+    async fn kept_answer(
+        &self,
+        kernel: KernelId,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Option<Finished>, ApiError> {
+        let any = RequestId { kernel, batch: BatchIndex(0), key: request.digest() };
+        let read = Operation::Read(
+            Query::Request(any, request.principal.clone()),
+            Freshness::Linearizable,
+        );
+        match self.inbox.perform(kernel, read, deadline - Instant::now()).await {
+            Reply::Read(crank_kernel::Answer::Request(RequestState::Finished(it)), _) => {
+                Ok(Some(it))
+            }
+            Reply::Read(..) => Ok(None),
+            refusal => Err(turned_away(refusal)),
+        }
     }
 
     /// The latest batch, unless a request with this key then waits for its first crank. No index knows of such a one.

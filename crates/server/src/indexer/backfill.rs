@@ -11,9 +11,9 @@ use std::thread::sleep;
 use bytes::Bytes;
 use crank_audit::{Auditor, Budget, Finding, History, Live, Origin, Progress};
 use crank_index::Gap;
-use crank_kernel::{KernelId, Memory, Sandbox};
+use crank_kernel::{BatchIndex, KernelId, Memory, Sandbox};
 use crank_node::NodeId;
-use crank_storage::Reader;
+use crank_storage::{Inventory, Reader};
 use tokio::runtime::Handle;
 
 use super::Indexer;
@@ -93,6 +93,19 @@ impl Backfill {
     /// Says whether it has added anything.
     fn fill_some(&self, kernel: KernelId, gap: Gap) -> Result<bool, Finding> {
         let Some(reader) = self.histories.get(kernel) else { return Ok(false) };
+        let stock = reader.take_stock(Vec::new()).ok();
+        let lost = stock.map(|it| last_beyond_replay(&it, gap.until)).unwrap_or_default();
+        self.indexer.attempt(|index| {
+            index.set_lost(kernel, lost);
+            Ok(())
+        });
+        if lost == gap.until {
+            return Err(Finding::in_index(
+                kernel,
+                lost,
+                "the history lacks batches that lead to it",
+            ));
+        }
         let (own, mut filled) = (OwnHistory { backfill: self, kernel, reader }, Ok(false));
         let (history, progress) = (Live::open(&own)?, Progress::default());
         let seam = history.outline(kernel)?.seam;
@@ -102,13 +115,14 @@ impl Backfill {
         let budget = Budget { jobs: std::num::NonZeroUsize::MIN, ..Budget::default() };
         let auditor = Auditor { budget, ..Auditor::new(&history, &self.sandbox, &progress) };
         self.indexer.attempt(|index| {
-            let excerpts = auditor.excerpts(kernel, gap.after, gap.until).map_while(|excerpt| {
-                filled = excerpt.as_ref().map(|_| true).map_err(Finding::clone);
-                // Only the next count may say that nothing is left.
-                let missing = &self.metrics.unindexed_batches;
-                missing.store(missing.load(Relaxed).saturating_sub(1).max(1), Relaxed);
-                excerpt.ok().filter(|_| self.has_room() && self.is_wanted(kernel))
-            });
+            let excerpts =
+                auditor.excerpts(kernel, gap.after.max(lost), gap.until).map_while(|excerpt| {
+                    filled = excerpt.as_ref().map(|_| true).map_err(Finding::clone);
+                    // Only the next count may say that nothing is left.
+                    let missing = &self.metrics.unindexed_batches;
+                    missing.store(missing.load(Relaxed).saturating_sub(1).max(1), Relaxed);
+                    excerpt.ok().filter(|_| self.has_room() && self.is_wanted(kernel))
+                });
             index.fill(kernel, excerpts.map(Arc::new))
         });
         filled
@@ -124,6 +138,28 @@ impl Backfill {
     fn has_room(&self) -> bool {
         self.metrics.memory.lock().0 == Memory::Enough && !self.metrics.disk_short.load(Relaxed)
     }
+}
+
+/// The last batch up to `until` that is in no segment, or that follows such a one with no checkpoint between. It is 0 if there is none.
+fn last_beyond_replay(stock: &Inventory, until: BatchIndex) -> BatchIndex {
+    // What a silent store has is not lost.
+    let (Some(manifest), None) = (&stock.manifest, &stock.store_error) else {
+        return BatchIndex(0);
+    };
+    let kept = manifest.checkpoint.batch;
+    let spans = stock.spans.iter().chain(&stock.spares).map(|it| (it.first, it.last));
+    let mut spans = Vec::from_iter(spans.chain([(kept.next(), BatchIndex(u64::MAX))]));
+    spans.sort_unstable();
+    let (mut reached, mut missing) = (manifest.summary.seam, None);
+    for (first, last) in spans {
+        if reached < until && reached.next() < first {
+            missing = Some(BatchIndex(first.0 - 1));
+        }
+        reached = reached.max(last);
+    }
+    // A checkpoint is trusted only together with the segment that it ends.
+    let entries = stock.landmarks.iter().copied().chain([kept]);
+    missing.map_or(BatchIndex(0), |last| entries.filter(|&it| it > last).fold(until, Ord::min))
 }
 
 impl Origin for OwnHistory<'_> {

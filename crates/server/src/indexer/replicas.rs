@@ -43,6 +43,14 @@ impl Replicas {
         nodes.get((first + turn) % nodes.len().max(1)).copied().unwrap_or(self.me)
     }
 
+    /// Whether these include most of a kernel's indexes. One alone may be of a new replica, which is still fetching its history.
+    pub fn are_most(&self, kernel: KernelId, nodes: &[NodeId]) -> bool {
+        self.control.map().group(kernel).is_some_and(|group| {
+            let all = crank_node::indexers(&group.wanted);
+            2 * all.iter().filter(|it| nodes.contains(it)).count() > all.len()
+        })
+    }
+
     /// The more attempts have failed before this one, the longer it waits. The error says why there is no answer.
     pub async fn ask(
         &self,

@@ -108,6 +108,20 @@ fn a_repeat_that_waited_at_a_paused_node_has_no_second_effect() {
 }
 
 #[test]
+fn a_repeat_that_waited_through_a_freeze_which_no_clock_shows_has_no_second_effect() {
+    let app = tidewater();
+    let mut stage = Stage::with_a_door(&app, WINDOW_MS);
+    assert!(matches!(stage.ask(DOOR, KERNEL, open("firm/a")), Reply::Finished(_)));
+    stage.world.pause(DOOR.0, true);
+    stage.world.ask(DOOR.0, KERNEL, open("firm/a"), PATIENCE);
+    stage.keep_busy(ms(2 * WINDOW_MS));
+    stage.world.set_clock(DOOR.0, -2 * WINDOW_MS as i64);
+    stage.world.resume(DOOR.0);
+    stage.keep_busy(ms(1_000));
+    stage.world.audit();
+}
+
+#[test]
 fn a_resume_that_is_held_up_does_not_lift_a_later_pause() {
     resume_is_held_up(0);
 }

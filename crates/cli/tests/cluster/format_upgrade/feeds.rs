@@ -12,7 +12,7 @@ use crate::stage::{CALM, body, post};
 fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
     let mut old = old_setup("tidewater", 1, 2).start().unwrap();
     let market = Market::open(&old);
-    market.trade(&old, 1);
+    let first = market.trade(&old, 1);
     old.close().unwrap();
     let prepare =
         |folder: &Path| drop(passes(upgrade(&old, old.folder(), folder).args(tidewater())));
@@ -22,7 +22,8 @@ fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
     assert_eq!(quantities(&feed(&new, "ada", &json!("0")).unwrap()), [2]);
     assert_eq!(feed(&new, "ada", &json!("2001-01-01T00:00:00Z")).unwrap_err(), "cursor_expired");
     assert_eq!(market.look_up(&new, 2), answer);
-    let earlier = new.get(1, &format!("/v1/keys/contract/{}/ref%2F1", market.contract(1)));
+    assert_eq!(market.look_up(&new, 1), first);
+    let earlier = new.get(1, &format!("/v1/keys/contract/{}/forgotten", market.contract(1)));
     let problem = body(&earlier.unwrap(), 410);
     assert_eq!(problem["code"], "not_indexed");
     assert!(problem["detail"].as_str().unwrap().contains("crank trace"), "{problem}");

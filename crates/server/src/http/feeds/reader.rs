@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crank_index::{Audience, Cursor, Entry, Forked, Merge, Page, Place, Unanswered, rfc3339};
 use crank_kernel::{BatchIndex, Code, DeliveryId, Event, KernelId, Problem};
+use crank_node::NodeId;
 use crank_node::excerpt::decode_event;
 use futures_util::future::{OptionFuture, join_all};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -15,7 +16,7 @@ use crate::http::ApiState;
 use crate::http::error::ApiError;
 use crate::http::events::frame;
 use crate::http::guard::{Outbox, Places};
-use crate::http::lookup::not_indexed;
+use crate::http::lookup::{INDEXES_MAX, not_indexed};
 use crate::indexer::{Answer, PageWanted, Question};
 use crate::timeouts::indexer::{LAG_MAX_MS, RETRY_PAUSE, ROUND_PAUSE, ROUND_PAUSE_A_NODE};
 use crate::turns::Turns;
@@ -70,6 +71,8 @@ struct Source {
     failures: usize,
     /// When the first of them began, and what went wrong in the last.
     failing: Option<(Instant, Unanswered)>,
+    /// Where each of the last indexes begins, while one after another says that it cannot have what is wanted.
+    lost: Vec<(NodeId, Place)>,
 }
 
 /// Where the wanted pages end. A question for all readers does not wait behind those for single clients.
@@ -291,7 +294,7 @@ impl Sources {
         });
         let (answers, mut fetched) = (join_all(asked).await, Vec::new());
         self.nodes = by_node.len() as u32;
-        for ((asked, _), answer) in by_node.into_values().zip(answers) {
+        for ((node, (asked, _)), answer) in by_node.into_iter().zip(answers) {
             let pages = match answer {
                 Ok(Answer::Pages(pages)) => pages,
                 other => {
@@ -300,7 +303,7 @@ impl Sources {
             };
             for (PageWanted { kernel, .. }, page) in asked.into_iter().zip(pages) {
                 let source = &mut self.kernels[kernel.0 as usize];
-                match page {
+                match source.judge(node, page, |nodes| self.api.indexes.are_most(kernel, nodes)) {
                     Ok(page) => fetched.push(Ok(page)),
                     Err(Unanswered::Expired(place)) => fetched.push(Err(place)),
                     Err(why) => {
@@ -319,6 +322,28 @@ impl Sources {
             }
         }
         Ok(fetched)
+    }
+}
+
+impl Source {
+    /// Events that no replica's history can give have expired.
+    fn judge(
+        &mut self,
+        node: NodeId,
+        page: Result<Page, Unanswered>,
+        are_most: impl Fn(&[NodeId]) -> bool,
+    ) -> Result<Page, Unanswered> {
+        let Err(Unanswered::Lost(start)) = page else {
+            self.lost.clear();
+            return page;
+        };
+        self.lost.push((node, start));
+        if self.lost.len() < INDEXES_MAX
+            || !are_most(&Vec::from_iter(self.lost.iter().map(|it| it.0)))
+        {
+            return page;
+        }
+        Err(Unanswered::Expired(self.lost.drain(..).map(|it| it.1).fold(start, Ord::min)))
     }
 }
 

@@ -1,0 +1,51 @@
+//! Notices that this machine was frozen with both of its clocks, as a paused virtual machine is.
+//!
+//! Only the kernels' times show that: they leap. A call that waited through the freeze looks new, and if its key has no
+//! age, it could run again. The server looks such keys up first, but what it learned before the freeze is void. So for as
+//! long as it may rely on that, those calls count as being as old as the leap.
+
+use std::time::Duration;
+
+use crank_kernel::{KernelId, Time};
+use rustc_hash::FxHashMap;
+
+use crate::Now;
+use crate::date::{Arrival, elapsed};
+
+/// The longest that a server relies on a kernel's word that it has forgotten no key. Nor does it for over a quarter of the key window.
+pub const KEYS_WORD_LASTS: Duration = Duration::from_secs(600);
+/// Less may be the delay of a message.
+const LEAP_MIN: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Leaps {
+    /// A time that each kernel had reached, and when. A word that was held up does not lower it.
+    reached: FxHashMap<KernelId, (Duration, Now)>,
+    /// When the last was noticed, and its length.
+    last: Option<(Now, Duration)>,
+}
+
+impl Leaps {
+    pub fn hear(&mut self, kernel: KernelId, Time(time_ms): Time, now: Now) {
+        let time = Duration::from_millis(time_ms);
+        let (reached, at) = self.reached.get(&kernel).copied().unwrap_or((time, now));
+        self.reached.insert(kernel, (time.max(reached + (now.steady - at.steady)), now));
+        let leap = time.saturating_sub(reached + elapsed(at, now));
+        // A kernel's first batches have no time.
+        if leap >= LEAP_MIN.max(self.before(now, Duration::ZERO)) && reached > leap {
+            self.last = Some((now, leap));
+        }
+    }
+
+    /// The arrival of a call whose key has no age, with any leap that it may have waited through.
+    pub fn add_to(&self, arrival: Arrival) -> Arrival {
+        Arrival { age: arrival.age + self.before(arrival.at, arrival.age), ..arrival }
+    }
+
+    fn before(&self, at: Now, age: Duration) -> Duration {
+        let is_recent = |&(noticed, leap): &(Now, Duration)| {
+            at.steady <= noticed.steady + age + KEYS_WORD_LASTS.min(leap / 2)
+        };
+        self.last.filter(is_recent).map_or(Duration::ZERO, |(_, leap)| leap)
+    }
+}
