@@ -161,6 +161,9 @@ test("a call stays unknown, and keeps its key, whatever is done before it is sen
 
     await call(refuse("paused"));
     assert.match(await told(), /^Refused/);
+    // The browser may have sent it to another node first.
+    await call(tell(503, { code: "unavailable", outcome: "refused", detail: "no" }));
+    assert.match(await told(), /^Unknown/);
     await call(async (route) => (await route.fetch({ timeout: 0 }), route.abort()));
     assert.match(await told(), /^Unknown/);
     await call();

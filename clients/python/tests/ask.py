@@ -13,6 +13,8 @@ if __name__ == "__main__":
             client.read("t", "i", "v", "x" * 70_000)
         elif sys.argv[2] == "feed":
             list(Client(sys.argv[1], timeout_s=5).feed("t", "i"))
+        elif sys.argv[2] == "trace":
+            client.trace("r")
         elif sys.argv[2] == "close":
             client.take_snapshot(close=True)
         else:

@@ -202,7 +202,7 @@ export class Client {
 
   /** Every delivery that a request caused, as `crank trace --json` gives it. For auditors. */
   trace(request: string): Promise<Trace> {
-    return this.#retry<Trace>(get("history", "traces", request), "deliveries");
+    return this.#retry<Trace>({ ...get("history", "traces", request), takesAReplay: true }, "deliveries");
   }
 
   /** All snapshots, oldest first. */
@@ -213,7 +213,7 @@ export class Client {
   /** Reads a view as it was at a snapshot. */
   readAt<T = unknown>(snapshot: string, type: string, id: string, view: string, args?: unknown): Promise<Answer<T>> {
     const wanted = { snapshot, args: args === undefined ? undefined : stringify(args) };
-    return this.#retry<Answer<T>>(ask(["actors", type, id, view], wanted), "result");
+    return this.#retry<Answer<T>>({ ...ask(["actors", type, id, view], wanted), takesAReplay: true }, "result");
   }
 
   /** The kernel where an actor lives, and so where its events are. */
@@ -260,7 +260,7 @@ export class Client {
 
   async #attempt(message: Message, effort: Effort): Promise<string> {
     let body = "";
-    for await (const whole of this.#nodes.attempt(message, effort.attemptLimitMs())) body = whole;
+    for await (const whole of this.#nodes.attempt(message, effort.attemptLimitMs(message.takesAReplay))) body = whole;
     return body;
   }
 

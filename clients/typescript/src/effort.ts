@@ -6,6 +6,8 @@ import type { Sent } from "./request.js";
 
 /** Nodes answer everything within ten seconds by default, so an attempt this old has been lost. */
 const ATTEMPT_LIMIT_MS = 15_000;
+/** The same for an answer that takes a replay, for which a node allows itself 30 seconds. */
+const REPLAY_LIMIT_MS = 35_000;
 /** A node that says sooner than this that a call still runs is taken to be full. */
 const FULL_WAIT_MS = 2000;
 /**
@@ -40,8 +42,8 @@ export class Effort {
     return this.#running !== undefined;
   }
 
-  attemptLimitMs(): number {
-    return Math.max(1, Math.min(ATTEMPT_LIMIT_MS, this.#deadlineMs - performance.now()));
+  attemptLimitMs(takesAReplay = false): number {
+    return Math.max(1, Math.min(takesAReplay ? REPLAY_LIMIT_MS : ATTEMPT_LIMIT_MS, this.#deadlineMs - performance.now()));
   }
 
   /** How many milliseconds to wait before the next attempt, or the error if there is to be none. */

@@ -20,6 +20,7 @@ export interface Message {
   headers?: Record<string, string>;
   body?: string;
   signal?: AbortSignal;
+  takesAReplay?: boolean;
   /** Whether it may keep its connection for ever, and so must not take one that requests wait for. */
   isEndless?: boolean;
   /** Called before the first line of a batch's response, if that has passed a proxy. */

@@ -8,6 +8,7 @@ try {
   if (what === "call") await client.call("t", "i", "m");
   else if (what === "long read") await client.read("t", "i", "v", "x".repeat(70_000));
   else if (what === "feed") await client.feed("t", "i")[Symbol.asyncIterator]().next();
+  else if (what === "trace") await client.trace("r");
   else if (what === "close") await client.takeSnapshot({ close: true });
   else await client.cancel("r");
 } catch (error) {

@@ -4,6 +4,9 @@
 
 import { freshKey, post, Problem } from "./client";
 
+/** Besides 429 and 503, the refusals that a copy of a request can get just after another was admitted. */
+const REFUSED_NOW = ["wrong_cluster", "token_expired", "token_revoked"];
+
 export async function call<T extends { result?: unknown; request?: string }>(
   to: string,
   body: string,
@@ -22,8 +25,10 @@ export async function call<T extends { result?: unknown; request?: string }>(
     return answer;
   } catch (thrown) {
     const { status, code, message, outcome, request } = thrown as Problem;
-    // A refusal says nothing of earlier attempts.
-    const isUnknown = outcome === "unknown" || (outcome === "refused" && earlier !== null);
+    // A refusal says nothing of earlier attempts. A browser makes those by itself, too, if a connection closes.
+    const isOfTheMoment = status === 429 || status === 503 || REFUSED_NOW.includes(code);
+    const mayHaveOthers = earlier !== null || isOfTheMoment;
+    const isUnknown = outcome === "unknown" || (outcome === "refused" && mayHaveOthers);
     if (!isUnknown || code === "key_expired") sessionStorage.removeItem(name);
     throw isUnknown ? new Problem(status, code, message, "unknown", request) : thrown;
   }

@@ -150,7 +150,7 @@ impl Client {
         let kernel = self.known_kernel(request.actor());
         let attempt =
             |failures, deadline| self.attempt_within_rations(request, kernel, failures, deadline);
-        match self.retry_under(self.throttles.of(kernel), ATTEMPT_LIMIT, attempt).await {
+        match self.retry_under(self.throttles.of(kernel), self.timeout, attempt).await {
             Ok((answer, attempts)) => Ok(Answer { attempts, ..answer }),
             Err(error) => Err(Error { may_have_others: request.may_be_saved(), ..error }),
         }

@@ -275,7 +275,8 @@ impl Line {
         let (mut sender, connection) = self.endpoint.dial().await?;
         let lines = Lines { line: self.clone(), gathering: None, turn: None };
         let answer = |index, told| self.with_pipeline(|pipeline| pipeline.answer(index, told));
-        drive(connection, self.exchange(&mut sender, lines, answer)).await?;
+        let note = |is_so| self.with_pipeline(|pipeline| pipeline.set_in_mid_answer(is_so));
+        drive(connection, self.exchange(&mut sender, lines, answer, note)).await?;
         Err(self.lost("the node ended it"))
     }
 
@@ -285,6 +286,7 @@ impl Line {
         sender: &mut SendRequest<B>,
         lines: B,
         answer: impl Fn(u64, Told),
+        note_mid_answer: impl Fn(bool),
     ) -> Result<(), Problem> {
         let head = self.endpoint.head(Method::POST, "/v1/batch").header(referrals::HEADER, "1");
         let request = head
@@ -314,6 +316,7 @@ impl Line {
                 }
             }
             unread.drain(..start);
+            note_mid_answer(!unread.is_empty());
         }
         Ok(())
     }

@@ -121,7 +121,8 @@ impl Client {
 
     /// Every delivery that a request caused, as `crank trace --json` gives it. For auditors.
     pub async fn trace(&self, request: &str) -> Result<serde_json::Value, Error> {
-        self.get(&format!("/v1/history/traces/{}", escape(request))).await
+        let path = format!("/v1/history/traces/{}", escape(request));
+        self.json(hyper::Method::GET, &path, Default::default(), self.timeout()).await
     }
 
     /// The lines that all actors, those of a type or one actor have logged lately.

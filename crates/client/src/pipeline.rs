@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::api::Problem;
+use crate::client::ATTEMPT_LIMIT;
 use crate::{Answer, Request};
 
 /// Lines have gathered once they are this part of those that are unanswered. By Little's law, that takes
@@ -43,20 +44,26 @@ pub(crate) struct Pipeline {
     quick_answer: Duration,
     /// No attempt that waits has an earlier deadline.
     first_deadline: Option<Instant>,
+    /// Whether a part of an answer has come. Any attempt's answer may be that one, or wait behind it.
+    is_in_mid_answer: bool,
 }
 
 #[derive(Debug)]
 struct Waiting {
+    /// From then on it is taken for lost, unless an answer is coming in.
     deadline: Instant,
+    /// When its request's time is up.
+    end: Instant,
     tell: oneshot::Sender<Told>,
 }
 
 impl Pipeline {
     /// Adds a request to the stream. Whatever happens, its receiver is told something.
-    pub fn push(&mut self, request: &Request, deadline: Instant) -> oneshot::Receiver<Told> {
+    pub fn push(&mut self, request: &Request, end: Instant) -> oneshot::Receiver<Told> {
+        let deadline = end.min(Instant::now() + ATTEMPT_LIMIT);
         let (tell, told) = oneshot::channel();
         request.write_line(&mut self.unsent);
-        self.waiting.push_back(Some(Waiting { deadline, tell }));
+        self.waiting.push_back(Some(Waiting { deadline, end, tell }));
         self.first_deadline = Some(self.first_deadline.map_or(deadline, |it| it.min(deadline)));
         let is_news = !self.is_gathering || self.has_gathered();
         if let Some(writer) = self.writer.take_if(|_| is_news) {
@@ -119,13 +126,19 @@ impl Pipeline {
         self.trim();
     }
 
+    /// Notes whether the bytes so far end within an answer.
+    pub fn set_in_mid_answer(&mut self, is_so: bool) {
+        self.is_in_mid_answer = is_so;
+    }
+
     /// Gives up on attempts that are past their deadline. Even an unsent one may yet be sent.
     pub fn expire(&mut self, now: Instant) {
         if self.first_deadline.is_none_or(|first| now < first) {
             return;
         }
+        let due = |it: &Waiting| if self.is_in_mid_answer { it.end } else { it.deadline };
         for slot in &mut self.waiting {
-            if let Some(waiting) = slot.take_if(|waiting| waiting.deadline <= now) {
+            if let Some(waiting) = slot.take_if(|waiting| due(waiting) <= now) {
                 let _ = waiting.tell.send(Err(Problem::unanswered("no answer came in time")));
             }
         }
@@ -195,4 +208,16 @@ mod tests {
         let outcomes = told.map(|told| told.unwrap_err().outcome);
         assert_eq!(outcomes, [Outcome::Failed, Outcome::Unknown, Outcome::Refused]);
     }
+}
+
+#[test]
+fn an_attempt_is_not_taken_for_lost_while_an_answer_comes_in() {
+    let (mut pipeline, now) = (Pipeline::default(), Instant::now());
+    let _told = pipeline.push(&Request::view("t", "i", "v"), now + 100 * ATTEMPT_LIMIT);
+    pipeline.set_in_mid_answer(true);
+    pipeline.expire(now + 99 * ATTEMPT_LIMIT);
+    assert!(pipeline.is_waiting());
+    pipeline.set_in_mid_answer(false);
+    pipeline.expire(now + 99 * ATTEMPT_LIMIT);
+    assert!(!pipeline.is_waiting());
 }

@@ -215,7 +215,9 @@ class Client:
         return range(self._get("apps")["kernels"])
 
     def _get(self, *segments: str, **parameters: str | int | None) -> dict[str, Any]:
-        message = Message("GET", path(*segments) + query(**parameters))
+        target = path(*segments) + query(**parameters)
+        takes_a_replay = segments[0] == "history" or "snapshot" in parameters
+        message = Message("GET", target, takes_a_replay=takes_a_replay)
         return self._retry(message, Effort(self._timeout_s), dict)
 
     def _command(self, target: str, order: object, take: Callable[[dict[str, Any]], T]) -> T:
@@ -235,8 +237,9 @@ class Client:
             # A repeat would keep its connection while the call runs, but a poll is answered at once.
             polled = effort.running_request if may_poll and self._nodes.is_crowded else None
             asked = message if polled is None else Message("GET", path("requests", polled))
+            limit_s = effort.attempt_limit_s(message.takes_a_replay)
             try:
-                with self._nodes.attempt(asked, effort.attempt_limit_s()) as response:
+                with self._nodes.attempt(asked, limit_s) as response:
                     return take(parse(response.read()))
             except Setback as setback:
                 problem = setback.problem

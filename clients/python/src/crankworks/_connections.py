@@ -32,6 +32,7 @@ class Message:
     target: str
     headers: dict[bytes, bytes] = field(default_factory=dict)
     body: bytes | None = None
+    takes_a_replay: bool = False
     is_endless: bool = False
     """Whether it may keep its connection for ever, and so must not wait for a turn as calls do."""
 

@@ -10,6 +10,8 @@ from ._sends import Sends
 
 # Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 ATTEMPT_LIMIT_S = 15.0
+# The same for an answer that takes a replay, for which a node allows itself 30 seconds.
+REPLAY_LIMIT_S = 35.0
 # A node that says sooner than this that a call still runs is taken to be full.
 FULL_WAIT_S = 2.0
 # The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up
@@ -53,8 +55,9 @@ class Effort:
         """The call's id, once a node has said that it is saved and has not ended."""
         return None if self._running is None else self._running.request
 
-    def attempt_limit_s(self) -> float:
-        return max(0.001, min(ATTEMPT_LIMIT_S, self._deadline - time.monotonic()))
+    def attempt_limit_s(self, takes_a_replay: bool = False) -> float:
+        limit_s = REPLAY_LIMIT_S if takes_a_replay else ATTEMPT_LIMIT_S
+        return max(0.001, min(limit_s, self._deadline - time.monotonic()))
 
     def pause_s(self, problem: Problem) -> float:
         """How long to wait before the next attempt. Raises the `Error` if there is to be none."""

@@ -28,6 +28,8 @@ enum Node {
     IsSlowAndOfAnotherCluster,
     /// It opens each stream of a feed, and then ends it with 503. After very many, it says that the cursor has expired.
     HasAStuckFeed,
+    /// It takes longer over a trace than over any call, and then finds no such request.
+    TracesSlowly,
 }
 
 /// The addresses, what is asked, and the outcome.
@@ -49,6 +51,7 @@ const CASES: &[(&[Node], &str, &str)] = &[
     (&[Node::FindsTheTokenExpiredBehindAProxy], "call", "unknown (token_expired)"),
     (&[Node::FindsTheTokenExpiredBehindAProxy], "close", "unknown (token_expired)"),
     (&[Node::HasAStuckFeed], "feed", "refused (unavailable)"),
+    (&[Node::TracesSlowly], "trace", "refused (unknown_request)"),
     (&[Node::IsSlowAndOfAnotherCluster, Node::IsBusy], "call", "refused (mixed_clusters)"),
 ];
 
@@ -108,6 +111,10 @@ impl Node {
         let (status, code) = match head.starts_with("post") {
             false if is_feed && count.fetch_add(1, SeqCst) < 200 => (503, "unavailable"),
             false if is_feed => (410, "cursor_expired"),
+            false if head.starts_with("get /v1/history/traces/") => {
+                thread::sleep(Duration::from_secs(16));
+                (404, "unknown_request")
+            }
             false => (200, ""),
             true if self == Self::HasALongTimeLimit && !head.contains("prefer: wait=") => {
                 (401, "kept_waiting")
@@ -153,6 +160,7 @@ fn the_rust_client_reports_what_may_have_happened() {
             "feed" => {
                 client.with_timeout(Duration::from_secs(5)).feed("t", "i").next().await.map(drop)
             }
+            "trace" => client.trace("r").await.map(drop),
             "close" => client.take_snapshot(true).await.map(drop),
             _ => client.cancel("r").await.map(drop),
         }
@@ -170,6 +178,8 @@ fn the_command_line_reports_what_may_have_happened() {
             "call" => &["call", "t/i", "m"][..],
             "long read" => &["read", "t/i", "v", &long],
             "feed" => &["feed", "t/i", "--timeout-ms", "5000"],
+            // It replays the history by itself.
+            "trace" => return "refused (unknown_request)".into(),
             "close" => &["snapshot", "--close", folder.path().to_str().unwrap()],
             _ => &["cancel", &request],
         };

@@ -65,6 +65,7 @@ async fn post(
     let pipeline = Mutex::new(pipeline);
     let answer =
         |index, told: Told| pipeline.lock().answer(index, told.map_err(Problem::through_a_proxy));
+    let note = |is_so| pipeline.lock().set_in_mid_answer(is_so);
     let expired = async {
         while pipeline.lock().is_waiting() {
             sleep(TICK).await;
@@ -73,7 +74,7 @@ async fn post(
     };
     let ended = tokio::select! {
         biased;
-        ended = line.exchange(&mut connection, body, answer) => ended.map_err(Problem::through_a_proxy),
+        ended = line.exchange(&mut connection, body, answer, note) => ended.map_err(Problem::through_a_proxy),
         () = expired => return None,
     };
     let reusable = ended.is_ok().then_some(connection);
