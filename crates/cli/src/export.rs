@@ -119,6 +119,9 @@ pub fn location(text: &str) -> Result<String, Usage> {
         Some((scheme, _)) => {
             Err(Usage(format!("{scheme}:// is not supported; give a folder or s3://")))
         }
+        None if text.starts_with("s3:") => {
+            Err(Usage("a bucket is named as s3://BUCKET/FOLDER".into()))
+        }
         None => match std::path::absolute(crank_files::expand_home(text)) {
             Ok(path) => Ok(path.display().to_string()),
             Err(error) => Err(Usage(error.to_string())),

@@ -47,6 +47,9 @@ impl Options {
 
         let mut tests = project.tests(self.filter.as_deref())?;
         tests.env(PROGRAM, env::current_exe()?).env(MODULE, built.module);
+        if self.seeds.is_some() {
+            tests.env_remove(SEED);
+        }
         for (name, number) in [(SEED, self.seed), (SEEDS, self.seeds)] {
             tests.envs(number.map(|number| (name, number.to_string())));
         }

@@ -25,3 +25,12 @@ fn a_call_that_outlasts_a_clean_stop_is_answered_as_saved() {
     assert!(body(&answer, 202)["request"].is_string());
     cluster.wait_until_ended(2).unwrap();
 }
+
+#[test]
+fn the_logs_say_that_a_restart_has_dropped_lines() {
+    let mut cluster = crate::stage::setup(1, 1).shape(1, 1, 1).start().unwrap();
+    cluster.terminate(&[1]).unwrap();
+    cluster.restart(&[1]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert_eq!(crate::stage::body(&cluster.get(1, "/v1/logs").unwrap(), 200)["gap"], true);
+}

@@ -43,7 +43,7 @@ fn what_a_test_would_overlook_fails_it() {
     let author = Author::start("typescript");
     author.save("src/counter.ts", include_str!("testing/troubles.ts"));
     author.save("tests/counter.test.ts", include_str!("testing/troubles.test.ts"));
-    let (passed, said) = author.shell("crank test --seeds 2");
+    let (passed, said) = author.shell("CRANK_SEED=overruled crank test --seeds 2");
     assert!(!passed, "{said}");
     for expected in [
         r#"the public methods of a trouble are ["#,

@@ -68,3 +68,19 @@ fn a_command_fails_if_its_output_is_lost_but_not_if_its_reader_has_gone() {
     drop(reader);
     assert!(run(writer.into()).status.success());
 }
+
+#[test]
+fn a_mistyped_bucket_is_not_taken_for_a_folder() {
+    let cluster = setup(1, 1).shape(1, 1, 1).without_app().start().unwrap();
+    let export = ["history", "export", "s3:/bucket/folder"];
+    assert!(
+        !cluster
+            .crank()
+            .current_dir(cluster.folder())
+            .args(export)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+}

@@ -133,6 +133,11 @@ impl ApiError {
     pub fn will_pass(&self) -> bool {
         matches!(self.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
     }
+
+    /// Whether it concerns one actor, and lasts until somebody mends that.
+    pub fn needs_an_operator(&self) -> bool {
+        self.0.code == "migration_failed"
+    }
 }
 
 impl IntoResponse for ApiError {

@@ -40,7 +40,10 @@ enum Leave {
 impl Readership {
     /// Fails if the actor has the view, and that fails or does not let the client in.
     pub async fn require(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<(), ApiError> {
-        Self::ask(api, pass, actor).await.map(drop)
+        Self::ask(api, pass, actor).await.map(drop).map_err(|error| match error.status() {
+            StatusCode::FORBIDDEN => error,
+            _ => error.about(&format!("`{FEED_GUARD}` of {actor}")),
+        })
     }
 
     /// Asks those actors that have not been asked. Fails if one of them cannot answer now.
@@ -68,13 +71,7 @@ impl Readership {
                 if matches!(leave, Ok(Leave::NotNeeded)) {
                     self.unguarded_types.insert(actor.actor_type.clone());
                 }
-                let verdict = match leave {
-                    Ok(_) => Ok(true),
-                    Err(refusal) if refusal.status() == StatusCode::FORBIDDEN => Ok(false),
-                    Err(trouble) if trouble.will_pass() => return Err(trouble),
-                    Err(failure) => Err(failure.about(&format!("`{FEED_GUARD}` of {actor}"))),
-                };
-                self.verdicts.insert(actor.clone(), verdict);
+                self.verdicts.insert(actor.clone(), verdict_of(actor, leave)?);
             }
         }
     }
@@ -127,6 +124,19 @@ impl Readership {
     }
 }
 
+/// What an actor's events get. It fails only for a trouble that would meet the other actors too.
+fn verdict_of(
+    actor: &ActorId,
+    leave: Result<Leave, ApiError>,
+) -> Result<Result<bool, ApiError>, ApiError> {
+    match leave {
+        Ok(_) => Ok(Ok(true)),
+        Err(refusal) if refusal.status() == StatusCode::FORBIDDEN => Ok(Ok(false)),
+        Err(trouble) if trouble.will_pass() && !trouble.needs_an_operator() => Err(trouble),
+        Err(failure) => Ok(Err(failure.about(&format!("`{FEED_GUARD}` of {actor}")))),
+    }
+}
+
 /// Whether a type's guard is declared with no result. It then refuses by `forbid` alone. From any other, nothing means no.
 fn returns_nothing(apps: &[App], actor_type: &str) -> bool {
     let manifests = apps.iter().flat_map(|app| [&app.manifest].into_iter().chain(&app.others));
@@ -134,4 +144,13 @@ fn returns_nothing(apps: &[App], actor_type: &str) -> bool {
     let guard = found.and_then(|it| it.methods.iter().find(|it| it.name == FEED_GUARD));
     let schema = guard.and_then(|it| it.result_schema.parse::<Value>().ok());
     schema.is_some_and(|schema| schema["type"] == "null")
+}
+
+#[test]
+fn a_failed_migration_holds_up_only_its_own_actors_events() {
+    let verdict = |code| verdict_of(&ActorId::new("t", "i"), Err(Problem::new(code, "").into()));
+    assert!(matches!(
+        [Code::MigrationFailed, Code::Unavailable].map(verdict),
+        [Ok(Err(_)), Err(_)]
+    ));
 }

@@ -54,7 +54,7 @@ async fn list(State(api): Shared, pass: Pass, given: Given<Parameters>) -> Answe
     let take = |KernelId(kernel), answer| match answer {
         Ok((Answer::Logs(page), BatchIndex(batch))) => {
             lines.extend(page.lines);
-            has_gap |= page.has_gap && after.is_some();
+            has_gap |= page.has_gap;
             read[kernel as usize] = batch;
         }
         _ => silent.push(kernel),
