@@ -69,13 +69,14 @@ fn a_replica_that_fetches_a_later_checkpoint_replaces_its_given_up_segments() {
 
 #[test]
 fn a_damaged_segment_joins_no_given_up_one_to_the_history() {
-    for messages in [0, 40, 60, usize::MAX] {
-        let mut group = two_ahead(24);
-        group.keep_until(2, 8);
-        let planted = plant(&group, 2, &[12, 16, 20, 24]);
-        group.members[2].disk.flip(&planted[3].span().name());
-        catch_up(&mut group, messages);
-    }
+    let mut group = two_ahead(24);
+    group.keep_until(2, 8);
+    let last = plant(&group, 2, &[12, 16, 20, 24])[3].span().name();
+    group.members[2].disk.flip(&last);
+    (0..2).for_each(|who| group.members[who].disk.delete(&last).unwrap());
+    group.restart(2, 24);
+    group.until(is_loaded(2));
+    assert_eq!(count_hashes(&group, 2), 0);
 }
 
 /// The segments beyond the start of its log may be of another past.
