@@ -6,3 +6,4 @@ K75. Such a task stalls if it fails after an effect, and its incident lists the 
 A kernel whose checkpoint is over 1 GiB is refused, which the manual now says.
 
 Format 5 had the caller write the undo, and [that refunded what was never paid](../undo.md). To send those undos would bring that back, and take a rebuilt callee's change back twice.
+An old task's record does not say which of its steps an undo was for, so no conversion can tell the right ones from the wrong. `an_old_task_that_fails_is_undone` is expected to fail.

@@ -61,7 +61,7 @@ record of the call is lost with its batch.
 
 ## Still open
 
-If the peer's history lacks a frame of the lost batches, whatever was ready to run before the last of them left is still written off and listed, though it may be untouched. There are two ways to that.
+This is K31. If the peer's history lacks a frame of the lost batches, whatever was ready to run before the last of them left is still written off and listed, though it may be untouched. There are two ways to that.
 
 - The peer has lost the frame in an earlier vouch of its own, and the sender could not name it even then. That takes a first loss of over 6,000 frames of one stream, or over 2 MiB divided by the number of kernels, and then
   a second loss, at the sender, that reaches back before the first. It is also so if the peer loses the frames between its tally and the search.

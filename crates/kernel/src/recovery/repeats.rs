@@ -99,11 +99,16 @@ impl State {
             && [Mark::Retraced, Mark::Accepted].iter().any(|it| self.eras.mark_for(*it) == mark)
     }
 
+    /// Whether an operator has accepted that work with this mark may repeat whatever lost batches did.
+    pub fn may_repeat_anything(&self, mark: u32) -> bool {
+        self.repeats_need_consent() && mark == self.eras.mark_for(Mark::Accepted)
+    }
+
     /// Whether this kernel's lost batches sent something for a request. Only the receivers list that, so a branch here must not stand in for one.
     pub fn may_repeat_lost_sends(&self, Origin { account, mark, .. }: Origin) -> bool {
         !self.eras.recoveries.is_empty()
             && self.repeats_need_consent()
-            && mark != self.eras.mark_for(Mark::Accepted)
+            && !self.may_repeat_anything(mark)
             && self.traces.of_request(account).is_some()
     }
 
@@ -116,7 +121,7 @@ impl State {
         let is_theirs = |it: &&Incident| it.first_run.as_ref().is_some_and(|it| it.kernel == from);
         let same = Some(start.lineage)..=Some(start.lineage);
         let exact = self.incidents.first_runs(start.origin, message.lane.to, same).find(is_theirs);
-        let is_accepted = start.origin.mark == self.eras.mark_for(Mark::Accepted);
+        let is_accepted = self.may_repeat_anything(start.origin.mark);
         let mut others = self.incidents.first_runs_of_request(start.origin.account);
         if is_accepted { exact } else { exact.or_else(|| others.find(is_theirs)) }.cloned()
     }

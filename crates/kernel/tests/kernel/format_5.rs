@@ -457,6 +457,17 @@ fn an_old_task_that_fails_lists_its_undos_and_sends_none() {
     });
 }
 
+/// This is the known issue K75, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the charge stays")]
+fn an_old_task_that_fails_is_undone() {
+    with_relics(|cluster, moment| {
+        cluster.pass_time(HOUR_MS);
+        moment.call("has charged").outcome(cluster);
+        assert_eq!(charged(cluster, "before"), 0, "the charge stays");
+    });
+}
+
 #[test]
 fn a_pause_holds_and_what_waits_behind_it_goes_on() {
     with_relics(|cluster, moment| {

@@ -3,7 +3,7 @@
 use crank_kernel::{Command, Era, KernelId, Remedy};
 use probe_actors::Step::{self, Add, Book, Call, Count, Put, Send};
 
-use crate::cluster::{Cluster, Ticket};
+use crate::cluster::{Cluster, Ticket, encode};
 use crate::network::Weather::{self, Calm, Stormy};
 use crate::puppets::stage;
 
@@ -190,4 +190,21 @@ fn the_undo_of_a_request_that_was_given_up_can_be_made_by_an_operator() {
     scene.cluster.resolve_accepting_repeat(incident, Remedy::Call(incident.undos[0].clone()));
     scene.cluster.drain();
     assert_eq!(scene.count(1), 30);
+}
+
+#[test]
+fn a_request_that_was_given_up_goes_on_across_kernels_once_an_operator_consents() {
+    let mut scene = Scene::new(Calm, 0);
+    let [a, b, c] = scene.ids.clone();
+    scene.begin(0, 1);
+    scene.run_what_is_lost();
+    scene.lose_both();
+    scene.open(0);
+    let incident = scene.cluster.incidents(0).into_iter().find(|it| it.request.is_some()).unwrap();
+    let mut rest = incident.invocation.clone().unwrap();
+    assert_eq!(rest.actor.id, a);
+    rest.argument = encode(&[Call(b, vec![Call(c, vec![Add(10)])])]);
+    scene.cluster.resolve_accepting_repeat(&incident, Remedy::Call(rest));
+    scene.cluster.drain();
+    assert_eq!(scene.count(2), 11);
 }

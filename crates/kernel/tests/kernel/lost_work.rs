@@ -167,8 +167,8 @@ pub fn flood(c: &str) -> Vec<Step> {
     vec![Send(c.into(), vec![Put(1, "x".repeat(200_000))]); 4]
 }
 
-#[test]
-fn messages_that_are_too_old_to_be_kept_are_listed_together() {
+/// What a kernel lists after its peer has lost a call to it, and a flood after that.
+fn incidents_after_a_large_loss() -> Vec<Incident> {
     let (mut cluster, [_, b, c]) = stage(Calm, 0);
     let survives = cluster.batch(1);
     cluster.tell(&b, &[Call(c.clone(), vec![Add(5)])]);
@@ -176,8 +176,24 @@ fn messages_that_are_too_old_to_be_kept_are_listed_together() {
     cluster.drain();
     cluster.lose(1, survives);
     cluster.drain();
+    cluster.incidents(2)
+}
+
+#[test]
+fn messages_that_are_too_old_to_be_kept_are_listed_together() {
     let is_it = |it: &Incident| it.failure.message.contains("of the messages 1 to ");
-    assert!(cluster.incidents(2).iter().any(is_it));
+    assert!(incidents_after_a_large_loss().iter().any(is_it));
+}
+
+/// This is the known issue K30, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "no incident shows the call")]
+fn a_call_that_is_too_old_to_be_kept_is_listed_by_itself() {
+    let mut calls = incidents_after_a_large_loss().into_iter().filter_map(|it| it.invocation);
+    assert!(
+        calls.any(|it| it.argument == crate::cluster::encode(&[Add(5)])),
+        "no incident shows the call"
+    );
 }
 
 #[test]
