@@ -722,3 +722,11 @@ An independent check read the changes to these tests. Model-labelled.
 
 `split_firms::a_restored_cluster_finishes_the_trades..` had a trade admitted with a firm that was already paused, which is now refused. The trade is now admitted first, behind a cut.
 No demand changed. Nobody else has read that change.
+
+## A paused payee, a quoted key and the list of promises
+
+An independent check read these changes in 96095e44..158fbf7c, and ran neither test. The lists were compared by a program. Model-labelled.
+
+- cli `split_firms::a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_kernels` (0f654002, 158fbf7c): as strict. The old set-up had a sale admitted after its payee's pause, which is the bug `paused-firm-takes-new-trades`. The sale is now saved behind a cut, which must give 202, and the payee is paused before the cut heals. The test still waits for the payer's hold, and still requires all six messages between kernels in the export, the sale's `reply` among them, so a sale that slipped past the pause would fail it. No assertion, limit or amount changed, and the sale is still repeated under its key after the restore. The second commit has the new cut deliver what it held back; the old test had no cut there, and the later cut is unchanged.
+- cli `format_upgrade::feeds`: stricter. `feeds_begin_at_the_upgrade_...` is unchanged, and `a_key_that_was_stored_with_its_quotes_does_not_run_again` is added. That one compares only the request's id, and not the receipt or the books.
+- `checks/promises/PROMISES.md`: as strict or more. All 397 rows equal those of the list that was made at 96095e44, byte for byte and in the same order, with their sources and rules. The 164 B and D rows that this file had at 96095e44 keep their ids and wording, and its notes that excepted text keys from D144 and disowned half of D11 are gone. It now says that a row holds where the manual says less. It leaves out that list's three appendices (where the documents promise less than the brief, what they dropped, and where they disagree), which hold no promise.

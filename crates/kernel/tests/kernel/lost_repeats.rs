@@ -141,7 +141,7 @@ fn the_half_of_a_transfer_that_is_lost_can_be_made_and_the_half_that_stands_take
         };
         let incident = cluster.all_incidents().into_iter().find(is_payees).unwrap();
         let by = |change: i64| {
-            let argument = encode(&BTreeMap::from([("cash", change)])).into();
+            let argument = encode(&BTreeMap::from([("cash", change)]));
             Remedy::Call(Invocation { argument, ..incident.invocation.clone().unwrap() })
         };
         assert_eq!(
