@@ -66,6 +66,8 @@ pub(crate) enum Vote {
     Short(String),
     /// It holds nothing, and can try again. After `Short` this is one-way, since that vote is still to be answered.
     Ready,
+    /// It was woken at this time. That counts as `Ready`, unless it is after the deadline.
+    WokenAt(u64),
 }
 
 /// What the coordinator answers.

@@ -1,6 +1,7 @@
 //! Changes that wait for funds get them oldest first.
 
-use crank_kernel::KernelId;
+use bank_actors::Op;
+use crank_kernel::{Command, KernelId};
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -48,4 +49,22 @@ fn a_change_that_is_short_keeps_its_place_and_its_deadline_while_a_branch_is_awa
     cluster.time.0 += 60_000;
     (0..30).for_each(|_| cluster.step());
     assert_eq!(cluster.fate(older).failure().message, "there is too little bonds");
+}
+
+#[test]
+fn funds_count_by_when_they_came_and_not_by_when_a_paused_caller_hears_of_them() {
+    for (funded_ms, paid) in [(1000, 100), (9000, 0)] {
+        let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
+        let transfer = Op::Transfer("a".into(), "b".into(), 100, Some(8000));
+        let request = cluster.start("ledger/deal", "run", &[transfer]);
+        cluster.drain();
+        cluster.pull("ledger/deal", Command::Pause);
+        cluster.pass_time(funded_ms);
+        cluster.call("ledger/a", "fund", &100).bytes();
+        cluster.drain();
+        cluster.pass_time(20_000);
+        cluster.pull("ledger/deal", Command::Resume);
+        cluster.wait(request);
+        assert_eq!(cluster.combined::<([i64; 3], u64)>("ledger/b", "books").0[2], paid);
+    }
 }

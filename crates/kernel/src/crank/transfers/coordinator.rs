@@ -80,12 +80,15 @@ impl Crank<'_> {
     pub fn take_vote(
         &mut self,
         birth: Birth,
-        vote: (u32, Vote),
+        mut vote: (u32, Vote),
         handle: Option<Handle>,
     ) -> Result<(), Fault> {
-        if handle.is_none() && self.is_overdue(birth)? {
-            // The side still counts as short, so the deadline's wake refuses the transfer.
-            return Ok(());
+        if let Vote::WokenAt(at_ms) = vote.1 {
+            if self.deadline_of(birth).is_some_and(|deadline_ms| deadline_ms < at_ms) {
+                // The side still counts as short, so the deadline's wake refuses the transfer.
+                return Ok(());
+            }
+            vote.1 = Vote::Ready;
         }
         if handle.is_none() && self.stands_still(birth) {
             return self.with_coordinator(birth, |it| it.note_ready(vote.0)).map(drop);
@@ -131,11 +134,10 @@ impl Crank<'_> {
         self.step_coordinator(task, |it| it.end_side(side, end))
     }
 
-    /// Whether its deadline has passed, and it has yet to hear that.
-    fn is_overdue(&self, birth: Birth) -> Result<bool, Fault> {
-        let (head, task) = (&self.state.head, self.state.coordinator(birth));
-        let deadline = task.and_then(|(task, _)| task.calls.last()?.alarm);
-        Ok(head.rules()?.keeps_lines_strictly && deadline.is_some_and(|due| due.0 < head.time))
+    /// Nothing once it has heard that its deadline has come.
+    fn deadline_of(&self, birth: Birth) -> Option<u64> {
+        let (task, _) = self.state.coordinator(birth)?;
+        task.calls.last()?.alarm.map(|(time, _)| time.0)
     }
 
     /// Whether it has agreed to a cancel. It is then woken if that is called off.

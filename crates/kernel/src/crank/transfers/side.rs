@@ -41,7 +41,9 @@ impl Part<'_, '_, '_> {
                     return self.sleep_in_line((changes, birth), asset, this).map(|()| None);
                 }
                 self.side(changes, birth).wake_others();
-                self.vote(proposal, Vote::Ready, this)
+                let woken = Vote::WokenAt(self.store().now_ms());
+                let vote = if self.keeps_lines_strictly()? { woken } else { Vote::Ready };
+                self.vote(proposal, vote, this)
             }
             None | Some(Ruling::Order(Order::Try)) => self.try_side(proposal, changes, this),
             Some(Ruling::Order(Order::Release)) => {
