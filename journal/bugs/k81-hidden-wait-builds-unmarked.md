@@ -1,5 +1,9 @@
 # A TypeScript method that waits behind `any`, or inside a package, builds with no mark
 
-**Open.** An independent check of awaits found it, and no fix has landed.
+**Fixed.** An independent check of awaits found it.
 
-K81. Such a method is isolated, so it loses no update to another delivery, but it may fail with `write_conflict`. The build goes by types, and these hide the wait.
+K81. The build goes by types, and these hide the wait. Such a method was isolated without its author's knowing, and so failed with `write_conflict` only under load.
+
+**Fix.** It now fails at its first wait, on every run and with no effect, and names the two marks. The build still accepts it: to refuse every call through `any` or into a package would refuse methods that never wait.
+
+**Test.** `awaits::the_same_holds_in_typescript`.

@@ -321,10 +321,14 @@ fn the_same_holds_in_typescript() {
     for way in ["number", "member", "row"] {
         assert_eq!(run("alone", way, "end"), conflict, "{way}");
         assert_eq!(run("callsAlone", way, "change"), conflict, "{way}");
-        assert_eq!(run("unmarked", way, "change"), conflict, "{way}");
     }
     for way in ["readsLate", "onlyReads", "endsHold"] {
         assert_eq!(run("alone", way, "change"), None, "{way}");
+    }
+
+    for way in ["number", "member", "row"] {
+        let fate = cluster.call("tally/unmarked", "unmarked", &way);
+        assert!(fate.failure().message.contains("must be `@isolated` or"), "{fate:?}");
     }
 
     // Both deposits call before either value is stored, and the two values are the same.

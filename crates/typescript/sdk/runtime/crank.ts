@@ -102,7 +102,6 @@ function start(end: number): void {
   seek(end);
 
   const { use, overlaps, handler } = method;
-  // A method with no mark can wait only in a way that the build does not see, such as inside a package.
   if (!overlaps) isolate();
   if (use === "creates") {
     state.create(construct.bind(undefined, argument));
@@ -145,6 +144,8 @@ function finish(): Status {
   if (method.use !== "reads") state.save(waits);
   if (waits) {
     if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");
+    // The build does not see a wait behind `any`, or inside a package.
+    if (!method.overlaps && arms === undefined) fail("violation", "this method waits, so it must be `@isolated` or `@overlapping`");
     if (result instanceof Undone) fail("panic", "`ctx.undone` was returned while other work was under way: await that first");
     if (hasEnded && !(result instanceof Ending)) result = new Held(result);
     state.release();
