@@ -27,7 +27,7 @@ Three designs were wrong on paper:
 A task agreed only once each of its open calls had. One that made short calls for ever never did, unless it was the one to decide. So [two such callees](bugs/k64-cancel-of-two-callees.md)
 could not be cancelled, nor could [one behind a forward](bugs/cancel-never-ends-after-forward.md). Such a task now takes each reply's undos, but its handler does not hear of the reply until the cancel is off.
 
-Later messages of the same callee can then overtake that reply. So this begins only after a task's 16th call, and the usual short task runs as before. To hold its next call back instead would let its own actor's
+Later messages of the same callee [must then wait too](bugs/refused-cancel-reorders-messages.md). So this begins only after a task's 16th call or a forward, and the usual short task runs as before. To hold its next call back instead would let its own actor's
 later messages overtake that. To give up after a time would free the siblings, but leave the request that most needs a cancel without one.
 
 ## What it costs

@@ -1,6 +1,11 @@
 # A request that changed nothing ends as `stalled`
 
-**Open.** An independent check of undo found it, and no fix has landed.
+**Fixed.** An independent check of undo found it.
 
-K78. It takes a row that is taken out and put back, or stored in other bytes, in a step with no undo, or a callee that answers with a call still open. No money moves.
-The mark errs towards `stalled` [on purpose](../undo.md). The first case could use the comparison in `tasks/step.rs`. In the last, the open call may still have an effect.
+K78. A step with no undo took a row out and put it back, or stored it with its members in another order. That marked its request, since any write did.
+
+**Fix.** Under rules 3 such a step's rows are compared with what it found, as they are for a step with an undo.
+
+**Tests.** `a_row_that_is_put_back_gets_nothing_refunded` and `a_flattened_hash_map_that_is_written_back_gets_nothing_refunded`.
+
+The third case of K78, a callee that answers with a call still open, is no bug. That call may take effect after the request has ended, so `failed` could be false. `a_callee_that_answers_with_a_call_open_makes_a_later_failure_stall` shows one that does.

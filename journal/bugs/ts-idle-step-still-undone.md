@@ -1,6 +1,6 @@
 # A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was
 
-**Fixed in part.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/ts-idle-step-still-undone.py) is expected to fail.
+**Fixed in part.** An independent check found it.
 
 A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was. There is no incident.
 
@@ -11,8 +11,8 @@ Cause: crates/typescript/sdk/undo.ts. `keepOnFailure` sets `hasChangedFields` fo
 by their bytes, which follow a record's order of insertion.
 Control: `noted` without its event.
 
-**Fix.** A `keepOnFailure` that changes no field no longer divides its step, and fields are compared whatever the order of their members.
+**Fix.** A `keepOnFailure` that changes no field no longer divides its step. Fields and rows are compared whatever the order of their members.
 
 **Test.** `nor_has_a_typescript_step_that_changes_nothing`.
 
-**What remains.** The reproduction still shows its case of a row, since the kernel compares rows by their bytes. Beyond [32 KiB in a crank](ts-undo-steps-run-out-of-fuel.md), the order of a field's members counts too, and so does a member that is set to `undefined`.
+**What remains.** Beyond [32 KiB of fields in a crank's steps](ts-undo-steps-run-out-of-fuel.md), the order of a field's members counts too, and so does a member that is set to `undefined`.

@@ -39,7 +39,7 @@ use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::message::{Body, Handle, Message, Waiter};
 use crate::tasks::holders::Holders;
-use crate::tasks::isolation::{Isolation, WriteCounters};
+use crate::tasks::isolation::WriteCounters;
 use crate::tasks::lives::{CrankLife, Lives};
 use crate::tasks::residents::Residents;
 use crate::tasks::task::{Phase, Task};
@@ -169,14 +169,14 @@ impl Tasks {
         for id in self.residents.at(actor, self.table.values().map(|task| &**task)) {
             if ids.contains(&id) && self.is_outlived(InVat(id, actor.vat())) {
                 let mut task = self.remove(&InVat(id, actor.vat())).expect("it was just listed");
-                Arc::make_mut(&mut task).isolation = Isolation::Unwatched;
+                Arc::make_mut(&mut task).isolation.revive();
                 self.insert(task);
             }
         }
     }
 
     fn is_outlived(&self, id: InVat<TaskId>) -> bool {
-        self.get(&id).is_some_and(|task| task.isolation == Isolation::Outlived)
+        self.get(&id).is_some_and(|task| task.isolation.is_outlived())
     }
 
     /// Saves what a [live](crate::tasks::live) task waits in.

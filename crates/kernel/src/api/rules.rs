@@ -160,6 +160,8 @@ pub(crate) const ASK_FUEL: u64 = 500;
 pub(crate) const EFFECT_FUEL: u64 = 2_000;
 /// What each byte of an ask or answer costs. This bounds a crank's effects to about 60 MB.
 pub(crate) const BYTE_FUEL: u64 = 8;
+/// For each byte of a row that is compared with what its step found.
+pub(crate) const COMPARED_BYTE_FUEL: u64 = 1;
 /// For each call, undo or queued message that a cancel looks at.
 pub(crate) const GLANCE_FUEL: u64 = 200;
 

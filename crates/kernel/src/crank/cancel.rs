@@ -8,7 +8,6 @@ mod task;
 
 use crank_abi::{CallId, Failure, FailureKind, VatId};
 
-use crate::api::id::Due;
 use crate::api::rules::{CANCEL_SEARCH_MS, EFFECT_FUEL};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
@@ -121,20 +120,15 @@ impl Crank<'_> {
     /// Only one ask at a time may decide, so those that go to all kernels do not.
     fn seek(&mut self, ballot: Ballot) -> Result<(), Fault> {
         self.send_everywhere(ballot, Step::Ask { decides: false, route: Route::Everywhere })?;
-        self.put_aside(Body::Cancel(Cancel::Step(ballot, Step::AskAgain))).map(drop)
-    }
-
-    /// Has this vat get a message after a while.
-    fn put_aside(&mut self, body: Body<'_>) -> Result<Due, Fault> {
         let head = &mut self.state.head;
         let due = (Time(head.time.0.saturating_add(CANCEL_SEARCH_MS)), head.next_number());
-        let again = self.alarm(body);
+        let again = self.alarm(Body::Cancel(Cancel::Step(ballot, Step::AskAgain)));
         self.work.chain.add(Link::Alarm, &(due, Some(again.letter.checksum())));
         if let Some(trace) = &mut self.trace {
             trace.alarms.push(Alarm::of(due, &again)?);
         }
         self.state.alarms.insert(due, again);
-        Ok(due)
+        Ok(())
     }
 
     fn send_everywhere(&mut self, ballot: Ballot, step: Step) -> Result<(), Fault> {

@@ -478,6 +478,11 @@ impl Writer<'_, '_> {
         {
             return Ok(Err(failure));
         }
+        if end.is_ok() {
+            let mut fuel = 0;
+            self.excuse_idle_step(&mut fuel)?;
+            self.crank.fuel += fuel;
+        }
         Ok(end)
     }
 }

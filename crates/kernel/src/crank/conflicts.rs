@@ -11,15 +11,20 @@ use crate::tasks::isolation::Isolation;
 /// Whether [`check`] could do anything for an ask other than [`Ask::Watch`].
 #[inline(always)]
 pub(crate) fn may_matter(writer: &Writer<'_, '_>) -> bool {
-    matches!(writer.task.isolation, Isolation::Overtaken | Isolation::Outlived)
-        || writer.crank.state.tasks.write_counters().is_watched(writer.name)
+    matches!(
+        writer.task.isolation,
+        Isolation::Overtaken | Isolation::Outlived | Isolation::Orphaned
+    ) || writer.crank.state.tasks.write_counters().is_watched(writer.name)
 }
 
 /// Applies the rule to an ask that is about to be answered.
 #[inline]
 pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Halt> {
-    if writer.task.isolation == Isolation::Overtaken {
-        if writes_state(writer, ask) || is_other_effect(ask) {
+    if writer.task.isolation.is_overtaken() {
+        if writes_state(writer, ask)
+            || is_other_effect(ask)
+            || writer.task.isolation.is_outlived() && reaches_successor(writer, ask)
+        {
             return Err(conflict(writer));
         }
     } else if writer.task.isolation == Isolation::Outlived {
@@ -74,15 +79,17 @@ fn conflict(writer: &Writer<'_, '_>) -> Halt {
     Halt::Failure(Failure::new(FailureKind::Conflict, message))
 }
 
-/// Whether an ask would change whichever actor has the name next, or read the rows of one that has it now.
+/// Whether an ask would change whichever actor has the name next, or read, wait for or speak for one that has it now.
 #[cold]
 fn reaches_successor(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
     let Address { actor_type, id } = writer.actor;
     let is_own = |to: Address<'_>| (to.actor_type, home_id(to.id)) == (actor_type, home_id(id));
     match ask {
-        Ask::Get { .. } | Ask::Range { .. } => {
-            Rows::new(&writer.crank.state.actors, writer.name).is_in_use()
-        }
+        Ask::Get { .. }
+        | Ask::Range { .. }
+        | Ask::BeginCondition
+        | Ask::Emit { .. }
+        | Ask::EmitTo { .. } => Rows::new(&writer.crank.state.actors, writer.name).is_in_use(),
         Ask::Send(message) | Ask::Call { message, .. } | Ask::Forward(message) => {
             is_own(message.to)
         }

@@ -44,7 +44,7 @@ impl Crank<'_> {
         {
             let (lives, mut life) = (self.state.tasks.lives_mut(), CrankLife::default());
             let premise = match task.isolation {
-                Isolation::Outlived => Premise::IsVacant,
+                gone if gone.is_outlived() => Premise::IsVacant,
                 _ => life.premise_of_change(lives.of(&name), task.lineage),
             };
             lives.commit(&name, &life);
@@ -159,7 +159,7 @@ impl Writer<'_, '_> {
         let is_gone = life.has_destroyed() && state.actors.root(self.name)?.is_none();
         Ok(Some(if is_gone && status == Status::Due {
             Premise::Revives(life.life_to_revive(undo), state.tasks.present_handlers(self.name))
-        } else if is_gone || self.task.isolation == Isolation::Outlived {
+        } else if is_gone || self.task.isolation.is_outlived() {
             Premise::IsVacant
         } else {
             life.premise_of_change(state.tasks.lives().of(self.name), undo)

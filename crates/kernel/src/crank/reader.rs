@@ -167,8 +167,7 @@ impl Lens<'_> {
         (isolation, may_write): (Isolation, bool),
         fuel: &mut u64,
     ) -> Result<Result<Option<Shape>, Failure>, Fault> {
-        let stored =
-            self.state.actors.root(self.name)?.filter(|_| isolation != Isolation::Outlived);
+        let stored = self.state.actors.root(self.name)?.filter(|_| !isolation.is_outlived());
         let mut root = match stored.map(|stored| self.show(None, stored, fuel)).transpose() {
             Ok(root) => root,
             Err(halt) => return halt.into_failure().map(Err),

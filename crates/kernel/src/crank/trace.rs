@@ -138,7 +138,7 @@ pub struct Delivery {
     pub fuel: u64,
     /// Why the crank was rolled back, if it failed.
     pub failure: Option<Failure>,
-    /// Whether a migration failed, so that its message stays to be delivered again.
+    /// Whether a migration failed or a cancel is undecided, so that its message stays to be delivered again.
     pub is_held_back: bool,
     /// The message that was delivered in this one's stead, if any.
     pub repeats: Option<Repeated>,

@@ -2,8 +2,10 @@
 
 use crank_abi::{CallId, Caller, Envelope, home_id};
 
+use crate::Fault;
 use crate::actors::{Place, Written};
-use crate::api::rules::{BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
+use crate::api::rules::{BYTE_FUEL, COMPARED_BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
+use crate::apps::is_reordered;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::writer::{Writer, check_envelope};
@@ -36,11 +38,31 @@ impl Writer<'_, '_> {
                 return Ok(true);
             };
             let before = lens.show(Some(row.map()), before.read()?, converted)?;
-            if *before != *lens.show(Some(row.map()), after.read()?, converted)? {
+            let after = lens.show(Some(row.map()), after.read()?, converted)?;
+            *converted += COMPARED_BYTE_FUEL * after.len() as u64;
+            if !is_reordered(&before, &after) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Precedes the end of a step, which needs no undo if it has only put rows back as they were.
+    #[inline]
+    pub(super) fn excuse_idle_step(&mut self, converted: &mut u64) -> Result<(), Fault> {
+        let (state, undos) = (&*self.crank.state, &self.crank.work.effects.undos);
+        if !self.task.undos.is_marked()
+            && undos.is_marked_only_by_rows(&state.actors)
+            && state.head.rules()?.undoes_exactly
+        {
+            match self.has_step_changed(converted) {
+                Ok(false) => self.crank.work.effects.undos.forget_step(),
+                Ok(true) => {}
+                // A row that cannot be converted counts as changed.
+                Err(halt) => _ = halt.into_failure()?,
+            }
+        }
+        Ok(())
     }
 
     /// Notes changes to the escrow that have no undo.

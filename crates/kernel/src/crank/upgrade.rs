@@ -100,7 +100,7 @@ impl State {
             && (is_pooled || self.mail.reason_aside(vat).is_some())
             && matches!(message.lane.from, Sender::Vat(_) | Sender::Clock)
             && !lacks_code
-            && self.mail.set_aside(message, actor, reason))
+            && self.mail.set_aside(message, actor, Some(reason)))
     }
 
     /// The actor whose code a message would run.
@@ -138,7 +138,8 @@ impl Crank<'_> {
         {
             self.held_back = Some(Box::new(reason.clone()));
         }
-        Ok(self.held_back.is_some())
+        Ok(self.held_back.is_some()
+            || self.state.mail.has_aside(message.lane) && self.follows_kept_reply(message)?)
     }
 
     /// Takes back the run that has just ended, and leaves its message to be delivered again.

@@ -39,6 +39,8 @@ pub(crate) struct Work {
     pub packets: Vec<Packet>,
     /// What operators' remedies have sent, each with its incident's number.
     pub remedies: Vec<(u64, Message)>,
+    /// What cancels have set aside, and is to go back into its lanes after this turn.
+    pub returning: Vec<(crank_abi::VatId, Option<u64>)>,
     pub effects: Effects,
     pub live: LiveTasks,
     pub entry: Vec<u8>,
@@ -70,6 +72,7 @@ impl Work {
             chain: _,
             notices,
             admitted: _,
+            returning: _,
             events,
             fetches,
             packets,

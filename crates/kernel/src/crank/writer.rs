@@ -24,7 +24,6 @@ use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Wai
 use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
-use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::{Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -135,6 +134,7 @@ impl Answers for Writer<'_, '_> {
             Ask::UndoIfChanged(undo) => self.undo_step(undo, self.has_step_changed(converted)?)?,
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {
+                self.excuse_idle_step(converted)?;
                 self.crank.work.effects.undos.end_step();
                 return Ok(0);
             }
@@ -208,7 +208,7 @@ impl<'a> Writer<'a, '_> {
 
     fn set_root(&mut self, value: &[u8]) -> Result<u64, Halt> {
         // Only bookkeeping gets here from a task that has outlived its actor.
-        if self.task.isolation != Isolation::Outlived && !self.keeps_newer_root()? {
+        if !self.task.isolation.is_outlived() && !self.keeps_newer_root()? {
             let writes = self.crank.state.actors.writes();
             self.store(None, value)?;
             self.note_writes(writes);

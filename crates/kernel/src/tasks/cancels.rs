@@ -187,6 +187,10 @@ impl Cancels {
         self.tasks.get(&task).map(|it| &**it)
     }
 
+    pub fn asked_tasks(&self) -> impl Iterator<Item = InVat<TaskId>> {
+        self.tasks.range(..).map(|(task, _)| *task)
+    }
+
     pub fn take_task(&mut self, task: InVat<TaskId>) -> Option<TaskCancel> {
         self.tasks.remove(&task).map(Arc::unwrap_or_clone)
     }

@@ -59,6 +59,15 @@ impl CrankUndos {
         self.step_has_undo |= self.waivers == 0;
     }
 
+    /// Whether nothing marks the crank but the step under way, which has not written the fields.
+    pub fn is_marked_only_by_rows(&self, actors: &Actors) -> bool {
+        !self.mark.is_set() && self.is_marked() && self.step_writes.has_only_rows(actors)
+    }
+
+    pub fn forget_step(&mut self) {
+        self.step_writes.clear();
+    }
+
     /// Notes an effect that no step's undo covers.
     pub fn note_effect(&mut self) {
         if !self.is_bookkeeping {

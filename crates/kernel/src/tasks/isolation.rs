@@ -36,6 +36,8 @@ pub(crate) enum Isolation {
     Overtaken,
     /// The task may overlap, but its actor [has been destroyed](crate::tasks::lives).
     Outlived,
+    /// It is both overtaken and outlived.
+    Orphaned,
 }
 
 /// What the crank under way has done with its actor's state, as far as this rule needs to know.
@@ -64,14 +66,23 @@ impl Isolation {
     }
 
     pub fn is_overtaken(self) -> bool {
-        self == Self::Overtaken
+        matches!(self, Self::Overtaken | Self::Orphaned)
+    }
+
+    pub fn is_outlived(self) -> bool {
+        matches!(self, Self::Outlived | Self::Orphaned)
+    }
+
+    /// Notes that the `destroy` has been undone.
+    pub fn revive(&mut self) {
+        *self = if self.is_overtaken() { Self::Overtaken } else { Self::Unwatched };
     }
 
     /// Notes that another delivery has destroyed the actor.
     pub fn outlive(&mut self) {
         *self = match self {
             Self::Unwatched | Self::Outlived => Self::Outlived,
-            Self::Watching { .. } | Self::Overtaken => Self::Overtaken,
+            Self::Watching { .. } | Self::Overtaken | Self::Orphaned => Self::Orphaned,
         };
     }
 
@@ -162,7 +173,7 @@ pub(crate) fn inherit(tasks: &Tasks, task: &Task, actor: Address<'_>) -> Result<
     Ok(match &caller.phase {
         Phase::Waiting { actor: name, .. } if name.address() == Some(actor) => {
             match caller.isolation {
-                Isolation::Outlived => Isolation::Outlived,
+                gone if gone.is_outlived() => gone,
                 watch => tasks.write_counters().check(name, watch),
             }
         }

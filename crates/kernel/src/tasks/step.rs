@@ -32,6 +32,12 @@ impl StepWrites {
         self.0.iter().any(|(_, waivers)| *waivers == 0)
     }
 
+    /// Whether all of those are to rows. An SDK stores the fields only to tell of a change.
+    pub fn has_only_rows(&self, actors: &Actors) -> bool {
+        let mut writes = self.0.iter().filter(|it| it.1 == 0).flat_map(|it| it.0.clone()).rev();
+        writes.all(|nth| matches!(actors.nth_write(nth).place, Place::Row(_)))
+    }
+
     /// One write for each of the app's values that they leave with other bytes. Those inside more waivers than these are kept
     /// on failure, and do not count.
     pub fn net<'a>(

@@ -317,6 +317,25 @@ fn handlers_that_call_on_and_on_are_cancelled_side_by_side_or_after_a_forward() 
 }
 
 #[test]
+fn so_are_callees_that_forward_after_each_call() {
+    let cases = [[[0, 0], [1, 1]], [[0, 1], [1, 0]], [[2, 2], [1, 2]], [[2, 2], [2, 2]]];
+    for (kernels, front) in cases.into_iter().flat_map(|it| [(it, "g"), (it, "front")]) {
+        let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+        let pairs = kernels.map(|pair| pair.map(|kernel| cluster.id_on(kernel, "gate", "g")));
+        let (front, polled) = (cluster.id_on(0, "gate", front), cluster.id_on(2, "gate", "polled"));
+        let request = cluster.start(&format!("gate/{front}"), "poll_all", &(pairs, polled));
+        (0..30).for_each(|_| cluster.step());
+        let cancel = cluster.begin_cancel(request);
+        for _ in 0..300 {
+            cluster.time.0 += 50;
+            cluster.step();
+        }
+        assert_eq!(*cluster.fate(cancel), Fate::Done, "{kernels:?} from {front}");
+        assert_eq!(cluster.fate(request).failure().kind, FailureKind::Cancelled);
+    }
+}
+
+#[test]
 fn such_a_handler_gets_each_reply_once_if_the_cancel_is_refused() {
     let mut bank = Bank::new();
     let busy = bank.call(1, vec![bank.call(0, vec![Field(1, true)]); 100]);

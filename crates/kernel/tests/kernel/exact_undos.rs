@@ -41,6 +41,7 @@ fn nor_has_a_typescript_step_that_changes_nothing() {
         "keptRow",
         "keptField",
         "reordered",
+        "reorderedRow",
         "around",
         "overtaken",
     ] {

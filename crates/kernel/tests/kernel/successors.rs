@@ -46,7 +46,15 @@ fn the_undo_of_a_destroy_brings_the_same_actor_back_unless_its_name_is_taken() {
 fn a_handler_that_waits_through_a_destroy_may_go_on_but_not_reach_the_successor() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     let add = || vec![Add(1)];
-    let own = [Add(1), Remove(1), Get(1), Destroy, After(1, add()), Send(a.clone(), add())];
+    let own = [
+        Add(1),
+        Remove(1),
+        Get(1),
+        Destroy,
+        After(1, add()),
+        Send(a.clone(), add()),
+        Emit("late".into()),
+    ];
     for (step, succeeds) in own.map(|it| (it, false)).into_iter().chain([(Call(b, add()), true)]) {
         let request = cluster.begin(&a, &[Sleep(5000), Count, step]);
         cluster.drain();
@@ -58,6 +66,29 @@ fn a_handler_that_waits_through_a_destroy_may_go_on_but_not_reach_the_successor(
         }
         assert_eq!(cluster.peek(&a, &[Count, Get(1)]), ["500", "new"]);
     }
+}
+
+#[test]
+fn nor_does_an_isolated_handler_read_the_successor() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let [field, row] = [Count, Get(1)]
+        .map(|it| cluster.start(&format!("puppet/{a}"), "solo", &[Count, Sleep(5000), it]));
+    cluster.drain();
+    cluster.tell(&a, &[Destroy, Add(500), Put(1, "new".into())]);
+    assert_eq!(cluster.wait(field).result::<Vec<String>>(), ["0", "0"]);
+    assert_eq!(cluster.wait(row).failure().kind, crank_abi::FailureKind::Conflict);
+}
+
+#[test]
+fn a_wait_for_a_destroyed_actors_fields_fails_once_it_has_a_successor() {
+    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
+    let waiter = cluster.start("ledger/a", "run", &[Op::Until(1, 60_000)]);
+    for op in [Op::Destroy, Op::Field(1, false)] {
+        cluster.drain();
+        cluster.call("ledger/a", "run", &[op]).bytes();
+    }
+    cluster.drain();
+    assert!(cluster.fate(waiter).failure().message.contains("was destroyed"));
 }
 
 #[test]

@@ -55,12 +55,12 @@ fn an_invoice_is_refunded_only_by_the_request_that_paid_it() {
 
 #[test]
 fn a_row_that_is_put_back_gets_nothing_refunded() {
-    assert_eq!(pay_again("pay_by_take", "pay_by_take"), ("stalled", 0, 1));
+    assert_eq!(pay_again("pay_by_take", "pay_by_take"), CLEAN);
 }
 
 #[test]
 fn a_flattened_hash_map_that_is_written_back_gets_nothing_refunded() {
-    assert_eq!(pay_again("pay_tagged", "pay_tagged"), ("stalled", 0, 1));
+    assert_eq!(pay_again("pay_tagged", "pay_tagged"), CLEAN);
 }
 
 #[test]
@@ -87,6 +87,18 @@ fn a_step_that_names_its_undo_and_then_declines_is_not_refunded() {
     let mut cluster = bank(0, false);
     assert_eq!(attempt(&mut cluster, "try_charge_of_nobody"), CLEAN);
     assert_eq!(cluster.view::<i64>("wallet/new", "cash", &()), 0);
+}
+
+#[test]
+fn a_field_that_is_kept_neither_gets_an_undo_sent_nor_hides_a_charge() {
+    for cash in [50, 1000] {
+        assert_eq!(attempt(&mut bank(cash, false), "noted"), CLEAN, "{cash}");
+        assert_eq!(
+            attempt(&mut bank(cash, false), "noted_with_bonus"),
+            ("failed", 100, 0),
+            "{cash}"
+        );
+    }
 }
 
 #[test]

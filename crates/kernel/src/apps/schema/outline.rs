@@ -10,7 +10,7 @@ use minicbor::data::Type;
 use serde_json::Value;
 
 use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
-pub(crate) use self::cbor::{fingerprints, members, sorted};
+pub(crate) use self::cbor::{fingerprints, is_reordered, members, sorted};
 use super::case::Case;
 use super::spread::spread;
 use super::{Demand, KEYS, STEPS_PER_BYTE, Search, list, notes};

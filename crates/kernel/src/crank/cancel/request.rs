@@ -59,6 +59,7 @@ impl State {
             let lane = Lane { to: task.1, from: Sender::Clock };
             self.mail.post(Message::new(lane, &letter, &mut work.scratch));
         }
+        self.mail.end_all_aside();
         let problem = Problem::new(Code::Unavailable, "a kernel has lost batches; cancel it again");
         let refuse = |asker: Asker| Notice::Refused(asker.attempt, problem.clone());
         work.notices.extend(self.cancels.call_all_off().into_iter().map(refuse));

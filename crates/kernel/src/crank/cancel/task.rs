@@ -28,7 +28,7 @@ impl Crank<'_> {
             (Some(InVat(_, vat)), _) => {
                 return self.send_step(vat, ballot, Step::Ask { decides, route: Route::Behind });
             }
-            (None, Route::Everywhere) => return Ok(()),
+            (None, Route::Everywhere) => return self.let_through(ballot.call),
             (None, Route::Ahead(callee)) if self.is_queued(ballot.call, callee)? => {
                 self.state.cancels.drop_call(ballot.call);
                 return self.reply(Some(ballot.call), Verdict::Failed(cancelled()));
@@ -119,6 +119,7 @@ impl Crank<'_> {
             self.fail_as_cancelled(task)?;
         } else if has_callee_decided {
             cancel.poll.decide();
+            self.give_replies_back(task);
         }
         self.state.cancels.put_task(task.name(), cancel);
         Ok(ends)
@@ -191,7 +192,7 @@ impl Crank<'_> {
     }
 
     fn fail_as_cancelled(&mut self, task: &mut Task) -> Result<(), Fault> {
-        self.give_replies_back(task)?;
+        self.give_replies_back(task);
         self.state.release_holds_by_undos(task)?;
         self.fail(task, cancelled())
     }
@@ -199,7 +200,7 @@ impl Crank<'_> {
     /// Lets a task and its callees go on as if they had never been asked.
     fn go_on(&mut self, task: &Task, cancel: TaskCancel, vote: Option<Vote>) -> Result<(), Fault> {
         self.release(&cancel.poll, task.handles())?;
-        self.give_replies_back(task)?;
+        self.give_replies_back(task);
         self.wake_again(task, cancel.kept_back)?;
         vote.map_or(Ok(()), |vote| self.vote(cancel.ballot, cancel.may_decide, vote))
     }

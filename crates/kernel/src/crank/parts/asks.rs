@@ -26,7 +26,6 @@ use crate::messages::message::Stamp;
 use crate::parts::claims::{Claim, Claims, Stage};
 use crate::parts::rows::{Rows, key_of};
 use crate::parts::{ESCROW, wire};
-use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{Purpose, Wait};
 use crate::tasks::undo::Status;
 use crate::{Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
@@ -253,7 +252,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         let list = changes.read()?;
         let task = self.store.writer().task;
         let progress = match &stage {
-            Stage::Waiting { .. } if task.isolation == Isolation::Outlived => {
+            Stage::Waiting { .. } if task.isolation.is_outlived() => {
                 return Err(outlived());
             }
             Stage::Waiting { kind, since, .. } => self.change(*kind, list, Some(since.0))?,

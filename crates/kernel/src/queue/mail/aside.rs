@@ -3,6 +3,8 @@
 //! To pause that vat would stop actors which the failure does not concern. So the message is set aside, and so is each that must
 //! come after it: those from the same vat, and its actor's own timers, sleeps and timeouts. The next release, or an operator's
 //! resume, puts them all back at the front of their lanes. Once the room here is used up, the vat is paused after all.
+//!
+//! A [cancel](crate::crank::cancel) sets messages aside here too. It gives no reason, and puts them back itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +16,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::message::{Lane, Message, Sender};
 use crate::{ActorId, Fault, Pause};
 
-/// Invariant: a vat has a reason exactly if it has messages here.
+/// Invariant: a vat has a reason only if it has messages here.
 pub(super) struct Aside {
     /// In the order of their turns. Each has the actor that it is for, if that is known.
     messages: Table<(VatId, u64), (Message, Option<ActorId>)>,
@@ -68,7 +70,8 @@ impl Aside {
 
     fn take(&mut self, vat: VatId) -> Vec<Message> {
         self.reasons.remove(&vat);
-        let entries = (0..).map_while(|number| self.messages.remove(&(vat, number)));
+        let keys = Vec::from_iter(self.messages.range((vat, 0)..=(vat, u64::MAX)).map(|it| *it.0));
+        let entries = keys.iter().filter_map(|key| self.messages.remove(key));
         entries.map(|entry| self.summary.remove(entry)).collect()
     }
 }
@@ -78,6 +81,34 @@ impl Mail {
     #[inline]
     pub fn reason_aside(&self, vat: VatId) -> Option<&Pause> {
         self.aside.reasons.get(&vat)
+    }
+
+    /// Whether a message from another vat has been set aside, out of this lane.
+    #[inline]
+    pub fn has_aside(&self, lane: Lane) -> bool {
+        self.aside.summary.weight > 0 && self.must_follow(lane, None)
+    }
+
+    /// The vat and the number of a message that a cancel has set aside.
+    pub fn find_aside(
+        &self,
+        mut is_it: impl FnMut(&Message) -> bool,
+    ) -> Option<(VatId, Option<u64>)> {
+        let mut all =
+            self.aside.messages.range(..).filter(|it| !self.aside.reasons.contains(&it.0.0));
+        all.find(|it| is_it(&it.1.0)).map(|(&(vat, number), _)| (vat, Some(number)))
+    }
+
+    /// Puts that one back or, with no number, all of its vat's. Not to be called during a turn.
+    pub fn bring_back(&mut self, (vat, number): (VatId, Option<u64>)) {
+        let Some(number) = number else { return self.end_aside(vat) };
+        // It is never the first of its lane.
+        if let Some((message, _)) = self.aside.messages.remove(&(vat, number)) {
+            let lane = message.lane;
+            self.aside.summary.weight -= message.weight();
+            self.enqueue(self.id, message);
+            self.run_queue.move_to_front(lane, 1);
+        }
     }
 
     /// Whether a message in this lane, for this actor, must wait for one that has been set aside.
@@ -92,7 +123,12 @@ impl Mail {
     }
 
     /// Keeps a copy of the message whose turn it is, and says whether there was room.
-    pub fn set_aside(&mut self, message: &Message, actor: Option<ActorId>, reason: &Pause) -> bool {
+    pub fn set_aside(
+        &mut self,
+        message: &Message,
+        actor: Option<ActorId>,
+        reason: Option<&Pause>,
+    ) -> bool {
         let (Aside { messages, reasons, summary }, vat) = (&mut self.aside, message.lane.to);
         if summary.weight + message.weight() > self.quotas.vat_backlog {
             return false;
@@ -102,7 +138,7 @@ impl Mail {
             (last.map_or(0, |((_, number), _)| number + 1), (message.clone(), actor));
         summary.add(&entry);
         messages.insert((vat, number), entry);
-        if number == 0 {
+        if let Some(reason) = reason.filter(|_| !reasons.contains(&vat)) {
             reasons.insert(vat, reason.clone());
         }
         true
@@ -118,7 +154,7 @@ impl Mail {
         counts.into_iter().for_each(|(lane, count)| self.run_queue.move_to_front(lane, count));
     }
 
-    pub(super) fn end_all_aside(&mut self) {
+    pub fn end_all_aside(&mut self) {
         let vats = Vec::from_iter(self.aside.reasons().map(|it| it.vat.id));
         vats.into_iter().for_each(|vat| self.end_aside(vat));
     }

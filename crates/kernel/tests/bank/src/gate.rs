@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crankworks::{Context, Map, Result, join};
+use crankworks::{Answer, Context, Map, Result, join, join_all};
 
 #[crankworks::state]
 #[derive(Default)]
@@ -64,6 +64,33 @@ impl Gate {
             true
         };
         ctx.wait_until(Duration::MAX, emits).await
+    }
+
+    /// Has each pair of gates poll the last one, side by side.
+    #[public]
+    #[overlapping]
+    async fn poll_all(
+        ctx: Context<Self>,
+        (pairs, polled): (Vec<[String; 2]>, String),
+    ) -> Result<()> {
+        let poll =
+            |[first, next]: [String; 2]| ctx.actor::<Gate>(&first).poll((next, polled.clone()));
+        join_all(pairs.into_iter().map(poll)).await.into_iter().collect()
+    }
+
+    /// Asks a gate once, and leaves the next round to another, which does the same.
+    #[internal]
+    #[overlapping]
+    async fn poll(ctx: Context<Self>, (next, polled): (String, String)) -> Result<Answer<()>> {
+        Ok(match ctx.actor::<Gate>(&polled).is_raised().await? {
+            true => Answer::Value(()),
+            false => ctx.actor::<Gate>(&next).poll((ctx.id(), polled)).forward(),
+        })
+    }
+
+    #[view]
+    fn is_raised(&self) -> bool {
+        self.level > 0
     }
 
     #[public]

@@ -96,6 +96,37 @@ fn fingerprint(from: &mut Decoder<'_>, depth: usize, all: &mut Vec<Hash>) -> Opt
     Some(hash.0.to_vec())
 }
 
+/// Whether two values differ at most in the order of their maps' members, at any depth.
+pub(crate) fn is_reordered(one: &[u8], other: &[u8]) -> bool {
+    let sum = |value: &[u8]| value.iter().map(|it| u64::from(*it).pow(2)).sum::<u64>();
+    let digest = |value| unordered(&mut Decoder::new(value), 0);
+    one == other
+        || one.len() == other.len()
+            && sum(one) == sum(other)
+            && digest(one).is_some_and(|it| Some(it) == digest(other))
+}
+
+fn unordered(from: &mut Decoder<'_>, depth: usize) -> Option<Vec<u8>> {
+    (depth < DEPTH_MAX).then_some(())?;
+    let (mut left, kind) = match from.datatype().ok()? {
+        Type::Map | Type::MapIndef => (from.map().ok()?, Type::Map),
+        Type::Array | Type::ArrayIndef => (from.array().ok()?, Type::Array),
+        _ => return take(from).map(Vec::from),
+    };
+    let mut parts = Vec::new();
+    while has_next(from, &mut left)? {
+        let mut part = unordered(from, depth + 1)?;
+        if kind == Type::Map {
+            part.extend(unordered(from, depth + 1)?);
+        }
+        parts.push(part);
+    }
+    if kind == Type::Map {
+        parts.sort_unstable();
+    }
+    join(kind, &parts)
+}
+
 /// A value with the members of its maps sorted.
 pub(crate) fn sorted(value: &[u8]) -> Option<Vec<u8>> {
     sort_members(&mut Decoder::new(value), 0)
