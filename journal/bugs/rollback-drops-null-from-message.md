@@ -1,6 +1,6 @@
 # After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/apps/rollback-drops-null-from-message.py) is expected to fail.
+**Fixed.** An independent check found it.
 
 After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 
@@ -11,3 +11,11 @@ Promises: N82, D52, and docs/guide/upgrades.md ("Messages and timers that only t
 Takes: an argument that has come to accept null, and a rollback. The control has no rollback.
 Cause: `takes_value` in crates/kernel/src/apps/schema/literal.rs also tries the value without any of its null members, but the message is delivered with them.
 And `stands_in` takes `limit?: number` for a type that reads null, though its code gets `undefined`.
+
+## Fix
+
+A message is judged with its nulls. One is passed over only if the reader lacks that member, and the writer cannot tell null from nothing. A reader that turns null into `undefined` does not stand in for one that can tell. It needs rules 3.
+
+## Test
+
+`replaced_code::a_timer_stays_on_its_version_if_the_active_one_would_miss_its_null`.

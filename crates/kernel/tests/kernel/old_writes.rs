@@ -61,6 +61,42 @@ fn an_assignment_of_the_value_that_was_shown_is_merged_or_refused() {
 }
 
 #[test]
+fn such_an_assignment_is_not_dropped_if_the_migration_only_adds_a_field() {
+    for rules in [2, RULES] {
+        let (_, fate) = across_a_rollback(
+            (rules, &b"ru".map(|it| build(it, 0))),
+            |it| it.call(PURSE, "start_trial", &()),
+            |it| it.call(PURSE, "disable", &()),
+        );
+        assert_eq!(is_refused(fate), rules == RULES);
+    }
+}
+
+#[test]
+fn an_old_task_that_only_reads_an_array_is_not_held_back() {
+    let [old, new] = ["trials/old", "trials/new"].map(build_project);
+    let mut cluster = after(RULES, &[]);
+    cluster.deploy(&old).unwrap();
+    let task = cluster.start(PURSE, "countLater", &());
+    cluster.drain();
+    cluster.deploy(&new).unwrap();
+    cluster.call(PURSE, "allow", &"trial").bytes();
+    cluster.pass_time(100_000);
+    assert_eq!(cluster.fate(task).result::<u64>(), 0);
+}
+
+#[test]
+fn a_row_that_is_updated_to_what_another_was_is_no_copy() {
+    let (cluster, fate) = across_a_rollback(
+        (RULES, &["trials/old", "trials/new"].map(build_project)),
+        |it| it.call("deck/d", "issue", &()),
+        |it| it.call("deck/d", "age", &()),
+    );
+    assert!(!is_refused(fate));
+    assert_eq!(cluster.view::<Vec<String>>("deck/d", "shown", &()), ["2 false", "3 true"]);
+}
+
+#[test]
 fn old_code_keeps_its_own_order_and_nulls_and_the_nulls_of_new_fields() {
     let modules = ["trials/old", "trials/new"].map(build_project);
     for (rules, method, expected) in [

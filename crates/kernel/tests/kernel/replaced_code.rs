@@ -6,6 +6,7 @@ use probe_actors::Step::{Blind, Sleep};
 use crate::cluster::Cluster;
 use crate::in_flight::build;
 use crate::network::Weather::Calm;
+use crate::typescript::build_project;
 
 const PLAIN: u8 = b'U';
 const GUARDED: u8 = b'V';
@@ -39,6 +40,26 @@ fn a_timer_runs_on_the_active_version_if_that_can_take_this_timer() {
             cluster.assert_replays(1);
         }
     }
+}
+
+#[test]
+fn a_timer_stays_on_its_version_if_the_active_one_would_miss_its_null() {
+    let [old, new] = ["trials/old", "trials/new"].map(build_project);
+    let mut cluster = after(RULES, &[]);
+    [&old, &new].into_iter().for_each(|module| cluster.deploy(module).unwrap());
+    cluster.call("deck/d", "amendLater", &()).bytes();
+    cluster.deploy(&old).unwrap();
+    cluster.pass_time(100_000);
+    cluster.drain();
+    cluster.deploy(&new).unwrap();
+    let expected = [
+        r#"old {"limit":1}"#,
+        r#"new {"limit":null}"#,
+        r#"new {"fee":null}"#,
+        r#"new {"shares":{"ada":null}}"#,
+    ];
+    assert_eq!(cluster.view::<Vec<String>>("deck/d", "shown", &()), expected);
+    cluster.assert_no_incidents();
 }
 
 #[test]

@@ -95,6 +95,7 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'r' => ("old_trials", version_of::<trials::old::Purse>()),
         b's' => ("new_trials", version_of::<trials::new::Purse>()),
         b't' => ("noted_trials", version_of::<trials::noted::Purse>()),
+        b'u' => ("added_trials", version_of::<trials::added::Purse>()),
         b'v' => ("word", version_of::<fees::word::Purse>()),
         b'w' => ("pooled", version_of::<fees::pooled::Purse>()),
         b'x' => ("short", version_of::<pages::short::Purse>()),

@@ -1,19 +1,33 @@
 //! Versions of a timer that sets itself again, and notes which version has run it.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use crankworks::Context;
+
+/// What is the same in all versions, and has a schema that says more than its kind.
+#[crankworks::data]
+pub struct Baggage(u64, BTreeSet<String>, BTreeMap<u32, u64>, f32, IpAddr);
+
+impl Default for Baggage {
+    fn default() -> Self {
+        Self(u64::MAX, ["a".into()].into(), [(1, 2)].into(), 0.1, [127, 0, 0, 1].into())
+    }
+}
 
 #[crankworks::data]
 #[derive(Default)]
 pub struct Round {
     number: u32,
+    baggage: Baggage,
 }
 
 #[crankworks::data]
 #[derive(Default)]
 pub struct WiderRound {
     number: u64,
+    baggage: Baggage,
     note: Option<String>,
 }
 

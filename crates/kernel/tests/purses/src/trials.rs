@@ -79,3 +79,44 @@ macro_rules! version {
 
 version!(new,);
 version!(noted, note);
+
+/// It keeps `enabled`, and its `merge` ends a trial at any write that leaves the purse disabled.
+pub mod added {
+    use super::*;
+
+    #[crankworks::state]
+    #[derive(Default)]
+    pub struct Purse {
+        enabled: bool,
+        has_trial: bool,
+    }
+
+    struct Trials;
+
+    impl Migration for Trials {
+        type Before = old::Purse;
+        type After = Purse;
+
+        fn up(old: old::Purse) -> Result<Purse> {
+            Ok(Purse { enabled: old.enabled, has_trial: false })
+        }
+
+        fn down(new: Purse) -> Result<old::Purse> {
+            Ok(old::Purse { enabled: new.enabled })
+        }
+    }
+
+    impl OldWrites for Trials {
+        fn merge(stored: Purse, old::Purse { enabled }: old::Purse) -> Option<Purse> {
+            Some(Purse { enabled, has_trial: stored.has_trial && enabled })
+        }
+    }
+
+    #[crankworks::actor(migrations(Trials), retired(disable, expire, check))]
+    impl Purse {
+        #[public]
+        fn start_trial(&mut self) {
+            self.has_trial = true;
+        }
+    }
+}

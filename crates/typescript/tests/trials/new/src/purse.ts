@@ -1,6 +1,6 @@
 // The next version of `../../old`.
 
-import { actor, method, type Migration, migrations, Table, view } from "crankworks";
+import { actor, ctx, internal, method, type Migration, migrations, Table, view } from "crankworks";
 
 const up = ({ enabled, owners }: { enabled: boolean; owners: string[] }) => ({ owners, access: enabled ? "full" : "none" });
 const withTrials: Migration<{ enabled: boolean; owners: string[] }, { access: string; owners: string[] }> = {
@@ -9,7 +9,7 @@ const withTrials: Migration<{ enabled: boolean; owners: string[] }, { access: st
   oldWrites: { merge: (_stored, written) => up(written) },
 };
 
-@actor({ retired: ["disable", "check"] })
+@actor({ retired: ["disable", "check", "countLater"] })
 @migrations(withTrials)
 export class Purse {
   access = "none";
@@ -47,5 +47,35 @@ export class Queue {
 
   @view shown(): string {
     return JSON.stringify({ ...this.waiting, limit: this.limit });
+  }
+}
+
+const freezing: Migration<{ days: number }, { days: number; isFrozen: boolean }> = {
+  up: ({ days }) => ({ days, isFrozen: false }),
+  down: ({ days }) => ({ days }),
+  oldWrites: { merge: (stored, { days }) => ({ ...stored, days }) },
+};
+
+@actor({ retired: ["age"] })
+export class Deck {
+  @migrations(freezing) cards = new Table<string, { days: number; isFrozen: boolean }>();
+  heard: string[] = [];
+
+  @method issue(): void {
+    this.cards.set("a", { days: 1, isFrozen: false });
+    this.cards.set("b", { days: 2, isFrozen: true });
+  }
+
+  @method amendLater(): void {
+    const changes = [{ limit: 1 }, { limit: null }, { fee: null }, { shares: { ada: null } }];
+    changes.forEach((change, place) => ctx.after(90_000 + place, ctx.me(Deck).amend(change)));
+  }
+
+  @internal amend(change: { limit?: number | null; fee?: number | null; shares?: Record<string, number | null> }): void {
+    this.heard.push(`new ${JSON.stringify(change)}`);
+  }
+
+  @view shown(): string[] {
+    return [...this.heard, ...this.cards.values().map((it) => `${it.days} ${it.isFrozen}`)];
   }
 }

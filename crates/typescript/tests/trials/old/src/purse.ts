@@ -1,6 +1,6 @@
 // The kernel's `purses/src/trials.rs` in TypeScript, and a queue whose tickets gain fields.
 
-import { actor, method, Table } from "crankworks";
+import { actor, ctx, internal, method, overlapping, Table } from "crankworks";
 
 @actor
 export class Purse {
@@ -13,6 +13,11 @@ export class Purse {
 
   @method check(): boolean {
     return this.owners.length > 0 || this.enabled;
+  }
+
+  @method @overlapping async countLater(): Promise<number> {
+    await ctx.sleep(100_000);
+    return this.owners.length;
   }
 }
 
@@ -32,5 +37,19 @@ export class Queue {
 
   @method resell(name: string): void {
     this.sold.set(name, { seats: 2 });
+  }
+}
+
+@actor
+export class Deck {
+  cards = new Table<string, { days: number }>();
+  heard: string[] = [];
+
+  @method age(): void {
+    for (const [name, card] of this.cards) this.cards.set(name, { days: card.days + 1 });
+  }
+
+  @internal amend(change: { limit?: number; shares?: Record<string, number> }): void {
+    this.heard.push(`old ${JSON.stringify(change)}`);
   }
 }
