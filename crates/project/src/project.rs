@@ -90,6 +90,16 @@ impl Project {
         }
     }
 
+    /// Whether its tests would pass only because a filter matches none. The TypeScript kit fails by itself then.
+    pub fn passes_unmatched(&self, filter: &str) -> bool {
+        let mut cargo = Command::new("cargo");
+        cargo.args(["test", filter, "--", "--list"]).current_dir(&self.folder);
+        matches!(self.language, Language::Rust)
+            && cargo.output().is_ok_and(|it| {
+                it.status.success() && !String::from_utf8_lossy(&it.stdout).contains(": test\n")
+            })
+    }
+
     /// The command that runs its tests, or those whose names contain a filter. Build it first.
     pub fn tests(&self, filter: Option<&str>) -> Result<Command, Error> {
         match self.language {

@@ -11,11 +11,19 @@ export class Failure extends Error {}
 /** Tests take turns, so that their stories do not mingle. */
 let turn = Promise.resolve();
 
+let isMatched = process.argv[2] === undefined;
+process.on("exit", () => {
+  if (isMatched) return;
+  console.error(`no test has \`${process.argv[2]}\` in its name`);
+  process.exitCode = 1;
+});
+
 // `allowIncidents` lets a seed pass that leaves dead letters or stalled tasks. Off because the test
 // then misses those. Turn it on in a test that means to leave them. No gain was measured, and there
 // is no journal entry.
 export function simulate(name, test, { seeds = 100, allowIncidents = false, apps = ["."] } = {}) {
   if (!name.includes(process.argv[2] ?? "")) return;
+  isMatched = true;
   turn = turn.then(async () => {
     const report = await find(test, { test: name, seeds, allows_incidents: allowIncidents, apps });
     console.log(report ? `${name} ... FAILED\n\n${report}\n` : `${name} ... ok`);

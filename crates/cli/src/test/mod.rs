@@ -57,6 +57,9 @@ impl Options {
             tests.stdout(io::stderr());
         }
         let ok = tests.status().context("cannot run the tests")?.success();
+        if let Some(filter) = self.filter.filter(|it| ok && project.passes_unmatched(it)) {
+            anyhow::bail!("no test has `{filter}` in its name");
+        }
         if report.json {
             report.result(&json!({"ok": ok}), "");
         }

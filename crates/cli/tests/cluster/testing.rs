@@ -31,11 +31,29 @@ fn the_guide_holds_in_rust() {
     // Without `crank test`, the kit has to find `crank` and have the changed app built.
     let (passed, said) = author.shell("CRANK_SEEDS=3 cargo test");
     assert!(passed && said.matches(" ... ok").count() == 4, "{said}");
+    assert_a_filter_must_match(&author);
 }
 
 #[test]
 fn the_guide_holds_in_typescript() {
-    Author::follow("typescript", ".ts");
+    assert_a_filter_must_match(&Author::follow("typescript", ".ts"));
+}
+
+fn assert_a_filter_must_match(author: &Author) {
+    let (passed, said) = author.shell("crank test --seeds 1 e");
+    assert!(passed, "{said}");
+    let (passed, said) = author.shell("crank test misspelt");
+    assert!(!passed && said.contains("no test has `misspelt`"), "{said}");
+}
+
+#[test]
+fn an_option_for_seeds_counts_before_a_variable() {
+    let author = Author::start("typescript");
+    let test = r#"import { simulate } from "crankworks/test";
+        simulate("counts", async () => console.log("one seed"));"#;
+    author.save("tests/counter.test.ts", test);
+    let (passed, said) = author.shell("CRANK_SEED=7 crank test --seeds 3");
+    assert!(passed && said.matches("one seed").count() >= 3, "{said}");
 }
 
 #[test]
