@@ -19,7 +19,7 @@ A task keeps 4 MiB of such rows across its awaits, which is about 3,000 small on
 
 ## Test
 
-`upgrades::an_old_task_that_takes_a_row_and_puts_it_back_drops_nothing_that_new_code_has_written`. It failed without the fix.
+The way "put back" in `new_fields::an_old_task_is_held_back_until_the_migration_says_what_becomes_of_the_new_fields`. Its first form failed without the fix.
 
 ## Cost
 

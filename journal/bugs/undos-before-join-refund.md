@@ -18,8 +18,8 @@ When such a call ends without effect, the task's loose undos to its receiver are
 
 ## Test
 
-`undo::undos_before_several_calls_do_not_refund_one_that_was_declined`.
-It was seen to fail without the fix.
+`undo_cases::a_charge_that_is_declined_in_a_join_is_not_refunded`.
+Its first form was seen to fail without the fix.
 
 ## Cost
 
