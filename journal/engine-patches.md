@@ -6,7 +6,7 @@ Independent checks found five wrong results of QuickJS. Replicas agree on such a
 |---|---|
 | Rewrite the script in the compiler | Not tried. Every comparison would become a call, and `new Function` would escape |
 | Compile a corrected engine from C | Not tried. Every user would need a C compiler for WebAssembly, or the repository a binary |
-| Replace instructions of the released engine as it is linked | Chosen. It takes six patches, in `crates/typescript/src/patches.rs` |
+| Replace instructions of the released engine as it is linked | Chosen. It takes eight patches, in `crates/typescript/src/patches.rs` |
 
 The patches fit one file, whose hash the build checks. Their cost in fuel was not measured.
 
@@ -26,6 +26,8 @@ the places again with `wasm-objdump -d`. The file has no names, so go by constan
 | `js_eq_slow`, `js_relational_slow` | They call its only caller |
 | `push_scope`, `close_scopes` | They are short, and emit the opcodes `enter_scope` and `leave_scope` |
 | `js_parse_statement_or_decl` | It uses the address of the text "for await is only valid" |
+| `js_parse_object_literal` | It uses the address of the text "duplicate __proto__ property name" |
+| `js_Date_parse` | It compares a character with 8722, the minus sign |
 
 ## test262
 
@@ -42,5 +44,5 @@ By their names and messages, which is as far as they were examined:
 | 3 | `for await` looks up a promise's `constructor` too often |
 | 1 | A computed key's `toString` runs after its value is evaluated, not before |
 
-The last four differ from the language in an app too, but only if such a look-up or `toString` has an effect. They are not mended.
+The last is now patched. The three before it are no fault of the engine. They count every look-up of `constructor`, and the handler that ran them made one as it awaited their result. `engine.rs` has a case that waits for that first, and counts what the language says.
 The suite did not show [the stale parameter](bugs/ts-default-closure-sees-old-parameter.md), so it does not replace the random programs.

@@ -5,8 +5,8 @@
 //! in another release, and `tests/typescript/engine.rs` has a case for each.
 
 use wasm_encoder::Instruction::{
-    self, Block, Call, Drop, I32Add, I32And, I32Const, I32Eq, I32Load, I32LtS, I32LtU, I32Or,
-    I32Sub, I32Xor, LocalGet, LocalSet,
+    self, Block, Br, Call, Drop, End, I32Add, I32And, I32Const, I32Eq, I32Eqz, I32Load, I32LtS,
+    I32LtU, I32Or, I32Store, I32Sub, I32Xor, If, LocalGet, LocalSet,
 };
 use wasm_encoder::{BlockType, MemArg};
 
@@ -36,6 +36,8 @@ pub fn replacement(offset: usize) -> Option<Vec<Instruction<'static>>> {
         0x3_37dd => Some(close_variables_on_entry()),
         0x5_29da => Some(close_variables_on_continue()),
         0x5_226e => Some(close_variables_on_catch()),
+        0x5_a117 => Some(convert_key_before_value()),
+        0x5_bfad | 0x5_bff6 => Some(refuse_month_or_day_zero()),
         _ => None,
     }
 }
@@ -88,6 +90,21 @@ fn close_variables_on_catch() -> Vec<Instruction<'static>> {
     let scope = [parser.clone(), load(96), load(124)];
     let any_outer_scope = [&scope[..], &[I32Const(1), I32Sub]].concat();
     [&[emit_label, parser][..], &scope, &any_outer_scope, &[close_scopes]].concat()
+}
+
+/// In `{ [key]: value }`, `js_parse_object_literal` leaves the key as it is until the value has been evaluated, which may change it.
+fn convert_key_before_value() -> Vec<Instruction<'static>> {
+    let (emit_op, to_propkey, parser) = (Call(710), I32Const(113), LocalGet(0));
+    let is_computed = [LocalGet(6), load(140), I32Eqz, If(BlockType::Empty)];
+    let function = [LocalGet(2), load(0)];
+    [&is_computed[..], &function, &[to_propkey, emit_op, End, parser]].concat()
+}
+
+/// `js_Date_parse` takes an ISO date whose month or day is 00 for one of another format, and makes something of that. It must give
+/// it an hour that is out of range, as it does for a faulty time, and go on to the check.
+fn refuse_month_or_day_zero() -> Vec<Instruction<'static>> {
+    let set_hour = I32Store(MemArg { offset: 220, align: 2, memory_index: 0 });
+    vec![If(BlockType::Empty), LocalGet(4), I32Const(100), set_hour, Br(3), End]
 }
 
 fn load(offset: u64) -> Instruction<'static> {

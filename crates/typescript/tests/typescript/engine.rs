@@ -88,6 +88,31 @@ fn a_record_finds_a_key_that_began_as_the_name_of_a_deleted_member() {
 }
 
 #[test]
+fn a_computed_key_is_converted_before_its_value_is_evaluated() {
+    check(&[("const path = ['a', 'b']; return Object.keys({ [path]: path.pop() })[0]", "a,b")]);
+}
+
+#[test]
+fn a_date_with_a_month_or_a_day_of_zero_is_invalid() {
+    check(&[
+        (
+            "return ['2023-00-01', '2023-01-00', '2023-00', '0001-00-01'].map(Date.parse)",
+            "NaN,NaN,NaN,NaN",
+        ),
+        ("return ['2023-00-01T10:00Z', '1970-01-02'].map((it) => +new Date(it))", "NaN,86400000"),
+    ]);
+}
+
+/// The first `await` lets the handler that runs this body await it, which is a look-up too.
+#[test]
+fn a_loop_with_await_looks_up_constructors_as_often_as_the_language_says() {
+    let body = "return (async () => { await 0; const one = Promise.resolve(0);
+        Object.defineProperty(Promise.prototype, 'constructor', { get: () => (kept.push('look'), Promise) });
+        for await (const _ of [one]) kept.push('loop'); return kept.join() })()";
+    check(&[(body, "look,look,loop,look")]);
+}
+
+#[test]
 fn random_programs_give_what_they_give_in_node() {
     const PROGRAMS: usize = 600;
     let generator = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/random-programs.mjs");
