@@ -105,8 +105,11 @@ export class Call<T> implements PromiseLike<T> {
     answered?: ((value: T) => A | PromiseLike<A>) | null,
     failed?: ((reason: any) => B | PromiseLike<B>) | null,
   ): Promise<A | B> {
-    return this.reply!.then(answered, failed);
+    return Call.sendIfCall(this).reply!.then(answered, failed);
   }
+
+  /** Gives a call's members without sending it. Anything else is left alone. */
+  declare static unsent: (item: unknown) => unknown;
 
   // An `await` looks `then` up at once, but calls it only after the code that is running, which may send more. So the look sends.
   static {
@@ -116,6 +119,7 @@ export class Call<T> implements PromiseLike<T> {
       return value;
     }
     Object.defineProperty(this.prototype, "then", { get });
+    this.unsent = (item) => (item instanceof Call ? Object.create(item, { then: { value } }) : item);
 
     // `Promise.all` and its like pass each item through this. To wrap a reply in a second promise would double the task.
     const wrap: Function = Promise.resolve;

@@ -14,10 +14,10 @@ declare let __sendIfCall: typeof Call.sendIfCall;
 
 __sendIfCall = Call.sendIfCall;
 
-/** What `compiler/thenables.mjs` puts around a value that is only asked whether it has a `then`. */
+/** What `compiler/thenables.mjs` puts around a value whose `then` is read and not called. */
 declare let __unsent: (value: unknown) => unknown;
 
-__unsent = (value) => (value instanceof Call ? Promise.prototype : value);
+__unsent = Call.unsent;
 
 // With this accessor, an assignment to a record under the key `__proto__` would store nothing.
 delete (Object.prototype as { __proto__?: unknown }).__proto__;

@@ -342,7 +342,8 @@ function use(name: string): boolean {
   if (isField === undefined) return false;
   noteRead();
   if (standing === Standing.Absent) beginIfAbsent();
-  if (isField && !isShared && typeof fields[name] === "object") share(fields[name]);
+  const value = isField && !isShared && fields[name];
+  if (typeof value === "object") share(value);
   return isField;
 }
 

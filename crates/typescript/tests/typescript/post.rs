@@ -33,6 +33,7 @@ fn no_message_overtakes_one_that_was_sent_or_awaited_before_it() {
         ("mixedWithThen", 6),
         ("writtenEarly", 4),
         ("looked", 2),
+        ("read", 2),
         ("undone", 5),
     ] {
         assert_eq!(sent(&module, way), Vec::from_iter(1..=count), "{way}");

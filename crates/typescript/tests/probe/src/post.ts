@@ -35,6 +35,11 @@ const WAYS: Record<string, (post: Post) => unknown> = {
     return [first.send(), second.send(), Promise.all([third, fourth])];
   },
   looked: () => [note(9), note(9) as any].map((it, at) => typeof it.then === typeof it?.then && note(at + 1).send()),
+  read: () => {
+    const call: any = note(2), { then } = call, has = (name: string) => typeof call[name] === "function";
+    if (call.then && call["then"] instanceof Function && has("then")) note(1).send();
+    return then.call(call);
+  },
   undone: (post) => Promise.all([guarded(post, 1), guarded(post, 3), note(5)]),
   overtaken: (post) => Promise.all([note(1), sends(2), guarded(post, 3)]),
 };
