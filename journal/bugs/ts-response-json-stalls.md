@@ -1,6 +1,6 @@
 # `response.json()` runs out of fuel on 150 KB
 
-**Fixed in part.** An independent check of the clients found it.
+**Fixed.** An independent check of the clients found it.
 
 A TypeScript actor posts to a server, whose answer is 150 KB of ordinary JSON. `response.json()` runs out of fuel, which cannot be caught, and the request stalls.
 `JSON.parse(response.text)` reads the same answer.
@@ -10,12 +10,10 @@ Cause: crates/typescript/sdk/fetch.ts, `FetchResponse.json`, runs a regular expr
 
 ## Fix
 
-The engine's regular expressions take about 700 fuel a character, so any search of 256 KiB is too dear. `json()` now samples every 16th character for a long run of digits. With none it is `JSON.parse`, and otherwise it has a reviver, which is given each number's source.
+`json()` is `JSON.parse`. The glue then finds the path to each long integer in the text, and only those values are replaced (`sdk/runtime/json.ts`). The dearest 255 KiB that were tried take 320,000,000 fuel.
+
+Two other ways ran out of fuel. A reviver takes 14,000 fuel a value. Marking the integers in the text and seeking the marks in the result failed on 87,000 empty arrays, and on 15,000 long integers.
 
 ## Test
 
-`the_longest_response_can_be_read_as_json` in `crates/typescript/tests/typescript/stores.rs`.
-
-## Cost
-
-The reviver takes about 14,000 fuel a value. So an answer that has both 16 digits in a row and over some 25,000 values still runs out of fuel.
+In `crates/typescript/tests/typescript/stores.rs`: `the_longest_response_can_be_read_as_json`, `a_long_integer_is_found_among_the_most_values_that_a_response_can_have` and `only_the_long_integers_of_a_response_are_read_otherwise_than_by_json_parse`.

@@ -4,12 +4,9 @@ import { Call, milliseconds, registerUndo } from "./call.ts";
 import { Failure, type FailureKind } from "./failure.ts";
 import { hidesData } from "./runtime/checks.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
+import { parseExactly } from "./runtime/json.ts";
 import { awaitReply } from "./runtime/task.ts";
 import { Ask, begin } from "./runtime/wire.ts";
-
-/** No shorter integer is rounded. */
-const LONG_DIGITS = 16;
-const IN_LONG_RUN = /\d+(?!\d)(?<=\d{16})/y;
 
 /** All of a request but its URL. Like all that an actor does, it can be read from the history. */
 export interface FetchOptions {
@@ -46,24 +43,8 @@ export class FetchResponse {
 
   /** The body, read as JSON, which nothing checks against `T`. An integer that a `number` would round is a `bigint`. */
   json<T = unknown>(): T {
-    return mayHaveLongInteger(this.text) ? JSON.parse(this.text, keepDigits) : JSON.parse(this.text);
+    return parseExactly(this.text);
   }
-}
-
-/** To search the whole text would take most of a crank's fuel, so this looks only at places of which a long run must cover one. */
-function mayHaveLongInteger(text: string): boolean {
-  for (let place = 0; place < text.length; place += LONG_DIGITS) {
-    if (text[place] > "9" || text[place] < "0") continue;
-    IN_LONG_RUN.lastIndex = place;
-    if (IN_LONG_RUN.test(text)) return true;
-  }
-  return false;
-}
-
-function keepDigits(_name: string, value: unknown, token?: { source: string }): unknown {
-  if (typeof value !== "number" || (value < 2 ** 53 && value > -(2 ** 53))) return value;
-  const { source } = token!;
-  return source.includes(".") || source.includes("e") || source.includes("E") ? value : BigInt(source);
 }
 
 export function fetch(url: string, options: FetchOptions): Promise<FetchResponse> {

@@ -3,7 +3,7 @@
 import { arms } from "./runtime/arms.ts";
 import type { Codec } from "./runtime/codec.ts";
 import type { Draft } from "./runtime/draft.ts";
-import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
+import { after, type KeyCodec, keyBytes } from "./runtime/key.ts";
 import { changes, checkAlive, noteChange } from "./runtime/state.ts";
 import { readStored, writeStored } from "./runtime/stored.ts";
 import * as wire from "./runtime/wire.ts";
@@ -29,9 +29,6 @@ export interface Range<K> {
 const FIRST_PAGE_ROWS = 4;
 const LARGEST_PAGE_ROWS = 256;
 
-/** Where the latest ask has its key. */
-let keyAt = 0;
-
 /**
  * An ordered map, as a field of an actor: `items = new Table<string, u64>()`.
  *
@@ -40,6 +37,8 @@ let keyAt = 0;
  */
 export class Table<K extends Key, V> {
   declare private readonly name: string;
+  /** How its asks for a row begin: see `wire.rowHead`. */
+  declare private readonly head: ArrayBuffer;
   declare private readonly keyCodec: KeyCodec;
   declare private readonly valueCodec: Codec;
   /** Its rows, unless they are the actor's. */
@@ -47,36 +46,37 @@ export class Table<K extends Key, V> {
 
   /** A copy of the value under a key. To change the row, `set` it again. */
   get(key: K): V | undefined {
-    const start = this.begin(wire.Ask.Get, key);
-    const value = this.find(start) ? readStored(this.valueCodec, this.name) : undefined;
+    const start = wire.at, value = this.find(key) ? readStored(this.valueCodec, this.name) : undefined;
     wire.seek(start);
     return value;
   }
 
   /** Whether there is a row with this key. */
   has(key: K): boolean {
-    const start = this.begin(wire.Ask.Get, key);
-    const isThere = this.find(start);
+    const start = wire.at, isThere = this.find(key);
     wire.seek(start);
     return isThere;
   }
 
   /** Writes a row, over any that has the same key. */
   set(key: K, value: V): void {
-    if (this.draft === undefined) checkAlive();
-    const start = this.begin(wire.Ask.Put, key), keyStart = keyAt, keyEnd = wire.at;
-    wire.writeByte(1);
+    const { draft } = this;
+    if (draft === undefined) {
+      checkAlive();
+      this.noteUse("writeRow", key);
+    }
+    const start = wire.beginRow(wire.Ask.Put, this.head, this.keyCodec, key, 1);
     writeStored(this.valueCodec, value, "row");
-    if (this.draft !== undefined) return this.draft.put(start, keyStart, keyEnd);
+    if (draft !== undefined) return draft.put(start, key, true);
     wire.tell(start);
     noteChange();
   }
 
   /** Removes a row, if it is there. */
   delete(key: K): void {
-    const start = this.begin(wire.Ask.Put, key);
-    wire.writeByte(0);
-    if (this.draft !== undefined) return this.draft.put(start, keyAt, wire.at - 1);
+    if (this.draft === undefined) this.noteUse("writeRow", key);
+    const start = wire.beginRow(wire.Ask.Put, this.head, this.keyCodec, key, 0);
+    if (this.draft !== undefined) return this.draft.put(start, key, false);
     wire.tell(start);
     noteChange();
   }
@@ -117,18 +117,20 @@ export class Table<K extends Key, V> {
       more = this.readPage(from, until, reverse, limit, rows);
       limit = Math.min(limit * 2, LARGEST_PAGE_ROWS);
       const readAt = changes, draftAt = this.draft?.changes;
-      let last: number[] = [];
-      for (const [key, value] of rows) {
-        last = keyBytes(codec, key);
+      let last: unknown;
+      for (let place = 0; place < rows.length; place++) {
+        const key = rows[place][0];
+        last = typeof key === "object" ? key.slice() : key;
         if (this.draft === undefined) arms?.readRow(this.name!, key);
-        yield [key, value];
+        yield rows[place];
         if (changes !== readAt || this.draft?.changes !== draftAt) {
           [more, limit] = [true, 1];
           break;
         }
       }
-      if (reverse) until = last;
-      else from = [...last, 0];
+      if (!more) return;
+      if (reverse) until = keyBytes(codec, last);
+      else (from = keyBytes(codec, last)).push(0);
     }
   }
 
@@ -136,7 +138,6 @@ export class Table<K extends Key, V> {
   private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V][]) {
     if (this.draft !== undefined) {
       return this.draft.page(from, until, reverse, limit, () => {
-        wire.readVarint();
         const key = this.keyCodec.read();
         wire.readByte();
         rows.push([key, readStored(this.valueCodec, this.name)]);
@@ -159,20 +160,17 @@ export class Table<K extends Key, V> {
     return more;
   }
 
-  /** Says whether the `Get` that began there finds a row. If so, the cursor is left on its value. */
-  private find(start: number): boolean {
-    if (this.draft !== undefined) return this.draft.find(keyAt);
+  /** Says whether there is a row. If so, the cursor is left on its value. */
+  private find(key: K): boolean {
+    if (this.draft === undefined) this.noteUse("readRow", key);
+    const start = wire.beginRow(wire.Ask.Get, this.head, this.keyCodec, key);
+    if (this.draft !== undefined) return this.draft.find(start, key);
     wire.ask(start);
     return wire.readByte() === 1;
   }
 
-  private begin(ask: wire.Ask, key: K): number {
+  private noteUse(use: "readRow" | "writeRow", key: K): void {
     if (this.name === undefined) throw new TypeError("a table works only as a field of an actor's class");
-    if (this.draft === undefined) arms?.[ask === wire.Ask.Get ? "readRow" : "writeRow"](this.name, key);
-    const start = wire.begin(ask);
-    wire.writeString(this.name);
-    keyAt = wire.at;
-    writeKey(this.keyCodec, key);
-    return start;
+    arms?.[use](this.name, key);
   }
 }

@@ -88,15 +88,15 @@
 (global $BIG_TAG i64 (i64.const 0xfffffff700000000)) ;; the lowest tag, that of a `bigint` on the heap
 
 ;; C's function pointers. They follow the engine's own.
-(table 1041 funcref)
+(table 1043 funcref)
 (elem (i32.const 1024) $calloc $malloc $free $realloc $usable_size)
 (elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_has_changed $js_layout $js_read_plain $js_write_plain
-  $js_copy_out $js_copy_in)
-(elem (i32.const 1040) $on_rejection)
+  $js_copy_out $js_copy_in $js_find_long_integer $js_tell_copy)
+(elem (i32.const 1042) $on_rejection)
 (global $ALLOCATOR i32 (i32.const 1024))
 (global $NATIVES i32 (i32.const 1029))
-(global $NATIVES_COUNT i32 (i32.const 11))
-(global $TRACKER i32 (i32.const 1040))
+(global $NATIVES_COUNT i32 (i32.const 13))
+(global $TRACKER i32 (i32.const 1042))
 
 ;; ---- Entry points ----
 
@@ -237,6 +237,12 @@
     (i32.load (global.get $SCRATCH)))
   (i64.load32_u (global.get $SCRATCH)))
 
+(func $js_tell_copy (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
+  (drop (call $ask
+    (call $JS_GetArrayBuffer (local.get $context) (global.get $SCRATCH) (i64.load (local.get $arguments)))
+    (i32.load (global.get $SCRATCH))))
+  (global.get $UNDEFINED))
+
 ;; Copies bytes to a place in the wire, if there is room.
 (func $put (param $place i32) (param $from i32) (param $bytes i32)
   (if (i32.le_u (i32.add (local.get $place) (local.get $bytes)) (global.get $WIRE_BYTES)) (then
@@ -247,6 +253,45 @@
     (i32.add (global.get $WIRE) (i32.load (local.get $arguments)))
     (i32.add (global.get $WIRE) (i32.load offset=8 (local.get $arguments)))
     (i32.load offset=16 (local.get $arguments)))))))
+
+(func $js_find_long_integer (param i32 i64 i32) (param $arguments i32) (result i64)
+  (local $words i32) (local $depth i32) (local $level i32) (local $at i32) (local $first i32) (local $byte i32) (local $flag i32)
+  (local.set $depth (i32.load (local.tee $words (i32.add (global.get $WIRE) (i32.load (local.get $arguments))))))
+  (i32.store offset=4 (local.get $words) (local.get $depth))
+  (local.set $at (i32.load offset=8 (local.get $words)))
+  (loop $each
+    (if (i32.eqz (local.tee $byte (call $wire_byte (local.tee $first (local.get $at))))) (then (return (i64.const 0))))
+    (local.set $at (i32.add (local.get $at) (i32.const 1)))
+    (local.set $level (i32.add (local.get $words) (i32.shl (local.get $depth) (i32.const 3))))
+    (if (i32.eq (local.get $byte) (i32.const 0x22)) (then (loop $text ;; a quote
+      (local.set $byte (call $wire_byte (local.get $at)))
+      (local.set $at (i32.add (local.get $at) (i32.add (i32.const 1) (i32.eq (local.get $byte) (i32.const 0x5c))))) ;; a backslash
+      (br_if $text (i32.ne (local.get $byte) (i32.const 0x22))))))
+    (if (i32.eq (i32.or (local.get $byte) (i32.const 0x20)) (i32.const 0x7b)) (then ;; `[` or `{`
+      (local.set $depth (i32.add (local.get $depth) (i32.const 1)))
+      (i32.store offset=24 (local.get $level) (local.tee $flag (i32.eq (local.get $byte) (i32.const 0x7b))))
+      (i32.store offset=20 (local.get $level) (i32.mul (local.get $flag) (local.get $at)))))
+    (if (i32.eq (i32.or (local.get $byte) (i32.const 0x20)) (i32.const 0x7d)) (then ;; `]` or `}`
+      (if (i32.lt_u (local.tee $depth (i32.sub (local.get $depth) (i32.const 1))) (i32.load offset=4 (local.get $words))) (then
+        (i32.store offset=4 (local.get $words) (local.get $depth))))))
+    (if (i32.eq (local.get $byte) (i32.const 0x3a)) (then (i32.store offset=16 (local.get $level) (local.get $first)))) ;; `:`
+    (if (i32.eq (local.get $byte) (i32.const 0x2c)) (then (i32.store offset=12 (local.get $level) ;; `,`
+      (select (local.get $at) (i32.add (i32.load offset=12 (local.get $level)) (i32.const 1)) (i32.load offset=16 (local.get $level))))))
+    (br_if $each (i32.gt_u (i32.sub (local.get $byte) (i32.const 0x2d)) (i32.const 12))) ;; not from `-` to `9`
+    ;; A number ends at a space, a comma or a bracket. The flag says whether it has more than digits.
+    (local.set $flag (i32.const 0))
+    (loop $number
+      (if (i32.and (i32.gt_u (local.tee $byte (call $wire_byte (local.get $at))) (i32.const 0x20))
+          (i32.and (i32.ne (local.get $byte) (i32.const 0x2c)) (i32.ne (i32.or (local.get $byte) (i32.const 0x20)) (i32.const 0x7d)))) (then
+        (local.set $flag (i32.or (local.get $flag) (i32.gt_u (i32.sub (local.get $byte) (i32.const 0x30)) (i32.const 9))))
+        (local.set $at (i32.add (local.get $at) (i32.const 1)))
+        (br $number))))
+    (br_if $each (i32.or (local.get $flag) (i32.lt_u (i32.sub (local.get $at) (local.get $first)) (i32.const 16)))))
+  (i32.store (local.get $words) (local.get $depth))
+  (i32.store offset=8 (local.get $words) (local.get $at))
+  (i64.extend_i32_u (local.get $first)))
+
+(func $wire_byte (param $place i32) (result i32) (i32.load8_u (i32.add (global.get $WIRE) (local.get $place))))
 
 (func $js_drain (param i32 i64 i32 i32) (result i64)
   (local $ran i32)

@@ -308,8 +308,12 @@
     (then (return (i32.const 0))))
   (local.set $length (i32.load (global.get $SCRATCH)))
   (block $unusual
-    ;; Half of a surrogate pair begins with this byte.
-    (br_if $unusual (call $memchr (local.get $text) (i32.const 0xed) (local.get $length)))
+    (block $ascii
+      (if (i32.gt_u (local.get $length) (i32.const 256)) (then
+        (drop (call $JS_GetLength (call $context) (local.get $value) (global.get $SCRATCH)))
+        (br_if $ascii (i32.eq (i32.load (global.get $SCRATCH)) (local.get $length)))))
+      ;; Half of a surrogate pair begins with this byte.
+      (br_if $unusual (call $memchr (local.get $text) (i32.const 0xed) (local.get $length))))
     (if (i32.eq (i32.load (local.get $layout)) (global.get $WORD)) (then
       (local.set $left (i32.load offset=4 (local.get $layout)))
       (loop $each

@@ -1,5 +1,6 @@
 //! The TypeScript programs whose cost is measured.
 
+use crank_kernel::ActorId;
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -51,4 +52,25 @@ fn the_fuel_of_calls_that_are_awaited_together_grows_with_their_number() {
         (spent(&cluster) - before) / size
     });
     assert!(many < 2 * few, "a call took {few} fuel among 200, and {many} among 2,000");
+}
+
+/// The counts are those for which 96095e44 had the fuel, whose constructors wrote straight to the host.
+#[test]
+fn a_constructor_has_the_fuel_for_as_many_rows_as_ever() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let orders = [
+        ("numbers", 13_300),
+        ("texts", 11_700),
+        ("tuples", 8750),
+        ("adjusted", 2650),
+        ("read", 6450),
+        ("long", 1370),
+    ];
+    let failed = orders.iter().filter(|order| {
+        cluster.call(&format!("hall/{}", order.0), "open", order);
+        let actor = ActorId::new("hall", order.0);
+        cluster.members[0].kernel.actor_state(&actor, 0).unwrap().root.is_none()
+    });
+    assert_eq!(Vec::from_iter(failed), [&("", 0); 0]);
 }

@@ -59,3 +59,17 @@ export function hidesData(value: object): boolean {
   openPrototypes.add(prototype);
   return false;
 }
+
+/** What marks a table, which is no part of any value either. */
+export const IS_TABLE = Symbol();
+
+/** Fails if an array has more than its items, or an object more than `Object.keys` lists. No type says that this may be left out. */
+export function checkNothingIsLeft(value: any): void {
+  const names = Reflect.ownKeys(value), isArray = Array.isArray(value);
+  // An array's `length` comes after its items, and before all else.
+  if (isArray ? names[names.length - 1] === "length" : names.length === Object.keys(value).length) return;
+  const isHidden = (name: string | symbol) => typeof name === "symbol" || !Object.prototype.propertyIsEnumerable.call(value, name);
+  const others = isArray ? names.slice(names.indexOf("length") + 1) : names.filter(isHidden);
+  const lost = others.find((name) => value[name] !== undefined && !value[name]?.[IS_TABLE]);
+  if (lost !== undefined) throw new Misfit(`expected plain data, but the member \`${String(lost)}\` would be lost: give a copy without it`);
+}

@@ -6,7 +6,7 @@
 
 import * as cbor from "./cbor.ts";
 import { Major, Marker, Misfit } from "./cbor.ts";
-import { deeper, hidesData, keyCheck, rangeOf, TOO_DEEP, unfit, within } from "./checks.ts";
+import { checkNothingIsLeft, deeper, hidesData, keyCheck, rangeOf, TOO_DEEP, unfit, within } from "./checks.ts";
 import { bytes, readPlain, writePlain } from "./engine.ts";
 import { layoutOf, tagOf } from "./layout.ts";
 import { scene } from "./scene.ts";
@@ -49,7 +49,11 @@ export function readValue(codec: Codec, into?: object): any {
 /** Writes a value with its length before it. */
 export function writeValue(codec: Codec, value: unknown, what: string): void {
   const end = codec.layout && writePlain(codec.layout, value, at);
-  if (end) return seek(end);
+  return end ? seek(end) : writeSlowly(codec, value, what);
+}
+
+/** The same, without offering it to the engine. */
+export function writeSlowly(codec: Codec, value: unknown, what: string): void {
   const start = openLength();
   try {
     codec.write(value, 0);
@@ -435,6 +439,7 @@ export const ANYTHING: Codec = {
   },
   write(value, depth) {
     const codec = value == null ? (isMarking ? NULL_OR_UNDEFINED : NULL) : Array.isArray(value) ? ANY_ARRAY : (BY_TYPE[typeof value] ?? ANY_OBJECT);
+    if (isMarking && (codec === ANY_ARRAY || codec === ANY_OBJECT)) checkNothingIsLeft(value);
     codec.write(value, depth);
   },
 };

@@ -13,6 +13,8 @@ declare const __engine: [
   writePlain: (layout: number, value: unknown, start: number) => number,
   copyOut: (start: number, length: number) => ArrayBuffer,
   copyIn: (start: number, copy: ArrayBuffer) => number,
+  findLongInteger: (words: number) => number,
+  tellCopy: (copy: ArrayBuffer) => void,
 ];
 
 /** For each line of the script, `column:place` for each part of it that is the app's own, with tabs between. */
@@ -45,5 +47,9 @@ export const writePlain = __engine[9];
 export const copyOut = __engine[10];
 /** Copies them in if there is room, and returns their length in any case. */
 export const copyIn = __engine[11];
+/** Where valid JSON, which ends with a zero, has its next integer of 16 characters or more, or 0. See `json.ts`. */
+export const findLongInteger = __engine[12];
+/** Puts an ask that was copied out of the wire, and has no answer. */
+export const tellCopy = __engine[13];
 
 export const sourceLines = __sourceLines();

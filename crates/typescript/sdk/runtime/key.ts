@@ -1,6 +1,5 @@
 // A table's keys, as bytes that sort the way the keys do: the same bytes as `crates/sdk/src/key.rs` gives.
 
-import { Misfit } from "./cbor.ts";
 import { rangeOf } from "./checks.ts";
 import { bytes, readText, writeText } from "./engine.ts";
 import type { Schema } from "./schema.ts";
@@ -8,8 +7,8 @@ import * as wire from "./wire.ts";
 
 export interface KeyCodec {
   read(): any;
-  /** Of a tuple, it may write only the first `count` parts. */
-  write(key: any, count?: number): void;
+  /** Writes at a place in the wire, and returns where it has ended. Of a tuple, it may write only the first `count` parts. */
+  write(key: any, place: number, count?: number): number;
 }
 
 export function compileKey(schema: Schema): KeyCodec {
@@ -18,22 +17,16 @@ export function compileKey(schema: Schema): KeyCodec {
   return schema.type === "integer" ? integer(schema.format) : schema.type === "boolean" ? BOOLEAN : STRING;
 }
 
-/** Writes a key with its length before it. */
-export function writeKey(codec: KeyCodec, key: unknown, count?: number): void {
-  const start = wire.openLength();
-  try {
-    codec.write(key, count);
-  } catch (error) {
-    throw error instanceof Misfit ? new TypeError(`the key does not fit its type: ${error}`) : error;
-  }
-  wire.closeLength(start);
+function misfit(why: unknown): TypeError {
+  return new TypeError(`the key does not fit its type: ${why}`);
 }
 
 export function keyBytes(codec: KeyCodec, key: unknown, count?: number): number[] {
   const start = wire.begin();
-  writeKey(codec, key, count);
-  const list = [];
-  for (let place = start + 3; place < wire.at; place++) list.push(bytes[place]);
+  const length = codec.write(key, start, count) - start, list = [];
+  wire.skip(length);
+  wire.checkRoom(start);
+  for (let place = 0; place < length; place++) list[place] = bytes[start + place];
   wire.seek(start);
   return list;
 }
@@ -44,7 +37,7 @@ export function after(prefix: number[]): number[] | undefined {
   return last < 0 ? undefined : [...prefix.slice(0, last), prefix[last] + 1];
 }
 
-const BOOLEAN: KeyCodec = { read: () => wire.readByte() === 1, write: (key) => wire.writeByte(key ? 1 : 0) };
+const BOOLEAN: KeyCodec = { read: () => wire.readByte() === 1, write: (key, place) => ((bytes[place] = key ? 1 : 0), place + 1) };
 
 /** The bytes, with `00` written as `00 01`, and then `00 00`. */
 const STRING: KeyCodec = {
@@ -55,26 +48,42 @@ const STRING: KeyCodec = {
     wire.skip(end + 2 - start);
     return readText(start, end - start).replaceAll("\0\x01", "\0");
   },
-  write(key) {
-    if (typeof key !== "string" || !key.isWellFormed()) throw new Misfit("expected a well-formed string");
-    wire.skip(writeText(wire.at, key.includes("\0") ? key.replaceAll("\0", "\0\x01") : key));
-    wire.view.setUint16(wire.skip(2), 0);
+  write(key, place) {
+    if (typeof key !== "string") throw misfit("expected a well-formed string");
+    const end = place + writeText(place, key.includes("\0") ? key.replaceAll("\0", "\0\x01") : key);
+    if (end - place !== key.length && !key.isWellFormed()) throw misfit("expected a well-formed string");
+    bytes[end] = bytes[end + 1] = 0;
+    return end + 2;
   },
 };
 
 /** Big-endian, counted from the least that the type can hold. */
 function integer(format: string | undefined): KeyCodec {
-  const { bits, least, check } = rangeOf(format);
-  const { view } = wire;
-  const spare = BigInt(64 - bits);
+  const range = rangeOf(format), { bits, least } = range, { view } = wire;
+  const check = (key: unknown) => {
+    try {
+      range.check(key);
+    } catch (why) {
+      throw misfit(why);
+    }
+  };
+  const length = bits >> 3, spare = 32 - bits, low = Number(least), isSigned = low < 0;
+  if (bits === 64) {
+    return {
+      read: () => view.getBigUint64(wire.skip(8)) + least,
+      write(key, place) {
+        check(key);
+        view.setBigUint64(place, key - least);
+        return place + 8;
+      },
+    };
+  }
   return {
-    read() {
-      const key = (view.getBigUint64(wire.skip(bits >> 3)) >> spare) + least;
-      return bits === 64 ? key : Number(key);
-    },
-    write(key) {
-      check(key);
-      view.setBigUint64(wire.skip(bits >> 3), (BigInt(key) - least) << spare);
+    read: () => (view.getUint32(wire.skip(length)) >>> spare) + low,
+    write(key, place) {
+      if (typeof key !== "number" || key !== (isSigned ? (key << spare) >> spare : (key << spare) >>> spare)) check(key);
+      view.setUint32(place, (key - low) << spare);
+      return place + length;
     },
   };
 }
@@ -82,8 +91,9 @@ function integer(format: string | undefined): KeyCodec {
 function tuple(parts: KeyCodec[]): KeyCodec {
   return {
     read: () => parts.map((part) => part.read()),
-    write(key, count = parts.length) {
-      for (let index = 0; index < count; index++) parts[index].write(key[index]);
+    write(key, place, count = parts.length) {
+      for (let index = 0; index < count; index++) place = parts[index].write(key[index], place);
+      return place;
     },
   };
 }

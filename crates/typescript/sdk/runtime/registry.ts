@@ -6,12 +6,13 @@ import { declared, type Migration } from "../migration.ts";
 import { Table } from "../table.ts";
 import { proxies } from "./ambient.ts";
 import { refuseBranch } from "./branch.ts";
-import { tableGetters } from "./checks.ts";
+import { IS_TABLE, tableGetters } from "./checks.ts";
 import { type Codec, compile } from "./codec.ts";
 import { Draft } from "./draft.ts";
 import { compileKey } from "./key.ts";
 import type { Schema } from "./schema.ts";
 import { isLoaded, type Watched, watched } from "./state.ts";
+import { rowHead } from "./wire.ts";
 
 /** What a method does with its actor's fields. */
 export type Use = "writes" | "reads" | "creates" | "none";
@@ -64,6 +65,8 @@ export const types = new Map<string, ActorType>();
 const references = new Map<Class, { name: string; prototype: object }>();
 const ID = Symbol("id");
 
+Object.defineProperty(Table.prototype, IS_TABLE, { value: true });
+
 export function register(actorClass: Class, description: Description): void {
   const { name, state, tables } = description;
   const prototype = actorClass.prototype;
@@ -82,14 +85,15 @@ export function register(actorClass: Class, description: Description): void {
   if (description.isForeign) return;
 
   for (const { name, key, value } of tables) {
-    const table = Object.assign(new Table(), { name, keyCodec: compileKey(key), valueCodec: compile(value), draft: undefined });
+    const head = rowHead(name);
+    const table = Object.assign(new Table(), { name, head, keyCodec: compileKey(key), valueCodec: compile(value), draft: undefined });
     function refuse(): never {
       throw new TypeError(`the table \`${name}\` cannot be replaced: to empty it, delete its rows, and assign the other fields one by one`);
     }
     // A table holds nothing, so all actors share one. Any other object is given its own as it is constructed.
     function set(this: object, given: { name?: string } | undefined) {
       if (isLoaded(this) || proxies.has(this) || given?.name !== undefined) refuse();
-      give.call(this, Object.assign(new Table(), table, { draft: new Draft() }));
+      give.call(this, Object.assign(new Table(), table, { draft: new Draft(head.byteLength - 3) }));
     }
     // The table is also kept under a symbol, which no encoding sees, but which `Object.assign` does not pass over.
     function give(this: object, own: object) {

@@ -4,8 +4,9 @@
 // crank can afford, the write fails with it.
 
 import { Misfit } from "./cbor.ts";
-import { type Codec, readValue, takeCost, writeValue } from "./codec.ts";
-import { at, seek } from "./wire.ts";
+import { type Codec, readValue, takeCost, writeSlowly } from "./codec.ts";
+import { writePlain } from "./engine.ts";
+import { at, seek, skip } from "./wire.ts";
 
 /** Up to this many items and members, or bytes of a plain value, take only a part of a crank's fuel. */
 const CHEAP_COST = 1000;
@@ -35,11 +36,16 @@ export function readStored(codec: Codec, what: string, into?: object): any {
 
 /** Writes a value that is to be stored. `wasRead` may say that the bytes from a place on are those that this crank has read. */
 export function writeStored(codec: Codec, value: unknown, what: string, wasRead?: (from: number) => boolean): void {
-  const start = at;
-  takeCost();
-  writeValue(codec, value, what);
-  const cost = takeCost();
-  if (cost === 0 ? at - start <= CHEAP_BYTES : cost <= (affordable.get(codec) ?? CHEAP_COST)) return;
+  const start = at, end = codec.layout && writePlain(codec.layout, value, start);
+  if (end) {
+    skip(end - start);
+    if (end - start <= CHEAP_BYTES || typeof value === "string") return;
+  } else {
+    takeCost();
+    writeSlowly(codec, value, what);
+    const cost = takeCost();
+    if (cost === 0 ? at - start <= CHEAP_BYTES : cost <= CHEAP_COST || cost <= (affordable.get(codec) ?? 0)) return;
+  }
   if (wasRead?.(start + 3)) return;
   seek(start);
   readStored(codec, what);

@@ -6,6 +6,7 @@
 // so a getter that asks while a value is being written does no harm.
 
 import { askHost, bytes, copyIn, copyOut, readText, writeText } from "./engine.ts";
+import type { KeyCodec } from "./key.ts";
 
 /** In the order of `crank_abi::Ask`. */
 export const enum Ask {
@@ -182,9 +183,10 @@ export function writeAmounts(list: [string, bigint][]): void {
 
 /** Takes a copy of what was written since `start`, and goes back there. */
 export function cut(start: number): ArrayBuffer {
-  checkRoom(start);
+  if (at > WIRE_BYTES) checkRoom(start);
   const copy = copyOut(start, at - start);
-  seek(start);
+  if (at > reached) reached = at;
+  at = start;
   return copy;
 }
 
@@ -198,6 +200,27 @@ export function begin(ask?: Ask): number {
   if (ask === undefined) return at;
   bytes[at] = ask;
   return at++;
+}
+
+/** Room for the kind of an ask, a table's name, and the padded length of an empty key. */
+export function rowHead(table: string): ArrayBuffer {
+  seek(ENTRY + 1);
+  writeString(table);
+  closeLength(openLength());
+  const head = cut(ENTRY);
+  bytes.fill(0, ENTRY, reached);
+  at = reached = 0;
+  return head;
+}
+
+/** Starts to write an ask for a row, and returns where. A `Put` says whether it `hasValue`. Calls are costly, so it makes few. */
+export function beginRow(ask: Ask, head: ArrayBuffer, codec: KeyCodec, key: unknown, hasValue?: 0 | 1): number {
+  const start = at || begin(), keyStart = start + copyIn(start, head), length = (at = codec.write(key, (at = keyStart))) - keyStart;
+  bytes[start] = ask;
+  if (length < 0x80) bytes[keyStart - 3] = length | 0x80;
+  else closeLength(keyStart);
+  if (hasValue !== undefined) bytes[at++] = hasValue;
+  return start;
 }
 
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */

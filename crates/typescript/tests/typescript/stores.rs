@@ -61,8 +61,9 @@ fn fields_that_a_crank_could_not_afford_to_read_are_not_stored() {
 fn an_object_is_not_stored_without_what_it_hides() {
     let module = module();
     let mut archive = Actor::new(&module, "archive");
-    let are_stored = [0, 1, 2].map(|which| archive.call("note", &json!(which)).result().is_ok());
-    assert_eq!(are_stored, [true, false, false]);
+    let are_stored =
+        [0, 1, 2, 3, 4, 5].map(|which| archive.call("note", &json!(which)).result().is_ok());
+    assert_eq!(are_stored, [true, false, false, false, false, false]);
     assert_eq!(archive.call("noted", NONE).result(), Ok(json!({"paid": {"cents": 5}})));
 }
 
@@ -98,6 +99,42 @@ fn the_longest_response_can_be_read_as_json() {
         let task = Delivery::start("archive.download", NONE, NONE).run(&module);
         let read = Delivery::resume("archive", NONE, &task, &reply).run(&module);
         assert_eq!(read.result(), Ok(json!([count, row])));
+    }
+}
+
+fn download(module: &Module, body: &str) -> Option<Value> {
+    let reply = json!({"response": {"status": 200, "headers": [], "body": body}});
+    let task = Delivery::start("archive.download", NONE, NONE).run(module);
+    Delivery::resume("archive", NONE, &task, &reply).run(module).result().ok()
+}
+
+#[test]
+fn a_long_integer_is_found_among_the_most_values_that_a_response_can_have() {
+    let module = module();
+    let unread = ["1", "0.5", r#""""#, "[]", "{}", "[1,2]", r#"{"a":1}"#, "9007199254740993"]
+        .into_iter()
+        .filter(|item| {
+            let count = (255 << 10) / (item.len() + 1);
+            let body = format!("[{}[{}]]", format!("{item},").repeat(count), u64::MAX);
+            download(&module, &body) != Some(json!([count + 1, [u64::MAX]]))
+        });
+    assert_eq!(Vec::from_iter(unread), [""; 0]);
+}
+
+#[test]
+fn only_the_long_integers_of_a_response_are_read_otherwise_than_by_json_parse() {
+    let module = module();
+    for item in [
+        r#"{"é\\": -9007199254740993, "b": "\", 9007199254740993,", "c": [[9007199254740991 ]]}"#,
+        r#"[{"a": [9007199254740993], "a": null}, {"__proto__": 9007199254740993}]"#,
+        r#"{"a": 9007199254740992, "b": [true, {}, 9007199254740995], "\u0061": 9007199254740993}"#,
+        "[0.50000000000000000000, 5000000000000000000e-19, 5E-0000000000000000001]",
+    ] {
+        let expected: Value = serde_json::from_str(item).unwrap();
+        assert_eq!(download(&module, &format!("[{item}]")), Some(json!([1, expected])));
+    }
+    for faulty in ["[09007199254740993]", "[{9007199254740993: 1}]", "[9007199254740993"] {
+        assert_eq!(download(&module, faulty), None);
     }
 }
 

@@ -78,7 +78,8 @@ export class Archive {
   }
 
   @method note(which: u32): void {
-    this.detail = { paid: [new Open(), new Money(), Object.create({ cents: 5 })][which] };
+    const unlisted = [Object.assign([1], { cents: 5 }), Object.defineProperty({}, "cents", { value: 5 }), { [Symbol("cents")]: 5 }];
+    this.detail = { paid: [new Open(), new Money(), Object.create({ cents: 5 }), ...unlisted][which] };
   }
 
   @method @overlapping async takeTurns(): Promise<boolean> {
@@ -115,4 +116,26 @@ export class Archive {
   }
 
   @view read(): void {}
+}
+
+@actor
+export class Hall {
+  prices = new Table<u32, number>();
+  owners = new Table<string, string>();
+  seats = new Table<[string, u32], { price: number; owner: string }>();
+
+  @method static open([way, count]: [string, u32]): Hall {
+    const hall = new Hall();
+    hall.lay(way, count);
+    return hall;
+  }
+
+  private lay(way: string, count: number): void {
+    if (way === "texts") for (let seat = 0; seat < count; seat++) this.owners.set("seat number " + seat, "x");
+    else if (way === "long") for (let seat = 0, long = "x".repeat(10_000); seat < count; seat++) this.owners.set("s" + seat, long);
+    else if (way === "tuples") for (let seat = 0; seat < count; seat++) this.seats.set(["row", seat], { price: 1, owner: "x" });
+    else for (let seat = 0; seat < count; seat++) this.prices.set(seat, 10);
+    if (way === "adjusted") for (const [seat, price] of this.prices) this.prices.set(seat, price + 1);
+    if (way === "read") for (let seat = 0; seat < count; seat++) this.prices.get(seat);
+  }
 }
