@@ -12,13 +12,20 @@ New fields stay under their key.
 
 ## Fix
 
-Old code may copy or move a row only if it might remove it (`crank/old_writes/copies.rs`). The kernel knows a copy by its looks: an object or array that equals a row which the crank has read, at any depth in another row, the fields or a message.
+Old code may copy or move a row only if it might remove it (`crank/old_writes/copies.rs`). The kernel knows a copy by its looks: an object or array that equals a row which the handler has read, at any depth in another row, the fields or a message.
+What it has read is noted across its awaits (`tasks/rows_in_hand.rs`).
 
-A row that is changed on its way, or is written after an await, is not recognised. Nor is one that overwrites a row which was read too, unless the rows exchange their values. No rule can tell that from a new row: `{ cents: a.cents - 1 }` may be either. The only sure rule would refuse every write after a read of such a row, which would stop the ordinary transfer that `merge` exists for. With `ALLOW_REMOVAL`, a move is allowed as before.
+## What no fix can reach
+
+A row that is changed on its way, or that overwrites another which was read and does not take its place in the same crank.
+
+Let `a` hold 100 and be frozen, and `b` hold 7. One handler swaps the cards and takes a fee of 1 from each. Another pays 92 from `a` to `b` for a fee of 2. Both read both rows, and write 6 to `a` and 99 to `b`, and they may be the same instructions. The first needs `b` frozen, and the second `a`. So no result is right for both.
+To refuse both would stop every transfer after a rollback, which is what `merge` is there to allow. Only the author knows which was meant, and has `merge` return nothing for rows that old code may move.
 
 ## Test
 
-`old_writes::old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use`. It also requires the old behaviour under rules 2.
+`old_writes::old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use`, which also requires the old behaviour under rules 2, and `an_await_does_not_hide_a_copy`.
+`rows_that_are_changed_as_they_are_swapped_keep_their_new_fields` is expected to fail.
 
 ## Independent check
 
@@ -27,3 +34,4 @@ To add 1 to rows that held 1 and 2 was taken for a copy. A row that was read and
 ## Cost
 
 It needs rules 3. Old code pays 128 fuel for each byte of such rows that it reads. A transfer that happens to look like a swap is refused too.
+A task's notes count towards its weight, and begin anew at 4 MiB, which is about 15,000 rows.

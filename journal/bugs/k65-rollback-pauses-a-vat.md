@@ -14,11 +14,17 @@ A delivery that was held back stayed at the head of its lane, and its whole vat 
 
 In a pool's vat the delivery is set aside (`queue/mail/aside.rs`), with what must come after it: its actor's own timers, and messages from the same vat. Clients and all other work go on. The next release or a `resume` puts the messages back at the front of their lanes.
 
-A later message from the same vat waits even if it is for another actor, since messages between two vats keep their order. Actors that share a vat only by `beside` are still paused together.
+The first fix missed a pool that is placed `beside` another actor, whose vats have other numbers.
+
+## What no fix can reach
+
+A later message from the same vat waits even if it is for another actor. The first message cannot run, since it would lose the field. It cannot fail, since it may be the second half of a trade. And the later one cannot pass it, since messages between two vats keep their order.
+What waits must also have a bound, so a vat whose messages fill it is paused.
 
 ## Test
 
-`held_back::a_timer_that_is_held_back_stops_no_other_actor_of_its_pool`, which also requires the old behaviour under rules 2, and `messages_from_one_vat_keep_their_order_however_many_are_set_aside`.
+`held_back::a_timer_that_is_held_back_stops_no_other_actor_of_its_pool`, which also requires the old behaviour under rules 2, `messages_from_one_vat_keep_their_order_however_many_are_set_aside` and `a_pool_that_is_placed_beside_another_actor_goes_on_too`.
+`a_message_for_another_actor_passes_one_from_the_same_vat` is expected to fail.
 
 ## Cost
 

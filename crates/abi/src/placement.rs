@@ -89,9 +89,14 @@ impl VatRule {
         u32::try_from(place).ok().filter(|place| *place < size.get())
     }
 
+    /// Whether the actor with this id may share its vat with others.
+    pub fn is_pooled(self, id: &str) -> bool {
+        self.own.vats != Vats::OneEach && parse_branch_id(id).is_none()
+    }
+
     /// The name of an actor's vat, for people: `firm/f1`, or in a pool `contract#17` or `contract/f1:*`.
     pub fn vat_name(self, Address { actor_type, id }: Address<'_>) -> String {
-        let is_pooled = self.own.vats != Vats::OneEach && parse_branch_id(id).is_none();
+        let is_pooled = self.is_pooled(id);
         match (self.neighbor(id), self.place_in_pool(self.vat_of(id))) {
             (Some((prefix, _)), _) if is_pooled => format!("{actor_type}/{prefix}:*"),
             (_, Some(place)) if is_pooled => format!("{actor_type}#{place}"),

@@ -102,6 +102,8 @@ pub(crate) enum Section {
     ForwardedRequests = 114,
     AsideMessages = 140,
     AsideReasons = 141,
+    RowsInHand = 142,
+    RowsInHandWeights = 143,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

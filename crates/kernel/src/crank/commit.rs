@@ -196,6 +196,9 @@ impl Crank<'_> {
         self.send_all(task, (run.program, run.actor), image.is_some())?;
 
         if let Some(paused) = image {
+            if let Some(shown) = &self.work.effects.shown {
+                self.state.tasks.rows_in_hand.commit(task.name(), shown);
+            }
             let Work { live, chain, .. } = self.work;
             let image = live.keep(task, paused, self.state.mail.has_direct(), chain);
             if let Phase::Waiting { image: earlier, .. } = &mut task.phase {

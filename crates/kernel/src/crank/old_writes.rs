@@ -10,7 +10,7 @@
 //! A row of a map that the code neither has nor retires is new as a whole. Only `destroy` can reach it.
 //!
 //! The rule is applied to the net effect of a crank. To remove a row and write its key again in one crank is to overwrite it.
-//! Nothing is remembered from one crank to the next. Two kinds of write overwrite nothing, and are judged apart: [`copies`] of a
+//! Two kinds of write overwrite nothing, and are judged apart: [`copies`] of a
 //! row, and an assignment that leaves an [`ambiguous`] root value as it was shown.
 
 mod ambiguous;
@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use crank_abi::{Address, Direction, Failure, FailureKind};
 use minicbor::Decoder;
 
+use self::copies::Read;
 use crate::actors::Place;
 use crate::actors::shape::{Shape, mark, unmark};
 use crate::api::rules::BYTE_FUEL;
@@ -29,7 +30,6 @@ use crate::apps::{Outline, sorted};
 use crate::crank::lens::{Lens, name_value};
 use crate::guest::Halt;
 use crate::messages::message::Message;
-use crate::tasks::shown::Shown;
 
 /// For each byte of a value that is looked through or sorted.
 const OUTLINE_BYTE_FUEL: u64 = 16 * BYTE_FUEL;
@@ -38,7 +38,7 @@ const ALLOW_REMOVAL: &str = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
 /// Applies the rule to the writes of the crank under way. Returns the merged values that must be stored in their places.
 fn check_old_writes(
     lens: Lens<'_>,
-    shown: Option<&Shown>,
+    read: Read<'_>,
     messages: &[Message],
     fuel: &mut u64,
 ) -> Result<Vec<(Place, Vec<u8>)>, Halt> {
@@ -81,14 +81,12 @@ fn check_old_writes(
         };
         merged.extend(value.map(|value| (place.clone(), value)));
     }
-    if let Some(shown) = shown {
-        check.copies(shown, messages)?;
-        if let Some(from) = shown.ambiguous_from
-            && shown.is_root_given_back
-            && !changes.contains_key(&Place::Root)
-        {
-            return Err(ambiguous::refusal(lens.actor, from));
-        }
+    check.copies(read, messages)?;
+    if let Some(from) = read.in_crank.ambiguous_from
+        && read.in_crank.is_root_given_back
+        && !changes.contains_key(&Place::Root)
+    {
+        return Err(ambiguous::refusal(lens.actor, from));
     }
     Ok(merged)
 }

@@ -94,7 +94,7 @@ impl State {
     pub fn set_aside(&mut self, message: &Message, reason: &Pause) -> Result<bool, Fault> {
         let (vat, actor) = (message.lane.to, self.actor_for(message)?);
         let rule = actor.as_ref().and_then(|it| self.apps.vat_rule(&it.actor_type));
-        let is_pooled = rule.is_some_and(|it| it.place_in_pool(vat).is_some());
+        let is_pooled = rule.zip(actor.as_ref()).is_some_and(|(rule, it)| rule.is_pooled(&it.id));
         let lacks_code = matches!(&message.open()?.body, Body::Start(it) if self.missing_code(message, it).is_some());
         Ok(self.head.rules()?.sets_deliveries_aside
             && (is_pooled || self.mail.reason_aside(vat).is_some())

@@ -67,6 +67,7 @@ impl State {
         let mut count = awake.len() as u64;
         for id in awake {
             let mut task = Arc::unwrap_or_clone(self.tasks.remove(&id).expect("just found"));
+            self.tasks.rows_in_hand.forget(id);
             self.crank_without_guest(task.start.lane.to, work).give_up(&mut task)?;
         }
         for message in messages {

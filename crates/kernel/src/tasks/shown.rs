@@ -6,8 +6,8 @@ use crate::Hash;
 use crate::actors::Place;
 use crate::actors::shape::Shape;
 
-/// Rows of which the code may have seen only a part, as they were stored. They go by the fingerprint of that part.
-pub(crate) type ReadRows = BTreeMap<Hash, BTreeMap<Place, Vec<u8>>>;
+/// Rows of which the code may have seen only a part. They go by the fingerprint of that part.
+pub(crate) type ReadRows = BTreeMap<Hash, BTreeSet<Place>>;
 
 #[derive(Default)]
 pub(crate) struct Shown {

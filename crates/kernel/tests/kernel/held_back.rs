@@ -7,6 +7,7 @@ use crate::fate::Fate;
 use crate::in_flight::build;
 use crate::network::Weather::Calm;
 use crate::new_fields::activate;
+use crate::typescript::build_project;
 
 const OLD: u8 = b'n';
 const NEW: u8 = b'o';
@@ -74,4 +75,33 @@ fn messages_from_one_vat_keep_their_order_however_many_are_set_aside() {
         assert_eq!(charges(&cluster), [vec![0, 2, 4], vec![1, 3]]);
         cluster.assert_replays(1);
     }
+}
+
+#[test]
+fn a_pool_that_is_placed_beside_another_actor_goes_on_too() {
+    let [old, new] = ["trials/old", "trials/new"].map(build_project);
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    [&old, &new].into_iter().for_each(|module| cluster.deploy(module).unwrap());
+    cluster.call("hand/d:frozen", "charge", &()).bytes();
+    cluster.deploy(&old).unwrap();
+    cluster.call("hand/d:frozen", "chargeSoon", &()).bytes();
+    cluster.pass_time(1000);
+    assert!(cluster.standing(0).paused[0].0.note.contains("`isFrozen`"));
+    cluster.call("hand/d:other", "charge", &()).bytes();
+    cluster.deploy(&new).unwrap();
+    cluster.drain();
+    assert!(cluster.standing(0).paused.is_empty());
+    cluster.assert_replays(1);
+}
+
+/// This is the known issue `k65-rollback-pauses-a-vat`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the other actor's message waits")]
+fn a_message_for_another_actor_passes_one_from_the_same_vat() {
+    let mut cluster = rolled_back(RULES, 100);
+    for purse in [FROZEN, OTHER] {
+        cluster.call(purse, "post", &1).bytes();
+        cluster.drain();
+    }
+    assert_eq!(charges(&cluster)[1], [1], "the other actor's message waits");
 }

@@ -2,7 +2,7 @@
 
 use crank_abi::{Ask, Rows};
 
-use super::copies::note_row;
+use super::copies::{Read, note_row};
 use super::{check_old_writes, has_newer_root, outline_of};
 use crate::actors::{Place, RowName};
 use crate::api::fault::decode_own;
@@ -60,7 +60,11 @@ impl Writer<'_, '_> {
         let Self { program, actor, name, .. } = *self;
         let (lens, mut fuel) = (Lens { state: self.crank.state, program, actor, name }, 0);
         let effects = &self.crank.work.effects;
-        let merged = check_old_writes(lens, effects.shown.as_deref(), &effects.messages, &mut fuel);
+        let nothing = Shown::default();
+        let in_crank = effects.shown.as_deref().unwrap_or(&nothing);
+        let read =
+            Read { in_crank, earlier: &lens.state.tasks.rows_in_hand, task: self.task.name() };
+        let merged = check_old_writes(lens, read, &effects.messages, &mut fuel);
         self.crank.fuel += fuel;
         // A merge only completes a write of the handler's, so it is no effect of its own.
         for (place, value) in merged? {

@@ -2,7 +2,7 @@
 //!
 //! A copy lacks what its writer could not see, and a `merge` at its new key would give it another row's. So old code may copy a
 //! row only if it might also remove it. The kernel cannot follow a value through a guest, and knows a copy by its looks: an object
-//! or array that equals a row which this crank has read, in a message, or in a place that had fewer such before.
+//! or array that equals a row which this handler has read, in a message, or in a place that had fewer such before.
 //! A row that was read and overwritten has merely been updated, unless such rows have exchanged their values.
 
 use std::collections::BTreeMap;
@@ -11,10 +11,13 @@ use super::{Check, OUTLINE_BYTE_FUEL, map_of, outline_of};
 use crate::Hash;
 use crate::actors::shape::unmark;
 use crate::actors::{Place, RowName};
+use crate::api::id::{InVat, TaskId};
+use crate::api::rules::ASK_FUEL;
 use crate::apps::fingerprints;
 use crate::crank::lens::Lens;
 use crate::guest::Halt;
 use crate::messages::message::{Body, Message};
+use crate::tasks::rows_in_hand::RowsInHand;
 use crate::tasks::shown::{ReadRows, Shown};
 
 /// Notes a row that the code has just been shown, and returns the fuel for that.
@@ -33,24 +36,49 @@ pub(super) fn note_row(
     if (is_newer || outline.is_some_and(|it| !it.unknown_in(shown).is_empty()))
         && let Some(own) = seen_parts(lens, Some(map), shown).pop()
     {
-        read.entry(own).or_default().insert(Place::Row(RowName::new(map, key)), stored.into());
+        read.entry(own).or_default().insert(Place::Row(RowName::new(map, key)));
     }
     Ok(OUTLINE_BYTE_FUEL * stored.len() as u64)
 }
 
+/// The rows that a handler has read.
+#[derive(Clone, Copy)]
+pub(super) struct Read<'a> {
+    pub in_crank: &'a Shown,
+    pub earlier: &'a RowsInHand,
+    pub task: InVat<TaskId>,
+}
+
+impl<'a> Read<'a> {
+    fn has(self, place: &Place) -> bool {
+        self.in_crank.places.contains(place) || self.earlier.has_read(self.task, place)
+    }
+
+    /// Those of which it may have seen only a part, if that part had this fingerprint.
+    fn sources(self, fingerprint: Hash) -> impl Iterator<Item = &'a Place> {
+        let in_crank = self.in_crank.rows.get(&fingerprint).into_iter().flatten();
+        in_crank.chain(self.earlier.sources(self.task, fingerprint))
+    }
+}
+
 impl<'a> Check<'a, '_> {
     /// Fails if the crank has copied a row, and would so leave behind what a newer version has stored in it.
-    pub(super) fn copies(&mut self, shown: &'a Shown, messages: &[Message]) -> Result<(), Halt> {
-        let read = &shown.rows;
-        if read.is_empty() {
+    pub(super) fn copies(&mut self, read: Read<'a>, messages: &[Message]) -> Result<(), Halt> {
+        if read.in_crank.rows.is_empty() && read.earlier.weight(read.task) == 0 {
             return Ok(());
         }
-        for (fingerprint, targets) in self.targets(shown, messages)? {
-            let sources = read[&fingerprint].iter();
-            for (place, stored) in
-                sources.filter(|(it, _)| targets.iter().any(|to| to.as_ref() != Some(it)))
-            {
-                let map = map_of(place);
+        let (actors, mut before) = (&self.lens.state.actors, BTreeMap::new());
+        actors.written().for_each(|it| _ = before.entry(it.place).or_insert(it.before));
+        for (fingerprint, targets) in self.targets(read, messages)? {
+            let sources = read.sources(fingerprint);
+            for place in sources.filter(|it| targets.iter().any(|to| to.as_ref() != Some(it))) {
+                let Place::Row(row) = place else { continue };
+                *self.fuel += ASK_FUEL;
+                let stored = match before.get(place) {
+                    Some(before) => before.map(|it| it.read()).transpose()?,
+                    None => actors.row(self.lens.name, row.map(), row.map_and_key().1)?,
+                };
+                let (Some(stored), map) = (stored, Some(row.map())) else { continue };
                 self.remove(map, outline_of(self.lens, map), unmark(stored), "copies or moves")?;
             }
         }
@@ -60,14 +88,14 @@ impl<'a> Check<'a, '_> {
     /// For each row's fingerprint, the places that have gained it. A message is no place.
     fn targets(
         &mut self,
-        Shown { rows: read, places, .. }: &Shown,
+        read: Read<'_>,
         messages: &[Message],
     ) -> Result<BTreeMap<Hash, Vec<Option<Place>>>, Halt> {
         let (lens, mut changes, mut targets) =
             (self.lens, BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         let count = |all: Vec<Hash>| {
             let mut counts = BTreeMap::<_, usize>::new();
-            let known = all.into_iter().filter(|it| read.contains_key(it));
+            let known = all.into_iter().filter(|it| read.sources(*it).next().is_some());
             known.for_each(|it| *counts.entry(it).or_default() += 1);
             counts
         };
@@ -79,7 +107,7 @@ impl<'a> Check<'a, '_> {
             let Some(after) = after.map(|it| it.read()).transpose()? else { continue };
             *self.fuel += OUTLINE_BYTE_FUEL * after.len() as u64;
             let (has, map) = (count(fingerprints(unmark(after).1)), map_of(&place));
-            if let Some(before) = before.filter(|_| places.contains(&place)) {
+            if let Some(before) = before.filter(|_| read.has(&place)) {
                 let was = seen_parts(lens, map, &self.as_given(map, unmark(before.read()?))?).pop();
                 let change =
                     was.zip(fingerprints(unmark(after).1).pop()).filter(|(was, is)| was != is);
@@ -94,7 +122,7 @@ impl<'a> Check<'a, '_> {
                 targets.entry(*fingerprint).or_default().push(Some(place.clone()));
             }
         }
-        for (fingerprint, place) in exchanged(updates).filter(|(it, _)| read.contains_key(it)) {
+        for (fingerprint, place) in exchanged(updates) {
             targets.entry(fingerprint).or_default().push(Some(place));
         }
         for message in messages {

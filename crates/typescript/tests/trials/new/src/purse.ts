@@ -79,3 +79,14 @@ export class Deck {
     return [...this.heard, ...this.cards.values().map((it) => `${it.days} ${it.isFrozen}`)];
   }
 }
+
+@actor({ vats: 4, beside: Deck })
+export class Hand {
+  cards = new Table<string, { cents: number; isFrozen?: boolean }>();
+
+  @method charge(): void {
+    this.cards.set("a", { cents: 1, isFrozen: true });
+  }
+
+  @method chargeSoon(): void {}
+}

@@ -53,3 +53,16 @@ export class Deck {
     this.heard.push(`old ${JSON.stringify(change)}`);
   }
 }
+
+@actor({ vats: 4, beside: Deck })
+export class Hand {
+  cards = new Table<string, { cents: number }>();
+
+  @method charge(): void {
+    this.cards.set("a", { cents: 1 });
+  }
+
+  @method chargeSoon(): void {
+    ctx.after(1, ctx.me(Hand).charge());
+  }
+}
