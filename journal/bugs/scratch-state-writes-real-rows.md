@@ -30,4 +30,4 @@ A constructor's rows are copied once more. A clone of a TypeScript actor that no
 ## What the first fix broke
 
 An independent check found two faults in TypeScript, and `stores.rs` has a test of each. A new object's table showed in `JSON.stringify` and in spreads, and is now hidden from both.
-And each page of rows in memory sorted all keys, which are now kept in order. A constructor that only fills rows still has the fuel for about 6,800, where it had 13,200.
+And each page of rows in memory sorted all keys, which are now kept in order. Constructors [ran out of fuel sooner](ts-constructor-rows-run-out-of-fuel.md) in both languages.

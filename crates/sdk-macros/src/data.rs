@@ -58,7 +58,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         }
         let name = ident.unraw().to_string();
         let marker = format_ident!("{}{}Map", item.ident, name.to_upper_camel_case());
-        let visibility = &item.vis;
+        let (visibility, owner) = (&item.vis, &item.ident);
         let codec = codec(&generics.args[1]);
         generics.args.push(parse_quote!(#marker));
         maps.push(field.ty.clone());
@@ -78,6 +78,12 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
                 fn codec<__V>() -> ::crankworks::__private::Codec<__V> {
                     #imports
                     #codec.cast()
+                }
+
+                fn make_default() {
+                    #[allow(unused_imports)]
+                    use ::crankworks::__private::NoDefault as _;
+                    ::crankworks::__private::DefaultOf::<#owner>::MAKE();
                 }
             }
         });

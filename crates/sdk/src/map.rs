@@ -37,6 +37,10 @@ pub trait MapName {
     fn codec<V>() -> Codec<V> {
         Codec::SERDE
     }
+
+    /// Makes the `Default` of the map's struct, if that has one, and drops it.
+    #[doc(hidden)]
+    fn make_default() {}
 }
 
 impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
@@ -50,7 +54,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
-        if let Some(draft) = &self.draft {
+        if let Some(draft) = self.in_memory() {
             return draft.get(key).map(Self::decode);
         }
         arms::read_row(N::NAME, key);
@@ -63,7 +67,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         K: Borrow<Q>,
     {
         if let Some(draft) = &mut self.draft {
-            return draft.insert(key, |bytes| N::codec().store_onto(bytes, value, "row"));
+            return draft.insert::<N>(key, |bytes| N::codec().store_onto(bytes, value, "row"));
         }
         assert!(
             root::is_lent_and_alive(),
@@ -83,7 +87,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         K: Borrow<Q>,
     {
         if let Some(draft) = &mut self.draft {
-            return draft.remove(key);
+            return draft.remove(N::NAME, key);
         }
         // The rows of a destroyed actor are gone, and those of the next with its name are not this map's.
         if !root::is_lent_and_alive() {
@@ -126,7 +130,12 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
 
     fn scan(&self, from: Option<Vec<u8>>, until: Option<Vec<u8>>) -> Scan<'_, K, V> {
         arms::read_rows(N::NAME);
-        Scan::new(N::NAME, self.draft.as_ref(), from, until, Self::decode)
+        Scan::new(N::NAME, self.in_memory(), from, until, Self::decode)
+    }
+
+    #[inline(always)]
+    fn in_memory(&self) -> Option<&Draft> {
+        self.draft.as_ref().filter(|it| !it.is_hosted())
     }
 
     #[inline]

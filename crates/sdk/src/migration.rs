@@ -80,7 +80,7 @@ pub fn describe_migration<M: Migration>() -> crank_abi::Migration {
 }
 
 fn convert<M: OldWrites>(value: &[u8], direction: Direction<'_>) {
-    crate::draft::begin_migration();
+    crate::first_rows::allow_no_others();
     let what = M::MAP.unwrap_or("state");
     let converted = match direction {
         Direction::Up => M::up(decode_stored(value, what)).map(|after| storable(&after, what)),
