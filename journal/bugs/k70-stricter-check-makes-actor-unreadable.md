@@ -4,24 +4,25 @@
 
 ## How it showed
 
-By reading: a deploy makes a `try_from` stricter, and an actor whose stored value it refuses fails every call until a rollback. No stored value is overwritten.
+A deploy makes a `try_from` stricter, and an actor whose stored value it refuses fails every call until a rollback. No stored value is overwritten.
 
 ## Cause
 
 The check is code, and no schema shows what it accepts.
 
-## Fix
+## Why it cannot be fixed
 
-None. Whether one function accepts all that another does cannot be decided. Three ways round that were weighed, and none was built:
+A stored value that the new check refuses leaves four ways, and each of the first three breaks another promise.
 
-- To read every stored value at a deploy breaks the promise that an upgrade costs the same for any number of actors, and old tasks can still write afterwards.
-- To compare the two checks on made-up values finds only some changes, and fails the build of each `try_from` that panics on one.
-- To hold such deliveries back, as for a failed migration, leaves the actor just as unreadable, and lets any guest pause its vat.
+| Way | What speaks against it |
+|---|---|
+| Refuse the deploy | Whether one function accepts all that another does cannot be decided. To try every stored value would make an upgrade cost more with each actor, and old tasks can still write afterwards. Made-up values find only some changes. A check may call any code, so to refuse whenever that may have changed refuses every deploy |
+| Give the value to the new code | Only the check can make a value of that type, whose fields need not be what is stored |
+| Run the old code on that actor | Replaced code would run for new work, for ever |
+| Fail the delivery | This is what happens |
+
+Nothing is overwritten. A rollback makes the actor readable again, and so does a migration from the laxer type.
 
 ## Test
 
-None.
-
-## Cost
-
-None.
+`old_writes::a_check_that_has_become_stricter_leaves_each_actor_readable` is expected to fail. It requires that a rollback helps.

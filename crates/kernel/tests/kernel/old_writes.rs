@@ -3,7 +3,7 @@
 
 use crank_kernel::{Code, RULES};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
 use crate::in_flight::build;
 use crate::replaced_code::after;
@@ -151,6 +151,63 @@ fn old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use() {
         let is_held = cluster.standing(0).paused.iter().any(|(it, _)| it.note.contains("copies"));
         assert_eq!(is_held, rules == RULES && copies.contains(&way), "{way}");
     }
+}
+
+/// An old task handles two cards in some way, once a version with a `merge` has frozen the first.
+fn handle_cards(way: &str) -> (Cluster, Ticket) {
+    let mut cluster = after(RULES, b"C");
+    cluster.call(PURSE, "issue", &2).bytes();
+    let task = cluster.start(PURSE, "handle", &way);
+    cluster.drain();
+    cluster.deploy(&build(b'F', 0)).unwrap();
+    cluster.call(PURSE, "freeze", &(1, true)).bytes();
+    for _ in 0..2 {
+        cluster.pass_time(100_000);
+        cluster.drain();
+    }
+    (cluster, task)
+}
+
+#[test]
+fn an_await_does_not_hide_a_copy() {
+    for way in ["wait and copy", "wait and send", "wait and swap", "wait and put back"] {
+        let (mut cluster, task) = handle_cards(way);
+        assert_eq!(cluster.fate(task).is_open(), way != "wait and put back", "{way}");
+        assert_eq!(cluster.view::<Vec<String>>(PURSE, "frozen", &()), ["holder 0"]);
+        cluster.deploy(&build(b'E', 0)).unwrap();
+        cluster.wait(task).bytes();
+        cluster.assert_replays(1);
+    }
+}
+
+/// This is the known issue `k1-merge-thaws-a-moved-row`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "another card is frozen")]
+fn rows_that_are_changed_as_they_are_swapped_keep_their_new_fields() {
+    let frozen: Vec<String> = handle_cards("swap for a fee").0.view(PURSE, "frozen", &());
+    assert_eq!(frozen, ["holder 0"], "another card is frozen");
+}
+
+/// This is the known issue `k2-copy-drops-new-field`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the copy is thawed")]
+fn a_row_that_is_changed_as_it_is_copied_keeps_its_new_fields() {
+    let (cluster, task) = handle_cards("copy for a fee");
+    let frozen: Vec<String> = cluster.view(PURSE, "frozen", &());
+    assert!(cluster.fate(task).is_open() || frozen.len() == 2, "the copy is thawed");
+}
+
+/// This is the known issue K70, so the test is expected to fail. The versions are in `purses/src/words.rs`.
+#[test]
+#[should_panic(expected = "the actor cannot be read")]
+fn a_check_that_has_become_stricter_leaves_each_actor_readable() {
+    let mut cluster = after(RULES, b"6");
+    cluster.call(PURSE, "name", &"a long name").bytes();
+    _ = cluster.deploy(&build(b'7', 0));
+    let fate = cluster.call(PURSE, "name", &"ada");
+    cluster.deploy(&build(b'6', 0)).unwrap();
+    cluster.call(PURSE, "name", &"ada").bytes();
+    assert!(!format!("{fate:?}").contains("too long"), "the actor cannot be read");
 }
 
 #[test]

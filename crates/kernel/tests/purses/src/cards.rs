@@ -131,6 +131,18 @@ pub mod old {
                     put(7, get(0)?)?;
                     put(0, Card::default())?;
                 }
+                "wait and copy" | "wait and send" | "wait and swap" | "wait and put back" => {
+                    let [first, second] = [get(0)?, get(1)?];
+                    ctx.sleep(Duration::from_secs(100)).await;
+                    ctx.yield_now().await;
+                    match &way["wait and ".len()..] {
+                        "copy" => put(7, first)?,
+                        "send" => other.receive(first).send(),
+                        "swap" => put(1, first).and(put(0, second))?,
+                        _ => put(0, first).and(put(7, second))?,
+                    }
+                }
+                "copy for a fee" => put(7, get(0)?.plus(-1))?,
                 "transfer" => {
                     put(0, get(0)?.plus(-30))?;
                     put(1, get(1)?.plus(30))?;

@@ -15,8 +15,10 @@ mod pages;
 mod pooled;
 mod savings;
 mod second;
+mod stocks;
 mod third;
 mod trials;
+mod words;
 
 use crankworks::__private::abi::ActorType;
 use crankworks::__private::{Registered, describe, run};
@@ -54,6 +56,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'3' => ("3", version_of::<third::Purse>()),
         b'4' => ("4", version_of::<others::skewed::Purse>()),
         b'5' => ("5", version_of::<others::opened::Purse>()),
+        b'6' => ("lax", version_of::<words::lax::Purse>()),
+        b'7' => ("stricter", version_of::<words::strict::Purse>()),
         b'C' => ("cards", version_of::<cards::old::Purse>()),
         b'D' => ("strict", version_of::<cards::strict::Purse>()),
         b'E' => ("lenient", version_of::<cards::lenient::Purse>()),
@@ -68,6 +72,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'N' => ("second_allows", version_of::<savings::second_allows::Purse>()),
         b'O' => ("unlimited", version_of::<limits::old::Purse>()),
         b'P' => ("limited", version_of::<limits::new::Purse>()),
+        b'Q' => ("constructed", version_of::<stocks::constructed::Purse>()),
+        b'R' => ("begun", version_of::<stocks::begun::Purse>()),
         b'S' => ("whole", version_of::<escrowed::whole::Purse>()),
         b'T' => ("splitting", version_of::<escrowed::splitting::Purse>()),
         b'U' => ("plain_meter", version_of::<meters::plain::Purse>()),
