@@ -60,7 +60,7 @@ export class Table<K extends Key, V> {
 
   /** Writes a row, over any that has the same key. */
   set(key: K, value: V): void {
-    const { draft } = this;
+    const draft = this.draft;
     if (draft === undefined) {
       checkAlive();
       this.noteUse("writeRow", key);

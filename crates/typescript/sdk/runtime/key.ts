@@ -89,10 +89,11 @@ function integer(format: string | undefined): KeyCodec {
 }
 
 function tuple(parts: KeyCodec[]): KeyCodec {
+  const writers = parts.map((part) => part.write), { length } = parts;
   return {
     read: () => parts.map((part) => part.read()),
-    write(key, place, count = parts.length) {
-      for (let index = 0; index < count; index++) place = parts[index].write(key[index], place);
+    write(key, place, count) {
+      for (let index = 0, end = count ?? length; index < end; index++) place = writers[index](key[index], place);
       return place;
     },
   };

@@ -36,7 +36,7 @@ export function readStored(codec: Codec, what: string, into?: object): any {
 
 /** Writes a value that is to be stored. `wasRead` may say that the bytes from a place on are those that this crank has read. */
 export function writeStored(codec: Codec, value: unknown, what: string, wasRead?: (from: number) => boolean): void {
-  const start = at, end = codec.layout && writePlain(codec.layout, value, start);
+  const start = at, layout = codec.layout, end = layout && writePlain(layout, value, start);
   if (end) {
     skip(end - start);
     if (end - start <= CHEAP_BYTES || typeof value === "string") return;
