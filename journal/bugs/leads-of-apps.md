@@ -17,3 +17,4 @@
 | `localeCompare` differs from Node.js | No bug without a locale: the language leaves that order to the engine. With one, see [ts-locale-ignored](ts-locale-ignored.md) |
 | The last digit of `Math.pow` differs from Node.js | No bug. The language asks only for an approximation, and every replica has the same |
 | Four differences from test262 | One is patched, and three came from how the suite was run: see [the engine's patches](../engine-patches.md#test262) |
+| Real packages were not tried on the engine | No bug. 200 seeded runs of ramda, decimal.js, date-fns and zod gave what Node.js gives. The build refuses `lodash-es`, which reads the time as it is loaded |

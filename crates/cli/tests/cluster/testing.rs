@@ -40,7 +40,7 @@ fn the_guide_holds_in_typescript() {
 }
 
 fn assert_a_filter_must_match(author: &Author) {
-    let (passed, said) = author.shell("crank test --seeds 1 e");
+    let (passed, said) = author.shell("crank test --seeds 1 lost");
     assert!(passed, "{said}");
     let (passed, said) = author.shell("crank test misspelt");
     assert!(!passed && said.contains("no test has `misspelt`"), "{said}");
