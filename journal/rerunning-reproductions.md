@@ -71,3 +71,52 @@ For each of the others, a test forces the same case and asserts as much. They ar
 | `rust-state-never-readable` | In `sdk`, `mistakes/never_readable.rs` and `a_value_is_stored_as_it_is_or_its_call_fails` |
 | `ts-await-is-overtaken` | In `typescript`, `a_list_of_calls_and_helpers_is_sent_in_the_order_written` |
 | `ts-undo-runs-out-of-fuel` | In `typescript`, `an_undo_at_a_split_actor_does_not_encode_the_fields` |
+
+## The 41 that had gone stale by 96095e44
+
+Of these 41 scripts, 40 were ported and run on real processes of `158fbf7c`, most of them once, on a very busy machine. For one, the tests were only read.
+Why a script was stale was mostly read from its source.
+
+| Script | Why it was stale | What was done | Remarks |
+|---|---|---|---|
+| `branch-timer-outlives-destroy` | Its app has unmarked `async` methods, and picks a version through a private call of the SDK | ported and run: gone | The concert that was opened again keeps its 10 seats |
+| `client-says-refused-after-effect` | Its proxy also dropped the answer to the client's first question, so no call was sent | ported and run: gone | Python and TypeScript say `unknown` twice, and then get the answer |
+| `deep-frames-stop-kernel` | It passed because its hand-made module was refused | ported and run: gone | With today's manifest it is deployed, and the call fails with "recursed too deeply" |
+| `deposit-overflows` | Its app uses forms of undo that no longer build | ported and run: gone | All 40 bursts |
+| `destroy-with-open-hold` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | The destroy fails, and says that holds are open |
+| `first-value-forgotten` | Its app has the old forms of migration and undo, and picks a version through a private call of the SDK | ported and run: gone, in both languages | The limit of 100 is kept |
+| `flattened-hash-map` | Its app uses forms of undo that no longer build | **ported and run: shows** | With `undo_by` at the start of the step, the request is `failed` and the wallet gains 100: see `flattened-row-still-undone`. `undo_cases::a_flattened_hash_map_that_is_written_back_gets_nothing_refunded` (read) misses that, since its idle step names no undo. A reordered record in TypeScript shows it too, which is the open part of `ts-idle-step-still-undone`. So does a row after an upgrade that adds an `Option` or a nullable member, or only reorders its fields in Rust: see `upgraded-row-still-undone` |
+| `fuel-lasts-minutes` | It passed because its hand-made module was refused | ported and run: gone | With today's manifest it is deployed, and runs out of fuel. The kernel served again after 6.8 s, where 20 are allowed |
+| `hold-granted-after-vouch` | A paused firm now refuses the trade | ported and run: gone | The port pauses only the branch on the home's kernel, so that the home waits for its rights. Run with the asking task in the saved batches, and in the lost ones. No hold is left, and the books balance |
+| `idle-step-stalls` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | A fee of 0 fails cleanly |
+| `idle-undo-covers-last-call` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | `stalled` with one incident, whether the flag changes or not |
+| `listing-stalled-takes-gigabytes` | Its app has unmarked `async` methods, and picks a version through a private call of the SDK | ported and run: gone | The page has 5 of the 50 tasks, and takes 1 MiB |
+| `message-steals-calls-undo` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | A message can no longer have an undo, so the port keeps it on failure |
+| `migration-fails-a-message` | Its app has the old forms of migration and undo, and picks a version through a private call of the SDK | ported and run: gone | All 29 old rows are read, with no dead letter |
+| `old-task-moves-and-blanks` | Its migrations have the old form | ported and run: gone, in both languages | The old task is held back, with no `merge` and with one that accepts every write |
+| `old-task-wipes-new-field` | Its app has the old forms of migration and undo, and picks a version through a private call of the SDK | ported and run: gone | With `merge`, the task runs and the card stays frozen |
+| `refusals-and-undos` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | All three methods fail cleanly, whole and split |
+| `removed-node-comes-back` | It speaks an old peer protocol by hand | **only read:** `stale_maps::a_removed_node_is_not_heard_by_one_that_missed_the_removal_however_late_the_others_answer`, `without_the_control_plane_peers_are_heard_on_one_witness_but_not_believed` and `no_news_undoes_a_removal_or_a_revocation` | They force the race that the script had to win, and check both the membership and the revocation. They use real connections, but not whole nodes |
+| `rollback-drops-fields` | Its migrations have the old form | ported and run: gone, in both languages | With no `merge`, the write is held back. With one (Rust only) the request is `stalled`. The card stays frozen |
+| `row-put-back-fakes-an-effect` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | The step names its undo first, and still fails cleanly |
+| `rust-error-keeps-writes` | It passed because the build refuses its error type | ported and run: gone | With an error type that builds, behind the same alias, the call is `failed` and leaves nothing |
+| `rust-state-never-readable` | It passed because the build refuses its source | ported and run: gone | That refusal is the fix. With the `i128` behind an alias it builds, and the deploy is refused for the same reason |
+| `split-refunds-call-never-made` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | Whole and split |
+| `stale-tail-loses-history` | It waits for a write of `tail`, which now has several parts | ported and run: gone | The port delays `tails/1`. All 664 trades are restored |
+| `stale-write` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | The methods are marked isolated. The second call gets 422, and the first is kept |
+| `stalled-retry-applies-twice` | The probe's `Saga` step has another form | ported and run: gone | The retry gets 409, and there is one refund |
+| `timed-out-read-fakes-an-effect` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | No money moves. But the request is `stalled`, which is K78 |
+| `ts-await-is-overtaken` | Its app uses forms of undo that no longer build | ported and run: gone | All 10 are swept |
+| `ts-fan-out-is-slow` | Its `async` methods have no mark | ported and run: gone | 2,000 calls take 0.66 s |
+| `ts-past-deadline-stalls` | Its methods have no mark, and it takes any refusal by the build for a pass | ported and run: gone | The late order is placed |
+| `ts-stale-write-wins` | Its methods have no mark, and it takes any refusal by the build for a pass | ported and run: gone | Each method alone, marked isolated, is refused for its stale write. Two variants that build fail with a conflict |
+| `ts-undo-runs-out-of-fuel` | Its app uses forms of undo that no longer build | ported and run: gone | 60 `applyUndoable` at a split store |
+| `ts-work-cut-short` | Its methods have no mark, and it takes any refusal by the build for a pass | ported and run: gone | Both methods run to their end |
+| `two-totals-never-answer` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | The view answers at once |
+| `undo-lost-at-branch` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | Within the branch's rights, and beyond them |
+| `undos-before-join-refund` | Its app uses forms of undo that no longer build | ported and run: gone, in both languages | Loose undos cannot be written now. The port joins the two charges in both orders |
+| `unreleased-code-runs` | Its app has unmarked `async` methods, and picks a version through a private call of the SDK | ported and run: gone | After the 503, all six calls fail for an unknown type |
+| `upgrade-drops-argument-field` | Its app has the old forms of migration and undo, and picks a version through a private call of the SDK | ported and run: gone | Both deploys get 409, which names `cents` and `memo` |
+| `upgrade-narrows-map-keys` | Its app has the old forms of migration and undo, and picks a version through a private call of the SDK | ported and run: gone | 409, which names the keys' range |
+| `upgrade-narrows-string` | Its app has unmarked `async` methods, and picks a version through a private call of the SDK | ported and run: gone | 409, which names the string's format |
+| `what-if-says-same` | Its `async` methods have no mark | ported and run: gone | Both candidates are reported, and the real module passes |

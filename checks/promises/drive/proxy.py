@@ -102,6 +102,7 @@ class Proxy:
         way: Link,
         ended: asyncio.Event,
     ) -> None:
+        """A write that fails does not end the link: what the dead end had sent is still to be given."""
         with contextlib.suppress(OSError):
             while True:
                 due, data = await chunks.get()
@@ -110,10 +111,10 @@ class Proxy:
                 while not self._open[way].is_set():
                     await self._open[way].wait()
                 if not data:
-                    break
+                    ended.set()
+                    return
                 sink.write(data)
                 await sink.drain()
-        ended.set()
 
 
 async def main() -> None:

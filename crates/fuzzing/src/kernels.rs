@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
-use crank_kernel::{Batch, Command, Era, Input, Kernel, KernelId, Packet, Query, Time};
+use crank_kernel::{
+    Batch, Command, Era, Input, Kernel, KernelId, Notice, Packet, Query, RULES, RequestId, Time,
+};
 
 use crate::bend;
 use crate::market::{HISTORY, SANDBOX, START, newborn, request, settings};
@@ -32,10 +34,16 @@ fn from_records(id: usize, records: Records) -> Option<Kernel> {
 pub fn run(choices: &mut Unstructured<'_>) -> Result<()> {
     let mut kernels = [0, 1].map(|id| from_records(id, RECORDS[id].clone()).unwrap());
     let mut packets: Vec<Packet> = Vec::new();
+    let mut requests: Vec<RequestId> = Vec::new();
+    if choices.ratio(3, 4)? {
+        let inputs = vec![Input::Command(Command::AdoptRules { rules: RULES })];
+        let switch = Batch { time: START, inputs, ..Batch::default() };
+        kernels.iter_mut().for_each(|kernel| packets.extend(kernel.run(&switch).unwrap().packets));
+    }
     for step in 0..STEPS_MAX.min(choices.len() as u64 / 4) {
         let (mut at, mut inputs) = (choices.choose_index(2)?, Vec::new());
         for _ in 0..choices.int_in_range(0..=3)? {
-            let input = match choices.int_in_range(0..=9)? {
+            let input = match choices.int_in_range(0..=10)? {
                 0..=2 => {
                     let (home, mut request) = request(choices.int_in_range(0..=255)?);
                     if choices.ratio(1, 4)? {
@@ -45,6 +53,11 @@ pub fn run(choices: &mut Unstructured<'_>) -> Result<()> {
                     Input::Request(request)
                 }
                 3 => Input::Command(Command::Reopen { era: Era(choices.int_in_range(0..=3)?) }),
+                4 if !requests.is_empty() => {
+                    let request = *choices.choose(&requests)?;
+                    at = request.kernel.0 as usize;
+                    Input::Command(Command::Cancel { request, owner: None })
+                }
                 _ if packets.is_empty() => continue,
                 _ => {
                     let mut packet = packets
@@ -77,6 +90,11 @@ pub fn run(choices: &mut Unstructured<'_>) -> Result<()> {
         if let Some(mut twin) = twin {
             assert_eq!(twin.run(&batch).unwrap(), outputs);
             assert_eq!(twin.records(), kernel.records());
+        }
+        for notice in &outputs.notices {
+            if let Notice::Saved(_, request) = notice {
+                requests.push(*request);
+            }
         }
         packets.extend(outputs.packets);
         let resend =

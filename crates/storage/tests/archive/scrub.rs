@@ -98,3 +98,15 @@ fn a_history_that_grows_faster_than_the_scrubs_pace_does_not_outrun_it() {
     }
     assert!(group.remarked(0, "file_damaged"));
 }
+
+#[test]
+fn two_replicas_with_damaged_files_of_keys_mend_each_other() {
+    let mut group = crate::two_ahead(40);
+    group.stop(2);
+    let files = crate::manifest(&group, 0).files();
+    (0..2).for_each(|who| group.members[who].disk.flip(&files[who].name()));
+    (0..2).for_each(|who| group.restart(who, 40));
+    group.until(|group| group.same_files(0, 1));
+    let disk = group.members[0].disk.memory.files();
+    assert!(files.iter().all(|id| id.names(&disk[&id.name()])));
+}
