@@ -1,18 +1,32 @@
-# A node goes on refusing growth after a burst has ended
+# A node went on refusing growth after a burst had ended
 
-**Open.** An independent check of the guards found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/guards/memory-stays-short-after-a-burst.py) is expected to fail.
+**Fixed.** An independent check of the guards found it.
 
-A burst of short sleeps takes a node to 70% of its memory, and further ones are rightly refused. All of them then end, and nothing is stored.
-The node still refuses every new contract with 429 "short of memory", idle or busy, for the 75 s that were watched. A restart frees three quarters of its memory.
+## How it showed
 
-Promise: N215 (a node refuses requests that grow the state "until there is room"), and crates/kernel/src/crank/admit/memory.rs (the end of tasks
-"is what frees memory").
-Takes: Tidewater, a limit on memory, and one burst of handlers that wait. No fault. The control is a burst of as many that do not wait for long.
-Cause, in part: `Changes::remove` (crates/kernel/src/checkpoint/changes.rs) keeps each ended task that a checkpoint held until the next checkpoint, and
-`Keeper::is_due` (crates/node/src/replica/keeper.rs) asks for none for lack of memory. But four more checkpoints of each kernel freed only about 110 MiB
-of 733, and the refusals went on. The rest was not traced. It may be the allocator's, since crates/server/src/memory.rs goes by the resident size.
+276,000 sleeps took a node to 70% of its memory, and all ended. It then refused every new contract for the 75 s that were watched, until a restart.
 
-## What was tried
+## Cause
 
-A leader ordered a checkpoint every ten seconds while memory was short, and the allocator counted its live bytes. Those fell from 430 to 148 MiB after the burst, but the resident size stayed at 661 MiB, and so did the refusals.
-So the rest is free memory that the allocator keeps. The next thing to try is to have each thread collect its own heap while memory is short.
+There were two. Ended tasks stay in memory until the next checkpoint, which a kernel that refuses work never earns. And the allocator gave back only whole huge pages, so one live block kept 2 MiB.
+
+## Fix
+
+While memory is short, a kernel that has done any work to speak of takes a checkpoint every ten seconds. A node that has once been short gives memory back in pieces of 64 KiB.
+
+| Single runs | MiB, half a minute after the last task |
+|---|---|
+| Neither | 760, and refusing |
+| The checkpoints alone | 692, and refusing |
+| The small pieces alone | 716, and refusing |
+| Both | 426, and serving after 6 s |
+
+An earlier guess was that each thread must collect its own heap. That was not needed.
+
+## Test
+
+`while_memory_is_short_a_little_work_earns_a_checkpoint_but_not_often`, and `a_few_live_blocks_do_not_keep_what_a_burst_has_freed` in the allocator.
+
+## Cost
+
+More checkpoints while memory is short, and fewer huge pages from then until a restart. Neither was timed.

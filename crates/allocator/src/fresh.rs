@@ -17,6 +17,8 @@ const AHEAD: usize = 2;
 const FIRST_PAGES: usize = 128;
 /// mimalloc gives back what has been free for a while only as it frees more, which an idle process never does.
 const COLLECT_PAUSE: Duration = Duration::from_secs(1);
+/// The smallest of mimalloc's own pages.
+const SMALL_PIECE_KIB: std::ffi::c_long = 64;
 
 /// Which huge pages blocks have come from. Beyond 128 GiB two share a place, and one is not mapped ahead.
 static USED: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
@@ -37,6 +39,11 @@ pub fn start_memory_thread() -> std::io::Result<()> {
     })?;
     MAPPER.get_or_init(|| mapper.thread().clone());
     Ok(())
+}
+
+/// From now on, free memory goes back to the system even if that splits a huge page. Until then one live block keeps 2 MiB.
+pub fn give_back_in_small_pieces() {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
 }
 
 /// Notes a block that mimalloc has handed out, and passes it on. It must not allocate.

@@ -99,6 +99,8 @@ pub fn watch(inbox: Inbox, metrics: Arc<Metrics>) -> io::Result<()> {
             let now = usage.level(level);
             *metrics.memory.lock() = (now, usage);
             if std::mem::replace(&mut level, now) != now {
+                // What a burst has freed must not go on counting as used.
+                crank_allocator::give_back_in_small_pieces();
                 inbox.announce(|| Event::Memory(now));
                 log(now, usage);
             }

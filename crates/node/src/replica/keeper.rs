@@ -24,6 +24,10 @@ const BATCH_OVERHEAD_BYTES: u64 = 128;
 /// for every new task. Few cranks can change much, so this brings on a checkpoint too.
 const CHANGED_BYTES_MAX: u64 = 8 << 20;
 
+/// While memory is short, so much time and work lie between checkpoints. The work is that of ending about a hundred tasks.
+const RELIEF_PAUSE: Duration = Duration::from_secs(10);
+const RELIEF_FUEL: u64 = 2_000_000;
+
 /// The usual work between two checkpoints is divided into so many shares.
 const SHARES: u64 = 256;
 
@@ -41,6 +45,7 @@ pub struct Keeper {
     sealed: Vec<Checkpoint>,
     /// The newest that was handed to the archive.
     handed: BatchIndex,
+    handed_at: Option<Instant>,
     /// How many the kernel has taken that have no root yet.
     unsealed: usize,
     /// How many of those the archive has. The rest wait at the gate.
@@ -154,6 +159,14 @@ impl Keeper {
             || reached(self.changed_bytes, CHANGED_BYTES_MAX)
     }
 
+    /// The same while memory is short. Ended tasks, removed rows and the log stay in memory until a checkpoint, and a kernel
+    /// that refuses work would never earn one.
+    pub fn is_relief_due(&self, now: Instant) -> bool {
+        self.unsealed == 0
+            && self.fuel >= RELIEF_FUEL
+            && self.handed_at.is_none_or(|at| now >= at + RELIEF_PAUSE)
+    }
+
     /// Since when checkpoints have been queueing for the archive, if they are.
     pub fn behind_since(&self) -> Option<Instant> {
         self.behind_since
@@ -184,6 +197,7 @@ impl Keeper {
     /// Notes that a checkpoint goes to the archive, and returns the batch of the one before.
     pub fn hand_over(&mut self, batch: BatchIndex, now: Instant) -> BatchIndex {
         self.sealing += 1;
+        self.handed_at = Some(now);
         self.behind_since = self.behind_since.or((self.sealing > 1).then_some(now));
         std::mem::replace(&mut self.handed, batch)
     }
@@ -247,6 +261,16 @@ fn scatter(kernel: KernelId, last_checkpoint: BatchIndex) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn while_memory_is_short_a_little_work_earns_a_checkpoint_but_not_often() {
+        let (mut keeper, began) = (Keeper::default(), Instant::default());
+        keeper.hand_over(BatchIndex(1), began);
+        assert!(!keeper.is_relief_due(began + RELIEF_PAUSE));
+        keeper.fuel = RELIEF_FUEL;
+        assert!(!keeper.is_due(KernelId(0), &Limits::default()) && !keeper.is_relief_due(began));
+        assert!(keeper.is_relief_due(began + RELIEF_PAUSE));
+    }
 
     #[test]
     fn kernels_that_took_a_checkpoint_together_take_the_next_ones_at_different_times() {

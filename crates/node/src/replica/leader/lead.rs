@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use crank_kernel::{
-    Batch, BatchIndex, Command, Input, KernelId, Notice, Outputs, Packet, Query, Time,
+    Batch, BatchIndex, Command, Input, KernelId, Memory, Notice, Outputs, Packet, Query, Time,
 };
 use rand_core::Rng;
 
@@ -346,8 +346,10 @@ impl Replica {
                 break;
             }
             lead.take_idle_acks();
-            let checkpoint = is_owed
-                || (self.keeper.is_due(self.id, &limits) && self.gate.ran() >= lead.checkpoint);
+            let memory = lead.memory(cx, &self.members);
+            let is_due = self.keeper.is_due(self.id, &limits)
+                || (memory > Memory::Enough && self.keeper.is_relief_due(now));
+            let checkpoint = is_owed || (is_due && self.gate.ran() >= lead.checkpoint);
             if checkpoint {
                 lead.checkpoint = last.next();
             }
@@ -367,7 +369,6 @@ impl Replica {
             let seed = cx.random.next_u64();
             let is_first = !std::mem::replace(&mut lead.has_named_members, true);
             let members = (checkpoint || is_first).then(|| Members::clone(&self.members));
-            let memory = lead.memory(cx, &self.members);
             let batch = Batch { members, time, fuel, seed, checkpoint, memory, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
             (lead.last_cut, lead.stirred) = (now, now);
