@@ -69,6 +69,8 @@ pub(crate) struct Rules {
     pub shares_fetches: bool,
     /// A timer or a sleep that sends little does not wait for a flood that is being delivered.
     pub rings_beside_floods: bool,
+    /// Each feed's copy of an event is paid for in full, with its names.
+    pub charges_whole_events: bool,
 
     /// An event goes only into the feeds of its own app's actors.
     pub guards_feeds: bool,
@@ -107,6 +109,7 @@ impl Rules {
             bounds_old_repeats: version >= 3,
             shares_fetches: version >= 3,
             rings_beside_floods: version >= 3,
+            charges_whole_events: version >= 3,
 
             guards_feeds: version >= 3,
             keeps_repair_keys_apart: version >= 3,

@@ -12,7 +12,7 @@ use crate::api::fault::decode_own;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::apps::Program;
 use crate::collections::encoding::{append, encode};
-use crate::crank::emit::{check_app, emit, recipients};
+use crate::crank::emit::{check_app, emit, names_fuel, recipients};
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::check_new_map;
 use crate::crank::parts::branches::refuse_branch;
@@ -170,9 +170,9 @@ impl Answers for Writer<'_, '_> {
             Ask::EmitTo { actor_type, ids, topic, data } => {
                 let (from, to) = ((self.crank.id, self.actor), recipients(actor_type, &ids)?);
                 check_app(self.crank.state, self.actor.actor_type, actor_type)?;
-                return Ok(
-                    EFFECT_FUEL + emit(&mut self.crank.work.effects, from, (topic, data), &to)?
-                );
+                let data_fuel = emit(&mut self.crank.work.effects, from, (topic, data), &to)?;
+                let names_fuel = names_fuel(self.crank.state, (self.actor, topic), &to)?;
+                return Ok(EFFECT_FUEL + data_fuel + names_fuel);
             }
             Ask::Return(result) => return self.give_result(result, question),
             Ask::Undone(message) => self.declare_undone(message, question)?,

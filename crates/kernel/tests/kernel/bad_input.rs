@@ -234,6 +234,21 @@ fn an_event_cannot_go_into_the_feed_of_another_apps_actor() {
 }
 
 #[test]
+fn each_feeds_copy_of_an_event_is_paid_for_with_its_names() {
+    let ids = Vec::from_iter((0..16).map(|number| format!("{number:0200}")));
+    let ids = ids.iter().map(String::as_str).collect();
+    let event = Ask::EmitTo { actor_type: "mimic", ids, topic: "paid", data: b"" };
+    let [before, now] = [2, 3].map(|rules| {
+        let mut cluster =
+            Cluster::under_rules(rules, &crank_kernel::Settings::new(1), &[], Calm, 0);
+        cluster.deploy(&mimic()).unwrap();
+        act(&mut cluster, &[say(&event), answer(b"")]).bytes();
+        cluster.outputs().map(|it| it.fuel_used).sum::<u64>()
+    });
+    assert!(now > before + 8 * 15 * 16 * 200, "{now} against {before}");
+}
+
+#[test]
 fn a_reply_handle_is_spent_once() {
     let mut cluster = mimics();
     let forward = say(&Ask::Forward(to_victim(&telltale())));
