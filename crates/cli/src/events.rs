@@ -9,6 +9,7 @@ use crank_kernel::ActorId;
 use futures_util::future::try_join_all;
 
 use crate::remote::Remote;
+use crate::report::printable;
 use crate::report::{Report, Usage};
 
 #[derive(clap::Args)]
@@ -124,7 +125,7 @@ async fn print(mut events: Events, report: Report) -> Result<()> {
     while let Some(event) = events.next().await? {
         let Event { kernel, cursor, actor_type, id, topic, data, cbor_hex, .. } = &event;
         let data = cbor_hex.as_ref().map_or_else(|| data.to_string(), |hex| format!("cbor {hex}"));
-        let (id, topic) = (id.escape_debug(), topic.escape_debug());
+        let (id, topic, data) = (id.escape_debug(), topic.escape_debug(), printable(data));
         let line = match report.json {
             true => serde_json::to_string(&event)?,
             false => {

@@ -82,12 +82,21 @@ impl Report {
 
 /// A name that a client has chosen, such that it can neither speak to the terminal nor begin a line.
 pub fn printable(name: impl Display) -> String {
-    let escaped =
-        |it: char| if it.is_control() { it.escape_debug().collect() } else { String::from(it) };
+    let escaped = |it: char| match it {
+        _ if it.is_control() => it.escape_debug().collect(),
+        // These end a line, or change the direction of what follows.
+        '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => it.escape_unicode().collect(),
+        _ => String::from(it),
+    };
     name.to_string().chars().map(escaped).collect()
 }
 
 /// Whole lines, in which there may be such names.
 fn harmless(text: &str) -> String {
     text.split('\n').map(printable).collect::<Vec<_>>().join("\n")
+}
+
+#[test]
+fn a_name_can_neither_command_the_terminal_nor_turn_its_line_round() {
+    assert_eq!(printable("é\u{9b}\u{202e}\n"), r"é\u{9b}\u{202e}\n");
 }
