@@ -21,3 +21,9 @@ Each is judged as it begins, like a handler that waits. One without room fails i
 ## Cost
 
 None while a kernel holds little.
+
+## Its reproduction
+
+On a busy machine the script gives no verdict, because other calls get 429 "too much waiting". That refusal is right. The script takes fewer than 1,000 deliveries in two seconds for rest,
+but its first 1,000 deliveries each send 1,000 messages, and so take that long. In a run that went on asking, it had stopped waiting after 718 of two million deliveries.
+All calls got 200 once those had been made, also beside the waiting transfers.

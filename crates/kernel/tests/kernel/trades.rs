@@ -163,6 +163,29 @@ fn a_firm_is_not_told_why_the_other_refuses() {
     }
 }
 
+/// A home cannot know what its branches have been paid, so it recalls their rights however large the demand is.
+#[test]
+fn a_refusal_takes_the_same_steps_however_much_the_other_firm_has() {
+    for contract_on in 0..3 {
+        let steps = |(cash, price)| {
+            let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+            let layout = Layout { is_split: [true, false], contract_on };
+            let pair = layout.open(&mut cluster, [(cash, 0), (0, 10)]);
+            [(); 3].map(|()| {
+                cluster.drain();
+                let before = (cluster.outputs().count(), cluster.deliveries());
+                let said =
+                    pair.trade_as(&mut cluster, &format!("firm/{}", pair.firms[1]), 1, price);
+                assert_eq!(said, "buyer cannot make its side of the trade");
+                (cluster.outputs().count() - before.0, cluster.deliveries() - before.1)
+            })
+        };
+        let cases = [(0, 5), (1 << 20, (1 << 20) + 1), (1 << 20, 1 << 40), (1 << 39, 1 << 40)];
+        let cases = cases.map(steps);
+        assert_eq!(cases, [cases[0]; 4]);
+    }
+}
+
 /// Otherwise a small trade beside it would show whether the other firm could hold that much.
 #[test]
 fn an_offer_that_a_firm_cannot_cover_holds_nothing_of_the_others() {

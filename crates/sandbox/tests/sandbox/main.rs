@@ -2,6 +2,7 @@
 
 #![expect(clippy::disallowed_methods, reason = "these tests are about threads too")]
 
+mod frames;
 mod growth;
 mod guest;
 mod isolation;

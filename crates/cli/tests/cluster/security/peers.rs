@@ -291,3 +291,20 @@ fn a_wiped_seed_takes_its_map_only_from_a_holder_of_the_key_or_the_current_secre
     fs::copy(keys.join("join.secret"), cluster.folder().join("join.secret")).unwrap();
     cluster.wait_for("the seed to join", |cluster| cluster.get(1, "/healthz").ok()).unwrap();
 }
+
+/// This is the known issue K44, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "a client has sent its token to a removed machine")]
+fn a_client_does_not_speak_to_a_removed_machine() {
+    let mut cluster = start(4, &[]);
+    cluster.wait_until_serving().and_then(|_| cluster.kill(&[4])).unwrap();
+    crank(&cluster, &["nodes", "remove", "4", "--force"]);
+    cluster.kill(&[1, 2, 3]).unwrap();
+    cluster.restart(&[4]).unwrap();
+    let url = cluster.node(4).url.clone();
+    let listens =
+        |_: &Cluster| std::net::TcpStream::connect(url.trim_start_matches("https://")).ok();
+    cluster.wait_for("its door", listens).unwrap();
+    let answer = cluster.http(4, (crank_client::Method::GET, "/v1/token"), &[], "");
+    assert!(answer.is_err(), "a client has sent its token to a removed machine");
+}
