@@ -21,6 +21,7 @@ const NODES: u64 = 3;
 struct Market {
     stage: Stage,
     open: BTreeMap<Ticket, Duration>,
+    patience: Duration,
 }
 
 /// The waits of the calls that ended in some span of time.
@@ -39,7 +40,7 @@ impl Market {
         let seed = std::env::var("SURGE_SEED").map_or(0, |it| it.parse().expect("it is a number"));
         stage.found_with_seed(Shape::new(NODES, 2, 3), seed);
         (1..=NODES).for_each(|node| stage.world.machine(NodeId(node)).pace.run_estimates = 30);
-        Self { stage, open: BTreeMap::new() }
+        Self { stage, open: BTreeMap::new(), patience: PATIENCE }
     }
 
     fn ask(&mut self) {
@@ -51,7 +52,8 @@ impl Market {
         let (key, argument) = (Key::Text(number.to_string()), encode(&argument));
         let request = Request { principal: String::new(), key, actor, method, argument };
         let (world, node) = (&mut self.stage.world, NodeId(1 + number % NODES));
-        let ticket = world.ask(node, kernel, Operation::Call(request, Until::Finished), PATIENCE);
+        let ticket =
+            world.ask(node, kernel, Operation::Call(request, Until::Finished), self.patience);
         self.open.insert(ticket.expect("every node is up"), world.now());
     }
 
@@ -126,6 +128,49 @@ fn at_three_times_their_capacity_kernels_do_what_they_can_and_refuse_the_rest_at
     assert!(market.calm(capacity) <= 2 * usual);
     assert_eq!(market.overloads(), [""; 0]);
     market.stage.world.audit();
+}
+
+#[test]
+fn clients_that_wait_for_long_make_an_overload_no_worse() {
+    let mut market = Market { patience: 5 * PATIENCE, ..Market::open() };
+    let capacity = market.capacity();
+    let usual = market.calm(capacity);
+    market.offer(3 * capacity, 8);
+    let Waits { finished, others, .. } = market.offer(3 * capacity, 2);
+    assert!(finished.len() * 10 >= 2 * capacity as usize * 9, "{}", finished.len() / 2);
+    assert_eq!(others, 0, "neither answered in time nor refused");
+    assert!(market.calm(capacity) <= 2 * usual);
+}
+
+#[test]
+fn machines_that_are_starved_in_a_surge_still_finish_what_they_can() {
+    starve(10);
+}
+
+/// This is what is left of the known issue K57, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "had no answer")]
+fn machines_that_are_forty_times_slower_still_finish_what_they_can() {
+    starve(40);
+}
+
+fn starve(slowdown: u32) {
+    let mut market = Market::open();
+    let capacity = market.capacity();
+    let set_pace = |market: &mut Market, estimates| {
+        let world = &mut market.stage.world;
+        (1..=NODES).for_each(|it| world.machine(NodeId(it)).pace.run_estimates = estimates);
+    };
+    set_pace(&mut market, 30 * slowdown);
+    market.offer(capacity / 2, 10);
+    let Waits { finished, others, .. } = market.offer(capacity / 2, 10);
+    let (finished, possible) = (finished.len(), (10 * capacity / slowdown) as usize);
+    assert!(
+        2 * finished >= possible && 4 * others <= finished,
+        "{finished} of {possible} finished, and {others} had no answer"
+    );
+    set_pace(&mut market, 30);
+    market.calm(capacity);
 }
 
 #[test]

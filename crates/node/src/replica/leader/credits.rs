@@ -22,6 +22,10 @@ const TARGET: Duration = Duration::from_millis(40);
 const TARGET_BESIDE_HOT_ACTORS: Duration = Duration::from_millis(10);
 /// While a kernel finishes its batches, whatever else keeps it busy, its clients get this many. With fewer, a batch is mostly overhead.
 const CREDITS_MIN: usize = 64;
+/// On a machine so starved that every batch waits this long, even those would not be answered in time. The floor then gives way,
+/// but leaves them one credit for so much of a batch's fuel, or a flood of messages would shut them out.
+const STARVED: Duration = Duration::from_millis(200);
+const FUEL_A_CREDIT: u64 = 500_000;
 /// What a leader begins with. It gets more only while it uses half, so a surge cannot find thousands saved up.
 const CREDITS_IDLE: usize = 128;
 const CREDITS_MAX: usize = 4096;
@@ -31,6 +35,10 @@ const DELIVERIES_A_REQUEST: usize = 8;
 pub struct Credits {
     total: f64,
     most: usize,
+    /// [`CREDITS_MIN`], unless the machine is starved.
+    floor: usize,
+    /// What the last batch has spent.
+    fuel: u64,
     /// What each batch that is not yet released has taken, and the sum.
     lent: VecDeque<(BatchIndex, usize)>,
     used: usize,
@@ -47,7 +55,17 @@ impl Credits {
     pub fn new(limits: &Limits) -> Self {
         let most = (limits.queued_requests / 2).clamp(1, CREDITS_MAX);
         let (lent, used, behind, waits) = Default::default();
-        Self { total: CREDITS_IDLE as f64, most, lent, used, batches_to_wait: 1.0, behind, waits }
+        Self {
+            total: CREDITS_IDLE as f64,
+            most,
+            floor: CREDITS_MIN,
+            fuel: 0,
+            lent,
+            used,
+            batches_to_wait: 1.0,
+            behind,
+            waits,
+        }
     }
 
     fn total(&self) -> usize {
@@ -77,6 +95,7 @@ impl Credits {
 
     /// Learns from a batch that was run.
     pub fn ran(&mut self, outputs: &Outputs) {
+        self.fuel = outputs.fuel_used;
         // Requests that wait while no vat is in line are for one that rests or is paused.
         let Pressure { vats_in_line, queued_requests, .. } = outputs.pressure;
         let left = if vats_in_line == 0 { 0 } else { vats_in_line.max(queued_requests) };
@@ -104,7 +123,13 @@ impl Credits {
         let [_, median, longest] = sorted.map(|wait| target.div_duration_f64(wait) - 1.0);
         let change = if median < 0.0 { median / 2.0 } else { (longest / 4.0).clamp(0.0, 1.0) };
         let wanted = self.total + change * (requests as f64).clamp(self.total / 16.0, self.total);
-        let least = self.behind.map_or(CREDITS_MIN, |behind| behind.min(CREDITS_MIN));
+        let floor = match sorted {
+            [shortest, ..] if shortest > STARVED => self.floor / 2,
+            [.., longest] if longest < STARVED / 2 => self.floor + self.floor.div_ceil(4),
+            _ => self.floor,
+        };
+        self.floor = floor.max((self.fuel / FUEL_A_CREDIT) as usize).clamp(1, CREDITS_MIN);
+        let least = self.behind.map_or(self.floor, |behind| behind.min(self.floor));
         self.total = match self.used.saturating_mul(2).clamp(CREDITS_IDLE, CREDITS_MAX) as f64 {
             // What is not used goes slowly, since load comes in bursts.
             most if most < self.total => wanted.min(self.total - self.total / 64.0),
@@ -140,8 +165,10 @@ mod tests {
             let settled = run(credits, 40, request_us);
             assert!(settled.abs_diff(in_time) <= in_time / 5, "{settled} against {in_time}");
         }
-        assert_eq!(run(credits, 30, 1_000_000), CREDITS_MIN);
+        assert_eq!(run(credits, 30, 2_000), CREDITS_MIN);
         assert_eq!(run(credits, 12, 1), CREDITS_MAX);
+        assert_eq!(run(credits, 30, 1_000_000), 1);
+        assert_eq!(run(credits, 16, 1), CREDITS_MAX);
     }
 
     #[test]
