@@ -21,10 +21,8 @@ const CBOR_NOTHING: [&[u8]; 2] = [CBOR_NULL, &[0xf7]];
 const CBOR_TRUE: &[u8] = &[0xf5];
 /// A stream holds places for so many reads.
 const READS_AT_ONCE: usize = 64;
-/// Beyond so many, actors are asked again.
-const VERDICTS_MAX: usize = 4096;
 
-/// What actors have said about the client of one stream.
+/// What actors have said about one client. That holds only for the events that were emitted before they were asked.
 #[derive(Default)]
 pub struct Readership {
     unguarded_types: HashSet<String>,
@@ -53,9 +51,6 @@ impl Readership {
         pass: &Pass,
         mut actors: BTreeSet<&ActorId>,
     ) -> Result<(), ApiError> {
-        if self.verdicts.len() > VERDICTS_MAX {
-            self.verdicts.clear();
-        }
         loop {
             actors.retain(|it| {
                 !self.unguarded_types.contains(&it.actor_type) && !self.verdicts.contains_key(it)

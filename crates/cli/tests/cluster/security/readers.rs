@@ -86,6 +86,23 @@ fn an_actor_that_guards_its_feed_guards_its_events_in_the_kernels_stream() {
 }
 
 #[test]
+fn an_open_stream_goes_by_what_a_guard_says_after_each_event() {
+    let cluster = start_diaries(1);
+    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
+    let mut stream = connect(&cluster, 1);
+    let head = "GET /v1/events?kernel=0 HTTP/1.1\r\nhost: node";
+    write!(stream, "{head}\r\nauthorization: Bearer {}\r\n\r\n", eve.text).unwrap();
+    let lines = BufReader::new(stream).lines().map_while(Result::ok);
+    let mut topics = lines.flat_map(|line| frames(line.as_bytes())).map(|it| it["topic"].clone());
+    for is_open in [false, true, false] {
+        cluster.send(&Request::call("room", "r", "announce").args(&is_open).unwrap()).unwrap();
+        cluster.send(&Request::call("diary", "eve", "write")).unwrap();
+        let heard = topics.by_ref().take_while(|topic| topic != "written").count();
+        assert_eq!(heard, usize::from(is_open));
+    }
+}
+
+#[test]
 fn the_events_of_a_branch_are_guarded_by_its_home() {
     let mut cluster = start_diaries(2);
     let [hall, fan] =

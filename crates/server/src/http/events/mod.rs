@@ -51,7 +51,6 @@ struct Listener {
     api: Arc<ApiState>,
     pass: Pass,
     outbox: Outbox,
-    readership: Readership,
     kernel: KernelId,
     request: ActorRequest,
     /// How far it has read, and how far the client knows that it has.
@@ -115,12 +114,10 @@ async fn open(
     };
     let (cursor, last_sent) = (first.after, Instant::now());
     Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
-        let readership = Readership::default();
         Listener {
             api,
             pass,
             outbox,
-            readership,
             kernel,
             request,
             cursor,
@@ -166,13 +163,14 @@ impl Listener {
 
     async fn pass_on(&mut self, frames: Vec<Arc<Frame>>) -> Result<(), ApiError> {
         let emitters = frames.iter().filter(|it| self.wants(it)).map(|it| &it.actor).collect();
-        self.readership.learn(&self.api, &self.pass, emitters).await?;
+        let mut readership = Readership::default();
+        readership.learn(&self.api, &self.pass, emitters).await?;
         self.api.guard.ready().await;
         self.pass.check()?;
         let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");
-            match self.wants(&frame).then(|| self.readership.admits(&frame.actor)) {
+            match self.wants(&frame).then(|| readership.admits(&frame.actor)) {
                 Some(Ok(true)) => {
                     chunk.extend_from_slice(&frame.text);
                     self.told = Some(frame.cursor);

@@ -54,3 +54,17 @@ export class Fan {
     await ctx.nearest(Hall, hall).book();
   }
 }
+
+@actor
+export class Room {
+  isOpen = false;
+
+  @method announce(isOpen: boolean): void {
+    this.isOpen = isOpen;
+    ctx.emit(isOpen ? "opened" : "shut", null);
+  }
+
+  @view authorize_feed(): boolean {
+    return this.isOpen;
+  }
+}
