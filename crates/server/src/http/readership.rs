@@ -98,6 +98,16 @@ impl Readership {
             {
                 return Ok(Leave::NotNeeded);
             }
+            // A rollback has removed the type.
+            Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
+                if problem.code == Code::UnknownType =>
+            {
+                api.catalog.refresh(asked).await?;
+                if is_unguarded(&api.catalog.known().apps, &actor.actor_type) {
+                    return Ok(Leave::NotNeeded);
+                }
+                Some(false)
+            }
             Reply::Read(Answer::View(Ok(result)), _)
             | Reply::Combined(Combined { result: Ok(result), .. }) => {
                 (!CBOR_NOTHING.contains(&&**result)).then_some(result == CBOR_TRUE)
@@ -130,6 +140,14 @@ fn verdict_of(
         Err(trouble) if trouble.will_pass() && !trouble.needs_an_operator() => Err(trouble),
         Err(failure) => Ok(Err(failure.about(&format!("`{FEED_GUARD}` of {actor}")))),
     }
+}
+
+/// Whether some release has a type, and none gives it a guard.
+fn is_unguarded(apps: &[App], actor_type: &str) -> bool {
+    let manifests = apps.iter().flat_map(|app| [&app.manifest].into_iter().chain(&app.others));
+    let mut found =
+        manifests.flat_map(|it| &it.types).filter(|it| it.name == actor_type).peekable();
+    found.peek().is_some() && found.flat_map(|it| &it.methods).all(|it| it.name != FEED_GUARD)
 }
 
 /// Whether a type's guard is declared with no result. It then refuses by `forbid` alone. From any other, nothing means no.

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::{Tls, Token, connect, document, refusal};
 use crate::events::{frames, perform, puppets};
-use crate::stage::{CALM, body, setup};
+use crate::stage::{CALM, body, crank, setup};
 
 fn start() -> Cluster {
     puppets(1, 1).shape(1, 1, 1).flags(["--secure"]).flags(CALM).start().unwrap()
@@ -100,6 +100,20 @@ fn an_open_stream_goes_by_what_a_guard_says_after_each_event() {
         let heard = topics.by_ref().take_while(|topic| topic != "written").count();
         assert_eq!(heard, usize::from(is_open));
     }
+}
+
+#[test]
+fn the_events_of_an_unguarded_type_outlast_its_rollback() {
+    let app = crank_project::app_in("crates/cli/tests/cluster/security/first_diary");
+    let cluster = setup(1, 1).shape(1, 1, 1).without_app().app(app).flags(["--secure"]);
+    let cluster = cluster.start().unwrap();
+    let later = crank_project::app_in("crates/cli/tests/cluster/security/diary");
+    crank(&cluster, &["deploy", later.to_str().unwrap()]);
+    cluster.send(&Request::call("fan", "f", "cheer")).unwrap();
+    crank(&cluster, &["rollback", "diary"]);
+    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
+    let heard = frames(&eve.get(&cluster, 1, "/v1/events?kernel=0&follow=false").body);
+    assert_eq!(Vec::from_iter(heard.iter().map(|event| &event["topic"])), ["cheered"]);
 }
 
 #[test]

@@ -50,6 +50,10 @@ export class Hall {
 
 @actor
 export class Fan {
+  @method cheer(): void {
+    ctx.emit("cheered", null);
+  }
+
   @method @overlapping async buy(hall: string): Promise<void> {
     await ctx.nearest(Hall, hall).book();
   }
