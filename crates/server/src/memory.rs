@@ -11,6 +11,7 @@ use crank_node::Event;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use crate::http::UNREAD;
 use crate::metrics::{Metrics, process};
 use crate::runtime::inbox::Inbox;
 
@@ -98,6 +99,7 @@ pub fn watch(inbox: Inbox, metrics: Arc<Metrics>) -> io::Result<()> {
             };
             let now = usage.level(level);
             *metrics.memory.lock() = (now, usage);
+            UNREAD.fit_to(usage.limit_bytes());
             if std::mem::replace(&mut level, now) != now {
                 // What a burst has freed must not go on counting as used.
                 crank_allocator::give_back_in_small_pieces();

@@ -163,10 +163,12 @@ impl Listener {
 
     async fn pass_on(&mut self, frames: Vec<Arc<Frame>>) -> Result<(), ApiError> {
         let emitters = frames.iter().filter(|it| self.wants(it)).map(|it| &it.actor).collect();
+        let waiting = self.outbox.hold(frames.iter().map(|it| it.text.len()).sum())?;
         let mut readership = Readership::default();
         readership.learn(&self.api, &self.pass, emitters).await?;
         self.api.guard.ready().await;
         self.pass.check()?;
+        drop(waiting);
         let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");

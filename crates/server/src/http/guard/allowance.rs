@@ -18,6 +18,7 @@ use crank_kernel::Code;
 use crank_node::Reply;
 
 use super::too_many;
+use super::unread::UNREAD;
 use crate::http::body::JSON_BYTES_MAX;
 use crate::http::error::ApiError;
 
@@ -67,6 +68,8 @@ pub struct Account {
 pub struct Places {
     account: Option<(Arc<Account>, Counter)>,
     held: u32,
+    /// Whether they are bytes that also count towards the node's bound.
+    are_unread: bool,
 }
 
 type Counter = fn(&Account) -> &AtomicU32;
@@ -154,7 +157,15 @@ impl Allowance {
             Some((_, account)) => (account, UNREAD_BYTES_MAX),
             None => (own, UNLIMITED_UNREAD_BYTES_MAX),
         };
-        held.take(account, |it| &it.unread_bytes, bytes.try_into().unwrap_or(u32::MAX), limit)
+        let bytes = bytes.try_into().unwrap_or(u32::MAX);
+        let is_held = UNREAD
+            .allows(u64::from(account.unread_bytes.load(Relaxed)) + u64::from(bytes))
+            && held.take(account, |it| &it.unread_bytes, bytes, limit);
+        if is_held {
+            held.are_unread = true;
+            UNREAD.add(bytes);
+        }
+        is_held
     }
 
     /// A place for one more connection.
@@ -224,6 +235,9 @@ impl Places {
         if let Some((account, counter)) = &self.account {
             self.held = self.held.checked_sub(places).expect("only what was taken is given back");
             counter(account).fetch_sub(places, Relaxed);
+            if self.are_unread {
+                UNREAD.remove(places);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ mod allowance;
 pub mod browser;
 mod outbox;
 mod pass;
+mod unread;
 mod visit;
 
 use std::collections::HashMap;
@@ -29,6 +30,7 @@ use self::allowance::{Account, Allowance};
 pub use self::allowance::{Places, SMALL_ANSWER_BYTES, weight};
 pub use self::outbox::Outbox;
 pub use self::pass::Pass;
+pub use self::unread::UNREAD;
 pub use self::visit::Visit;
 use super::error::ApiError;
 use crate::cluster::trust::{Security, Vigil};
