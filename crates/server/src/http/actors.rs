@@ -88,9 +88,12 @@ async fn call(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let (came, arrival) = (Instant::now(), visit.arrival());
+    let arrival = visit.arrival();
     let was_weighed = body.size_hint().exact().is_some();
-    let json = body::read(body, JSON_BYTES_MAX, came + api.settings.request_timeout).await?;
+    let json = body::read(body, JSON_BYTES_MAX, api.settings.request_timeout).await?;
+    let came = Instant::now();
+    // It may have been revoked while the body came.
+    pass.check()?;
     if !was_weighed {
         pass.allowance().charge_for_body(json.len())?;
     }

@@ -27,7 +27,7 @@ use super::answer::turned_away;
 use super::directives::{Answered, InKernel, at_batch, noted};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{ApiState, Author, Shared, body};
+use super::{ApiState, Author, Pass, Shared, body};
 use crate::compiler::compile_on;
 
 /// How much of the kernels' copies of a module may be under way. All would overflow the peers' queues.
@@ -78,9 +78,17 @@ async fn list(State(api): Shared) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({"kernels": api.settings.kernel.kernels, "apps": apps.collect::<Value>()})))
 }
 
-async fn deploy(State(api): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
+async fn deploy(
+    State(api): Shared,
+    pass: Pass,
+    by: Author,
+    body: Body,
+) -> Result<Json<Value>, ApiError> {
+    let module =
+        Bytes::from(body::read(body, MODULE_BYTES_MAX, api.settings.request_timeout).await?);
+    // It may have been revoked while the body came.
+    pass.check()?;
     let deadline = Instant::now() + api.settings.request_timeout;
-    let module = Bytes::from(body::read(body, MODULE_BYTES_MAX, deadline).await?);
     if !module.starts_with(b"\0asm") {
         let detail = "the body is not WebAssembly; send an app's .wasm file";
         return Err(Problem::new(Code::BadModule, detail).into());

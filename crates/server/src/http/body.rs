@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
@@ -21,28 +22,37 @@ use crate::timeouts::http_body::DISCARD_LIMIT;
 /// The most JSON in one call, or in one line of a stream.
 pub const JSON_BYTES_MAX: usize = 1 << 20;
 
-/// The body, if it has at most `limit` bytes and all of them come before the deadline.
-pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec<u8>, ApiError> {
-    let (mut bytes, mut length) = (Vec::new(), 0);
+/// A body that comes more slowly than this is given up in the end.
+const BYTES_A_SECOND_MIN: u32 = 1024;
+
+/// The body, if it has at most `limit` bytes and keeps coming. It may fall behind the least pace for as long as `patience`.
+pub async fn read(mut body: Body, limit: usize, patience: Duration) -> Result<Vec<u8>, ApiError> {
+    let (mut bytes, mut length, mut deadline) = (Vec::new(), 0, Instant::now() + patience);
     // What is over the limit is read too, and dropped. Hanging up on a client that is still sending
     // resets its connection, and it never sees why.
-    let ended = timeout_at(deadline, async {
-        while let Some(frame) = body.frame().await {
-            let data = frame?.into_data().unwrap_or_default();
-            length += data.len();
-            if length <= limit {
-                bytes.extend_from_slice(&data);
-            }
+    let ended = loop {
+        let data = match timeout_at(deadline, body.frame()).await {
+            Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
+            ended => break ended.map(|end| end.transpose().map(drop)),
+        };
+        length += data.len();
+        if length <= limit {
+            bytes.extend_from_slice(&data);
+            let earned = Duration::from_secs(data.len() as u64) / BYTES_A_SECOND_MIN;
+            deadline = (deadline + earned).min(Instant::now() + patience);
         }
-        Ok::<_, axum::Error>(())
-    });
-    match ended.await {
+    };
+    match ended {
         _ if length > limit => Err(ApiError::too_large("the body", limit)),
         Ok(Ok(())) => Ok(bytes),
         Ok(Err(error)) => Err(ApiError::bad_request(format!("the body broke off: {error}"))),
-        // It may be this node that was paused, so the request need not be at fault.
-        Err(_) => Err(Problem::new(Code::Timeout, "the body did not arrive in time").into()),
+        Err(_) => Err(late()),
     }
+}
+
+/// It may be this node that was paused, so the request need not be at fault.
+pub fn late() -> ApiError {
+    Problem::new(Code::Timeout, "the body did not arrive in time").into()
 }
 
 /// A body as plain UTF-8. It is often a file, as its editor saved it.
@@ -97,7 +107,7 @@ impl Drop for Drained {
         if let Some(rest) = self.rest.take_if(|rest| !self.is_multiplexed && !rest.is_end_stream())
             && let Ok(runtime) = Handle::try_current()
         {
-            runtime.spawn(read(Body::new(rest), 0, Instant::now() + DISCARD_LIMIT));
+            runtime.spawn(read(Body::new(rest), 0, DISCARD_LIMIT));
         }
     }
 }
@@ -128,6 +138,19 @@ pub fn chunk_holding(bytes: Bytes, places: impl Send + 'static) -> Bytes {
 #[tokio::test]
 async fn a_body_that_is_late_may_be_sent_again() {
     let never = Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>());
-    let error = read(never, JSON_BYTES_MAX, Instant::now()).await.unwrap_err();
+    let error = read(never, JSON_BYTES_MAX, Duration::ZERO).await.unwrap_err();
     assert_eq!(error.status(), hyper::StatusCode::SERVICE_UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_may_take_long_as_long_as_it_keeps_coming() {
+    let read_at = async |bytes_a_second| {
+        let pieces =
+            futures_util::StreamExt::then(futures_util::stream::iter(0..60), move |_| async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                std::io::Result::Ok(vec![0_u8; bytes_a_second])
+            });
+        read(Body::from_stream(pieces), JSON_BYTES_MAX, Duration::from_secs(10)).await
+    };
+    assert!(read_at(2000).await.is_ok() && read_at(1).await.is_err());
 }

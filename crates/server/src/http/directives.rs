@@ -10,7 +10,7 @@ use futures_util::TryFutureExt;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::timeout;
 
 use super::answer::turned_away;
 use super::error::{ApiError, failure_code};
@@ -87,8 +87,10 @@ impl ApiState {
 
     /// Reads a small body of JSON. No body at all is an empty object.
     pub(super) async fn read_json<T: DeserializeOwned>(&self, body: Body) -> Result<T, ApiError> {
-        let deadline = Instant::now() + self.settings.request_timeout;
-        let json = body::read(body, BODY_BYTES_MAX, deadline).await?;
+        // It must not be drawn out beyond its token's revocation.
+        let patience = self.settings.request_timeout;
+        let json = timeout(patience, body::read(body, BODY_BYTES_MAX, patience)).await;
+        let json = json.map_err(|_| body::late())??;
         let json = body::text(&json)?;
         let json = if json.trim_ascii().is_empty() { b"{}" } else { &json[..] };
         serde_json::from_slice(json).map_err(ApiError::bad_json)
