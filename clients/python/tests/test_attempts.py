@@ -1,5 +1,6 @@
 """Against a stand-in for a node, which fails at exactly the worst moments."""
 
+import contextlib
 import dataclasses
 import json
 import os
@@ -203,6 +204,22 @@ class Attempts(unittest.TestCase):
         streams = [iter(client.events(0)) for _ in range(128)]
         self.assertEqual({next(stream).cursor for stream in streams}, {"1"})
         self.assertEqual(client.call("t", "i", "m").result, 1)
+
+    def test_a_large_call_gets_more_time_after_an_attempt_that_had_too_little(self) -> None:
+        class Handler(StandIn):
+            def do_POST(self) -> None:
+                time.sleep(0.5)
+                with contextlib.suppress(OSError):
+                    self.rfile.read(int(self.headers["content-length"]))
+                    self.wfile.write(f"HTTP/1.0 200 X\r\n\r\n{line(0)}".encode())
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", timeout_s=60)
+        for end in server.server_close, server.shutdown, client.close:
+            self.addCleanup(end)
+        with mock.patch("crankworks._effort.ATTEMPT_LIMIT_S", 0.2):
+            self.assertEqual(client.call("t", "i", "m", "x" * 20_000).result, 1)
 
     def test_a_timeout_is_followed_by_as_long_a_pause_as_overload_is(self) -> None:
         late = problem(504, "unknown", "timeout")

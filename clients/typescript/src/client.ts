@@ -94,6 +94,7 @@ export class Client {
     const effort = this.#effort(settled);
     // Written once and now, so that every attempt is the same even if the caller changes the argument.
     const args = stringify(settled.args);
+    effort.carries(args);
     const attempt = async (isFirst: boolean) => {
       // First attempts share a request, since they all have about as much time. So do running calls, or they would keep every connection.
       const isCrowded = effort.wasRunning ? this.#sending > CONNECTIONS_MAX / 2 : isFirst && this.#sending > CONNECTIONS_MAX;
@@ -259,6 +260,7 @@ export class Client {
   }
 
   async #attempt(message: Message, effort: Effort): Promise<string> {
+    effort.carries(message.body);
     let body = "";
     for await (const whole of this.#nodes.attempt(message, effort.attemptLimitMs(message.takesAReplay))) body = whole;
     return body;

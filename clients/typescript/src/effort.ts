@@ -8,6 +8,8 @@ import type { Sent } from "./request.js";
 const ATTEMPT_LIMIT_MS = 15_000;
 /** The same for an answer that takes a replay, for which a node allows itself 30 seconds. */
 const REPLAY_LIMIT_MS = 35_000;
+/** A larger body may still have been on its way when an attempt was given up. */
+const SMALL_BODY_BYTES = 16 << 10;
 /** A node that says sooner than this that a call still runs is taken to be full. */
 const FULL_WAIT_MS = 2000;
 /**
@@ -23,6 +25,8 @@ export class Effort {
   #attemptBeganMs = performance.now();
   #running: Problem | undefined;
   #attempts = 0;
+  #isLarge = false;
+  #limitMs = ATTEMPT_LIMIT_MS;
 
   /**
    * A request with no key changes nothing, and so is never unknown. If the effort is patient, its time begins again
@@ -42,8 +46,13 @@ export class Effort {
     return this.#running !== undefined;
   }
 
+  /** With a large body, an attempt that has used all its time doubles that of the next. */
+  carries(body: string | undefined): void {
+    this.#isLarge ||= (body?.length ?? 0) > SMALL_BODY_BYTES;
+  }
+
   attemptLimitMs(takesAReplay = false): number {
-    return Math.max(1, Math.min(takesAReplay ? REPLAY_LIMIT_MS : ATTEMPT_LIMIT_MS, this.#deadlineMs - performance.now()));
+    return Math.max(1, Math.min(takesAReplay ? REPLAY_LIMIT_MS : this.#limitMs, this.#deadlineMs - performance.now()));
   }
 
   /** How many milliseconds to wait before the next attempt, or the error if there is to be none. */
@@ -51,6 +60,7 @@ export class Effort {
     const { key, mayHaveOthers } = this.sent;
     this.mayBeSaved ||= problem.outcome === "unknown" && key !== undefined;
     const [nowMs, hasWaited] = [performance.now(), problem.status === 202 && key !== undefined];
+    if (this.#isLarge && nowMs - this.#attemptBeganMs >= 0.9 * this.#limitMs) this.#limitMs *= 2;
     if (problem.status === 202) {
       this.#running = problem;
       if (this.isPatient) this.#deadlineMs = nowMs + this.timeoutMs;

@@ -58,6 +58,7 @@ def _attempt(nodes: Nodes, lines: list[Line]) -> float:
     problems: dict[int, Problem] = {}
     of_the_rest = unanswered(f"{url} ended the stream before it answered")
     try:
+        lines[0].effort.carries(message.body)
         with nodes.attempt(message, lines[0].effort.attempt_limit_s()) as response:
             for members in map(parse, pieces(response, b"\n")):
                 if members["status"] == 200:

@@ -233,6 +233,7 @@ class Client:
 
     def _retry(self, message: Message, effort: Effort, take: Callable[[dict[str, Any]], T]) -> T:
         may_poll = message.method == "POST"
+        effort.carries(message.body)
         while True:
             # A repeat would keep its connection while the call runs, but a poll is answered at once.
             polled = effort.running_request if may_poll and self._nodes.is_crowded else None

@@ -12,6 +12,8 @@ from ._sends import Sends
 ATTEMPT_LIMIT_S = 15.0
 # The same for an answer that takes a replay, for which a node allows itself 30 seconds.
 REPLAY_LIMIT_S = 35.0
+# A larger body may still have been on its way when an attempt was given up.
+SMALL_BODY_BYTES = 16 << 10
 # A node that says sooner than this that a call still runs is taken to be full.
 FULL_WAIT_S = 2.0
 # The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up
@@ -45,6 +47,8 @@ class Effort:
         self._may_be_saved = is_saved
         self._has_effect = is_command or key is not None
         self._attempts = 0
+        self._is_large = False
+        self._limit_s = ATTEMPT_LIMIT_S
         self._sends = None if key is None else Sends.by_key.get(key)
         self._mark = object()
         if self._sends is not None:
@@ -55,14 +59,20 @@ class Effort:
         """The call's id, once a node has said that it is saved and has not ended."""
         return None if self._running is None else self._running.request
 
+    def carries(self, body: bytes | None) -> None:
+        """With a large body, an attempt that has used all its time doubles that of the next."""
+        self._is_large = len(body or b"") > SMALL_BODY_BYTES
+
     def attempt_limit_s(self, takes_a_replay: bool = False) -> float:
-        limit_s = REPLAY_LIMIT_S if takes_a_replay else ATTEMPT_LIMIT_S
+        limit_s = REPLAY_LIMIT_S if takes_a_replay else self._limit_s
         return max(0.001, min(limit_s, self._deadline - time.monotonic()))
 
     def pause_s(self, problem: Problem) -> float:
         """How long to wait before the next attempt. Raises the `Error` if there is to be none."""
         now = time.monotonic()
         self._attempts += 1
+        if self._is_large and now - self._attempt_began >= 0.9 * self._limit_s:
+            self._limit_s *= 2
         self._may_be_saved |= problem.outcome == "unknown" and self._has_effect
         has_waited = problem.status == 202 and self._key is not None
         if problem.status == 202:
