@@ -2,7 +2,7 @@
 //!
 //! `SURGE_SEED=7` runs them with other timings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::{Code, Key, Request};
@@ -22,6 +22,8 @@ struct Market {
     stage: Stage,
     open: BTreeMap<Ticket, Duration>,
     patience: Duration,
+    /// The calls whose fate does not count.
+    flood: BTreeSet<Ticket>,
 }
 
 /// The waits of the calls that ended in some span of time.
@@ -40,25 +42,32 @@ impl Market {
         let seed = std::env::var("SURGE_SEED").map_or(0, |it| it.parse().expect("it is a number"));
         stage.found_with_seed(Shape::new(NODES, 2, 3), seed);
         (1..=NODES).for_each(|node| stage.world.machine(NodeId(node)).pace.run_estimates = 30);
-        Self { stage, open: BTreeMap::new(), patience: PATIENCE }
+        Self { stage, open: BTreeMap::new(), patience: PATIENCE, flood: BTreeSet::new() }
     }
 
     fn ask(&mut self) {
+        let ticket = self.ask_of(&format!("drill/a{}", self.stage.keys + 1));
+        self.open.insert(ticket, self.stage.world.now());
+    }
+
+    fn ask_of(&mut self, drill: &str) -> Ticket {
         self.stage.keys += 1;
         let number = self.stage.keys;
-        let relay =
-            call(&format!("drill/a{number}"), "relay", json!({"path": [format!("b{number}")]}));
+        let relay = call(drill, "relay", json!({"path": [format!("b{number}")]}));
         let (kernel, Call { actor, method, argument }) = (self.stage.home(&relay), relay);
         let (key, argument) = (Key::Text(number.to_string()), encode(&argument));
         let request = Request { principal: String::new(), key, actor, method, argument };
         let (world, node) = (&mut self.stage.world, NodeId(1 + number % NODES));
         let ticket =
             world.ask(node, kernel, Operation::Call(request, Until::Finished), self.patience);
-        self.open.insert(ticket.expect("every node is up"), world.now());
+        ticket.expect("every node is up")
     }
 
     fn hear_until(&mut self, until: Duration, waits: &mut Waits) {
         while let Some((ticket, reply)) = self.stage.world.advance(until) {
+            if self.flood.remove(&ticket) {
+                continue;
+            }
             let wait = self.stage.world.now() - self.open.remove(&ticket).expect("it was asked");
             match reply {
                 Some(Reply::Finished(_)) => waits.finished.push(wait),
@@ -140,6 +149,23 @@ fn clients_that_wait_for_long_make_an_overload_no_worse() {
     assert!(finished.len() * 10 >= 2 * capacity as usize * 9, "{}", finished.len() / 2);
     assert_eq!(others, 0, "neither answered in time nor refused");
     assert!(market.calm(capacity) <= 2 * usual);
+}
+
+#[test]
+fn far_too_many_calls_to_one_actor_keep_no_neighbour_waiting_for_long() {
+    let (mut market, mut waits) = (Market::open(), Waits::default());
+    let capacity = market.capacity();
+    market.calm(capacity);
+    for _ in 0..capacity / 2 {
+        for _ in 0..30 {
+            let ticket = market.ask_of("drill/hot");
+            market.flood.insert(ticket);
+        }
+        market.ask();
+        market.hear_until(market.stage.world.now() + 10 * PATIENCE / capacity, &mut waits);
+    }
+    let (failed, longest) = (waits.refused.len() + waits.others, waits.finished.iter().max());
+    assert!(failed == 0 && longest < Some(&ms(500)), "{failed} failed, and one took {longest:?}");
 }
 
 #[test]
