@@ -29,49 +29,6 @@ the new name of a tail's parts, or a proxy that lets a client's first question t
 Seven scripts said that their bug was gone because their module, their source or their argument was refused for another reason. Only their logs showed that.
 Three of the five copies in `checks/adapted` had come to pass in that way too. That folder is deleted, since each of its cases is a test of the sandbox, the kernel or the server.
 
-## Scripts about apps, the SDKs, undos and upgrades that had gone stale at 96095e44
-
-These were brought up to date outside the repository and run on `1fe3d7bf`. Their logs were read, and each bug is gone.
-
-| Script | What it showed |
-|---|---|
-| `first-value-forgotten` | Both limits were kept |
-| `migration-fails-a-message` | All 29 rows were read in both shapes, with no dead letter |
-| `old-task-wipes-new-field` | The old task ran, and the card stayed frozen |
-| `upgrade-drops-argument-field`, `upgrade-narrows-map-keys` | Each deploy got a 409 that names the change |
-| `ts-fan-out-is-slow` | All 2,000 calls were made |
-| `ts-past-deadline-stalls` | The late order was placed |
-| `ts-stale-write-wins` | The build refused each of the two methods for its own fault. With both hidden from it, the second call failed and nothing was lost |
-| `ts-work-cut-short` | Both payments were whole |
-
-For each of the others, a test forces the same case and asserts as much. They are the kernel's unless a crate is named.
-
-| Script | Test |
-|---|---|
-| `flattened-hash-map` | `undo_cases::a_flattened_hash_map_that_is_written_back_gets_nothing_refunded` |
-| `idle-step-stalls` | `undo_cases::a_fee_of_zero_does_not_stall_a_failure` |
-| `idle-undo-covers-last-call` | `undo_cases::the_undo_of_a_step_that_changed_nothing_does_not_cover_the_call_before` |
-| `message-steals-calls-undo` | `undo_cases::a_message_to_the_same_wallet_does_not_get_a_declined_charge_refunded` |
-| `refusals-and-undos`, `split-refunds-call-never-made` | `undo_cases::a_refusal_fails_cleanly_whether_the_shop_is_whole_or_split` |
-| `row-put-back-fakes-an-effect` | `undo_cases::a_row_that_is_put_back_gets_nothing_refunded` |
-| `timed-out-read-fakes-an-effect` | `undo_cases::a_read_that_timed_out_gets_nothing_refunded` |
-| `undos-before-join-refund` | `undo_cases::a_charge_that_is_declined_in_a_join_is_not_refunded` |
-| `undo-lost-at-branch` | `typescript::a_handler_that_fails_cleanly_while_its_actor_is_whole_does_so_at_a_branch` |
-| `stalled-retry-applies-twice` | `remedies::an_undo_that_stalled_is_not_made_again` and `a_dead_letter_whose_retry_stalled_is_not_delivered_again` |
-| `stale-write` | `awaits::of_tasks_that_race_no_two_succeed_on_the_same_reading` and `the_same_holds_in_typescript` |
-| `branch-timer-outlives-destroy` | `shops::a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_cut_off` |
-| `deposit-overflows` | `shops::a_burst_of_credits_at_a_branch_leaves_the_home_room_for_deposits` |
-| `destroy-with-open-hold` | `shops::an_actor_is_not_destroyed_while_a_hold_is_open_wherever_that_was_taken` |
-| `old-task-moves-and-blanks` | `new_fields::an_old_task_is_held_back_until_the_migration_says_what_becomes_of_the_new_fields`, in the way "archive and blank" |
-| `rollback-drops-fields` | `new_fields::code_that_was_rolled_back_to_does_not_drop_a_field_by_writing_a_row_back` |
-| `unreleased-code-runs` | `upgrades::a_module_that_no_kernel_has_released_runs_nothing` |
-| `upgrade-narrows-string` | `in_flight::a_module_that_would_misread_what_was_written_before_it_is_refused` |
-| `what-if-says-same` | In `audit`, `a_candidate_differs_where_it_forbids_a_call_or_a_view`, `a_candidate_differs_where_it_cancels_another_timer` and `a_view_is_tried_once_though_a_task_of_an_earlier_leg_still_waits` |
-| `rust-error-keeps-writes` | In `sdk`, `an_error_behind_an_alias_leaves_no_effect` |
-| `rust-state-never-readable` | In `sdk`, `mistakes/never_readable.rs` and `a_value_is_stored_as_it_is_or_its_call_fails` |
-| `ts-await-is-overtaken` | In `typescript`, `a_list_of_calls_and_helpers_is_sent_in_the_order_written` |
-| `ts-undo-runs-out-of-fuel` | In `typescript`, `an_undo_at_a_split_actor_does_not_encode_the_fields` |
-
 ## The 41 that had gone stale by 96095e44
 
 Of these 41 scripts, 40 were ported and run on real processes of `158fbf7c`, most of them once, on a very busy machine. For one, the tests were only read.
