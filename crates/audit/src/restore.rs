@@ -68,6 +68,9 @@ impl Export {
             let false_one = |damage| Finding::in_file(id, span.last, &span.name(), damage);
             segment.follow(summary).map_err(false_one).map(|()| segment)
         };
+        // No replay, and so no index, could get past a gap without this checkpoint.
+        let gap = self.listing(id).gaps().pop();
+        let entry = gap.and_then(|gap| self.checkpoints(id).into_iter().find(|&it| it > gap.last));
         store.delete(MANIFEST)?;
         for span in copied {
             if span.first > summary.batch.next() {
@@ -87,6 +90,13 @@ impl Export {
                 store.delete(&span.name())?;
             } else {
                 store.put(&span.name(), segment.encode())?;
+            }
+            if Some(span.last) == entry
+                && let Ok(manifest) = self.manifest(id, span.last)
+                && check_belongs(id, &manifest, &segment, &summary).is_ok()
+            {
+                let piece = |piece| self.piece(id, piece).ok()?;
+                archive.adopt_landmark(&manifest, piece, deposits.through == span.last)?;
             }
             if span.last == from && from > newest {
                 let converted = (segment.earlier())

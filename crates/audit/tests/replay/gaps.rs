@@ -40,6 +40,18 @@ fn all_that_follows_a_gap_is_exported_and_restored() {
 }
 
 #[test]
+fn a_restore_keeps_the_first_checkpoint_after_a_gap() {
+    let (export, shared) = (MemoryStore::default(), MemoryStore::default());
+    with_gap().export(&export).unwrap();
+    let checkpoints = Export::open(Arc::new(export.clone())).unwrap().checkpoints(KernelId(0));
+    let entry = checkpoints.into_iter().find(|&it| it > LOST.last).unwrap();
+    restore(&export, 0, Some(&shared)).unwrap();
+    for store in [restore(&export, 0, None).unwrap(), shared] {
+        assert!(store.get(&crank_storage::checkpoint::landmark::name(entry)).unwrap().is_some());
+    }
+}
+
+#[test]
 fn a_gap_with_no_checkpoint_after_it_gives_no_export() {
     let cluster = with_gap();
     let disk = &cluster.0[0][0].0;

@@ -58,6 +58,26 @@ impl Archive {
         Ok(())
     }
 
+    /// Takes over a landmark from an export, into the shared store if that has its segment. It needs every piece.
+    pub fn adopt_landmark(
+        &self,
+        manifest: &Manifest,
+        piece: impl Fn(PieceId) -> Option<bytes::Bytes>,
+        is_deposited: bool,
+    ) -> std::result::Result<(), StoreError> {
+        let shared = self.shared.as_ref().filter(|_| is_deposited);
+        let put = |name: &str, local_name: &str, file| match shared {
+            Some(shared) => shared.put_new(name, file).map(drop),
+            None => self.store.put(local_name, file),
+        };
+        for id in manifest.pieces() {
+            let Some(file) = piece(id).filter(|file| id.names(file)) else { return Ok(()) };
+            put(&id.name(), &landmark::piece(id), file)?;
+        }
+        let name = landmark::name(manifest.checkpoint.batch);
+        put(&name, &name, manifest.encode())
+    }
+
     /// Checks the next manifest or piece, and says how much was read.
     pub(super) fn scrub_landmark(&mut self) -> Result<usize> {
         if self.landmarks.unscrubbed.is_empty() && self.ticks >= self.landmarks.next_pass {
