@@ -730,3 +730,16 @@ An independent check read these changes in 96095e44..158fbf7c, and ran neither t
 - cli `split_firms::a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_kernels` (0f654002, 158fbf7c): as strict. The old set-up had a sale admitted after its payee's pause, which is the bug `paused-firm-takes-new-trades`. The sale is now saved behind a cut, which must give 202, and the payee is paused before the cut heals. The test still waits for the payer's hold, and still requires all six messages between kernels in the export, the sale's `reply` among them, so a sale that slipped past the pause would fail it. No assertion, limit or amount changed, and the sale is still repeated under its key after the restore. The second commit has the new cut deliver what it held back; the old test had no cut there, and the later cut is unchanged.
 - cli `format_upgrade::feeds`: stricter. `feeds_begin_at_the_upgrade_...` is unchanged, and `a_key_that_was_stored_with_its_quotes_does_not_run_again` is added. That one compares only the request's id, and not the receipt or the books.
 - `checks/promises/PROMISES.md`: as strict or more. All 397 rows equal those of the list that was made at 96095e44, byte for byte and in the same order, with their sources and rules. The 164 B and D rows that this file had at 96095e44 keep their ids and wording, and its notes that excepted text keys from D144 and disowned half of D11 are gone. It now says that a row holds where the manual says less. It leaves out that list's three appendices (where the documents promise less than the brief, what they dropped, and where they disagree), which hold no promise.
+
+## Moves, fences, the lease and the census
+
+An independent check read these changes in 42899e94, 801b3fa5, 572410aa, 13bf5752, 0f0ad97d, 4e75b12d, 6e5df8ab, 994c3740, 1a6bec51 and e6a241d4, and ran none of the tests. Model-labelled.
+
+- cli `backups::a_move_that_was_given_up_displaces_nobody` (572410aa): as strict for its story, but it covers less code. The copy now waits instead of running, which is the fix, and the test takes either. The final refusal and its words are the same, and the whole cluster must serve, where only node 3 had to be ready. The copy is killed before the originals start, where it was paused. Since it no longer saves its move, it is refused as a plain old folder, so this test no longer reaches `Incarnation::was_left_for`.
+- cli `members::of_two_copies_of_one_disk_the_one_that_ran_first_stops` (572410aa): the same assertions on a narrower set-up. The original now wakes only once the copy is ready. If it wakes sooner it now rightly keeps its place, which `a_caller_does_not_displace_a_process_that_answers_and_is_not_believed_of_others` requires of one member. No test has it wake when only some members have heard the copy.
+- server `peer::a_process_that_was_replaced_loses_its_connection_and_is_told_why` (572410aa): the same assertions on a narrower set-up. The successor is admitted by a direct call of `admit`, since a caller no longer displaces a process that answers. That refusal has the new test above.
+- kernel `lost_searches::suspects_that_are_too_many_for_one_question_are_all_looked_for` (e6a241d4): as strict. It requires exactly three questions instead of two, the third being the census, and the same count of 6,500,100.
+- kernel `lost_repeats::a_lost_request_that_reached_a_peer_is_refused_under_any_kind_of_key` (e6a241d4): stricter. It adds a text key that the peer has forgotten.
+- cli `builds::a_build_with_other_results_takes_over_only_after_a_clean_stop` (0f0ad97d) and server `stale_maps::nodes_that_start_together_hear_each_other_though_all_witnesses_are_slow` (13bf5752): stricter. They add replays and a token after their old assertions.
+- node `builds::an_old_disk_and_a_replica_that_missed_a_batch_do_not_outvote_its_leader` and sim `demotions::a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing` (4e75b12d): as strict. Their set-ups moved into functions, with the same steps, waits and assertions.
+- The rest is as strict: `from: None` in the audit tests and the fuzzer is the old behaviour, the node's `Group` clears `given_up` where it cleared `has_given_up`, the archive's `Group` notes a report that it ignored, and the peer tests give both entrances the runtime that they had.

@@ -13,10 +13,10 @@ const freezing: Migration<{ cents: number }, { cents: number; frozen: boolean }>
 @actor({ vats: 1 }) export class Deck {
   MIGRATIONS cards = new Table<string, Card>();
   @method issue({ card, cents }: { card: string; cents: number }): void { this.cards.set(card, { cents, FIRST }); }
-  @method swap(): void { const [a, b] = [this.cards.get("a")!, this.cards.get("b")!]; this.cards.set("a", b); this.cards.set("b", a); }
-  @method copy(): void { this.cards.set("spare", this.cards.get("a")!); }
+  @method swap(): void { const [a, b] = [this.cards.get("a")!, this.cards.get("b")!]; this.cards.set("a", { ...b, cents: b.cents - 1 }); this.cards.set("b", { ...a, cents: a.cents - 1 }); }
+  @method copy(): void { this.cards.set("spare", { ...this.cards.get("a")!, cents: 99 }); }
   @method charge(): void { const card = this.cards.get("a")!; this.cards.set("a", { ...card, cents: card.cents - 1 }); }
-  @method chargeSoon(): void { ctx.after(0, ctx.me(Deck).charge()); }
+  @method chargeSoon(): void { ctx.me(Deck).charge().send(); }
   @view all(): Record<string, Card> { return Object.fromEntries(this.cards); }
   FREEZE
 }

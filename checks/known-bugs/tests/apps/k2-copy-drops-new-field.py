@@ -1,4 +1,4 @@
-"""K2: after a rollback, old code copies a frozen card to another key. The copy is thawed. The call gets 200, and there is no incident.
+"""K2: after a rollback, old code copies a frozen card to another key, less a fee. The copy is thawed. The call gets 200, and there is no incident.
 
 Promise: N87. Takes: an optional field in a row, and a rollback. No `merge` is needed. The control copies on the new version.
 Cause: crates/kernel/src/crank/old_writes.rs, `check_old_writes`, looks only at overwrites and removals.
@@ -9,7 +9,7 @@ from _cards import *
 c = Cards(optional())
 c.fill("new")
 c.fill("old")
-WHOLE = {"cents": 100, "frozen": True}
+WHOLE = {"cents": 99, "frozen": True}
 c.must("deck/new/copy")
 if c.read("deck/new/all")["spare"] != WHOLE:
     end(2, "the control's copy differs")

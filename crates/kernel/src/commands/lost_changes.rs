@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use crank_abi::home_id;
 
+use crate::admin::incident::Incidents;
 use crate::escrow::{Action, Aim, Message};
 use crate::parts::{ESCROW, to_cbor};
 use crate::{ActorId, Code, Incident, Invocation, Outcome, Problem};
@@ -15,7 +16,11 @@ type Amounts = BTreeMap<String, i64>;
 
 impl Incident {
     /// The call that carries out an operator's call to an escrow. That is the incident's own, or has amounts by asset.
-    pub(super) fn change_for(&self, call: &Invocation) -> Result<Invocation, Problem> {
+    pub(super) fn change_for(
+        &self,
+        call: &Invocation,
+        incidents: &Incidents,
+    ) -> Result<Invocation, Problem> {
         let own = self.invocation.as_ref().filter(|own| own.method == ESCROW);
         let Some(changes) = own.and_then(|own| changes_of(own, &call.actor)) else {
             let advice = "this incident names no change to that escrow; to end its holds, close it";
@@ -36,15 +41,21 @@ impl Incident {
         // Like any call that an operator has written, it is for whoever has the name now.
         let message = Message::Revert { changes: Vec::from_iter(changes), recovery: u64::MAX };
         let change = Invocation { argument: to_cbor(&message).into(), ..call.clone() };
-        let mut made =
-            self.repairs.iter().filter(|it| !matches!(it.outcome, Some(Outcome::Failed(_))));
-        if made
-            .rfind(|it| it.invocation.actor == change.actor)
-            .is_some_and(|it| it.invocation == change)
-        {
-            return Err(Problem::new(Code::Conflict, "an earlier repair has made this change"));
+        // One change may be listed more than once.
+        let mut related =
+            incidents.all_stalled().filter(|it| it.origin.account == self.origin.account);
+        if let Some(Incident { number, .. }) = related.find(|it| it.has_made(&change)) {
+            let advice =
+                format!("a repair of incident {number} has made this change for this request");
+            return Err(Problem::new(Code::Conflict, advice));
         }
         Ok(change)
+    }
+
+    /// Whether a change is the last that its repairs have made to that actor.
+    fn has_made(&self, change: &Invocation) -> bool {
+        let made = self.repairs.iter().filter(|it| !matches!(it.outcome, Some(Outcome::Failed(_))));
+        made.map(|it| &it.invocation).rfind(|it| it.actor == change.actor) == Some(change)
     }
 }
 

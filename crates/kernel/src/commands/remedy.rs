@@ -94,7 +94,7 @@ impl State {
                     && self.repair_may_repeat(kind, &incident);
                 let advice = "only the escrow may send that; to end a stalled task's holds, close its incident";
                 require(is_cut_short, Code::Forbidden, advice)?;
-                (call.actor.clone(), vec![incident.change_for(call)?])
+                (call.actor.clone(), vec![incident.change_for(call, &self.incidents)?])
             }
             _ => calls_for((kind, goes_on), &incident, remedy)?,
         };

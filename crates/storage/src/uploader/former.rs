@@ -33,6 +33,7 @@ impl Uploader {
                 let is_intact =
                     |file: &bytes::Bytes| Segment::decode_as(self.kernel, span, file).is_ok();
                 let Some(file) = file.filter(is_intact) else { continue };
+                self.shared.confirm_folder(self.kernel)?;
                 self.fetch_landmark(&*former, span.last)?;
                 self.store.put_new(&span.name(), file)?;
                 has_fetched = true;

@@ -286,7 +286,9 @@ fn later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment() {
 fn a_store_that_was_moved_gets_what_was_pruned_after_the_copy() {
     let (mut depot, _) = stored_but_not_yet_pruned();
     let copy = Arc::<Disk>::default();
-    for name in [depot.disk.list("kernels").unwrap(), vec!["store-id".into()]].concat() {
+    for name in
+        [depot.disk.list("kernels").unwrap(), vec!["store-id".into(), "begun-0".into()]].concat()
+    {
         copy.put(&name, depot.disk.get(&name).unwrap().unwrap()).unwrap();
     }
     depot.keep_until(60);
@@ -297,6 +299,11 @@ fn a_store_that_was_moved_gets_what_was_pruned_after_the_copy() {
         let uploader = Uploader::new(&depot.reader(0), moved.clone(), 1);
         uploader.moved_from(vec![former]).round(true, Vec::new)
     };
+    let (folder, before) = (moved.kernel(KERNEL), held());
+    let id = folder.get("store-id").unwrap().unwrap();
+    folder.delete("store-id").unwrap();
+    assert!(round(depot.shared.clone()).is_err() && held() == before, "it fills a mount point");
+    folder.put("store-id", id).unwrap();
     // As soon as anything has been fetched, the store shows that it lacks the rest.
     let copied = held();
     for operations in (0..10_000).step_by(10).take_while(|_| held() == copied) {
