@@ -5,39 +5,14 @@
 //!
 //! A row does not say who stored it. What a principal removes comes off its own footprints, and beyond those off all alike.
 
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::api::origin::Account;
 use crate::api::rules::{RESTRAINT_MS, UNCLAIMED_BYTES_MAX};
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::{Fault, Time};
+use crate::{Fault, Storer, Time};
 
 /// A smaller footprint is not worth telling a node of.
 const TOLD_BYTES_MIN: u64 = 64 << 10;
-
-/// One principal's calls of one method, with all that they cause. Both are short hashes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Storer {
-    /// Who called.
-    pub principal: [u8; 4],
-    /// What.
-    pub method: [u8; 2],
-}
-
-impl Storer {
-    /// Whether its principal is the one that everybody is in an open cluster.
-    pub fn is_anonymous(self) -> bool {
-        self.principal == (xxh3_64(b"") as u32).to_le_bytes()
-    }
-}
-
-impl From<Account> for Storer {
-    fn from(Account { principal, method, .. }: Account) -> Self {
-        Self { principal, method }
-    }
-}
 
 pub(crate) struct Footprints {
     /// None is zero. Under no storer is what has been removed, and is not yet taken off anybody.

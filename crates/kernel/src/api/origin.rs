@@ -92,6 +92,28 @@ impl From<ByteArray<12>> for Account {
     }
 }
 
+/// One principal's calls of one method, with all that they cause. Both are short hashes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Storer {
+    /// Who called.
+    pub principal: [u8; 4],
+    /// What.
+    pub method: [u8; 2],
+}
+
+impl Storer {
+    /// Whether its principal is the one that everybody is in an open cluster.
+    pub fn is_anonymous(self) -> bool {
+        self.principal == (xxh3_64(b"") as u32).to_le_bytes()
+    }
+}
+
+impl From<Account> for Storer {
+    fn from(Account { principal, method, .. }: Account) -> Self {
+        Self { principal, method }
+    }
+}
+
 impl From<Account> for Origin {
     fn from(account: Account) -> Self {
         Self { account, ..Self::default() }
