@@ -48,7 +48,7 @@ pub async fn keep_room(me: NodeId, control: Arc<Control>, inbox: Inbox, metrics:
         let is_news = storers.iter().any(|it| !named.contains(it));
         if is_news {
             tracing::warn!(
-                "a principal has stored its share of this node's memory, and is refused"
+                "memory is filling, so a principal that has stored its share is refused"
             );
         } else if storers.is_empty() || told.elapsed() < RENEWAL {
             continue;
