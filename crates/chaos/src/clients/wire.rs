@@ -255,8 +255,6 @@ fn understand(request: Request, status: u16, body: &[u8]) -> Option<Reply> {
             view: body.get("result")?.clone(),
         },
         200 => Reply::Ended(receipt()?, Ok(body.get("result")?.clone())),
-        // Without an index, a repeat gets no receipt.
-        202 if request.key.is_some() && body.get("hash").is_none() => Reply::Unknown,
         202 if request.key.is_some() => Reply::Saved(receipt()?),
         _ => match Problem::deserialize(&body).ok()? {
             Problem { outcome: Outcome::Refused, status, code, .. } => {

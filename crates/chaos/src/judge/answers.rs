@@ -15,10 +15,14 @@ const WAIT_MS: i64 = 9_000;
 
 pub fn check(story: &Story, verdict: &mut Verdict) {
     let reads = story.attempts.iter().filter(|attempt| attempt.request.key.is_none());
-    for attempt in reads.chain(story.calls.iter().flat_map(|call| &call.attempts)) {
+    for attempt in reads {
         verdict.demand(Check::Answers, is_right(attempt), || format!("{attempt:?}"));
     }
     for call in &story.calls {
+        for attempt in &call.attempts {
+            let is_right = is_right(attempt) || is_repeat_without_hash(attempt, call);
+            verdict.demand(Check::Answers, is_right, || format!("{attempt:?}"));
+        }
         check_key(call, verdict);
         check_timer(call, verdict);
     }
@@ -43,6 +47,17 @@ fn is_right(Attempt { request, reply, sent, ended, .. }: &Attempt) -> bool {
         (Action::Relay { .. }, Reply::Ended(_, Ok(it))) => it["hops"] == DRILLS,
         _ => true,
     }
+}
+
+/// While no index answers, a repeat's 202 lacks the hash. Another attempt's receipt must bear it out.
+fn is_repeat_without_hash(attempt: &Attempt, call: &Call) -> bool {
+    let Reply::Other { status: 202, body } = &attempt.reply else { return false };
+    let body: serde_json::Value = serde_json::from_str(body).unwrap_or_default();
+    let mut receipts = call.attempts.iter().filter_map(|it| it.reply.receipt());
+    body.get("hash").is_none()
+        && (attempt.request.until_saved || attempt.sent.plus_ms(WAIT_MS) <= attempt.ended)
+        && call.attempts.iter().filter(|it| it.sent <= attempt.ended).count() > 1
+        && receipts.any(|it| body["request"] == it.request)
 }
 
 fn check_key(call: &Call, verdict: &mut Verdict) {
