@@ -15,7 +15,7 @@ use crate::function::is_load;
 use crate::instrument::account;
 use crate::ledger;
 use crate::refusal::Refusal;
-use crate::rules::{CACHE_LINE_BYTES, CACHE_LINES, MISS_FUEL, NEAR_BYTES};
+use crate::rules::{CACHE_LINE_BYTES, CACHE_LINES, CACHE_SKEW, MISS_FUEL, NEAR_BYTES};
 
 /// Each adds branches that the limits on a module's complexity do not count, so no more are watched in one loop or function.
 const LOOP_CHASES_MAX: usize = 32;
@@ -78,11 +78,12 @@ pub fn count_miss(mut sink: InstructionSink<'_>, offset: u64, [base, address, li
     let tag_shift = line_shift + CACHE_LINES.ilog2() as i32;
     sink.local_tee(base).i32_const(offset as i32).i32_add().local_tee(address);
     sink.i32_const(NEAR_BYTES as i32).i32_ge_u().if_(BlockType::Empty);
-    // if tags[line] != tag
+    // line = (address / CACHE_LINE_BYTES + tag * CACHE_SKEW) % CACHE_LINES; if tags[line] != tag
     sink.local_get(address).i32_const(line_shift).i32_shr_u();
-    sink.i32_const(CACHE_LINES as i32 - 1).i32_and().local_tee(line).i32_load8_u(tags);
     sink.local_get(address).i32_const(tag_shift).i32_shr_u().local_tee(address);
-    sink.i32_ne().if_(BlockType::Empty);
+    sink.i32_const(CACHE_SKEW as i32).i32_mul().i32_add();
+    sink.i32_const(CACHE_LINES as i32 - 1).i32_and().local_tee(line).i32_load8_u(tags);
+    sink.local_get(address).i32_ne().if_(BlockType::Empty);
     // tags[line] = tag; misses -= MISS_FUEL
     sink.local_get(line).local_get(address).i32_store8(tags);
     sink.i32_const(0).i32_const(0).i64_load(misses);

@@ -91,6 +91,8 @@ pub const NEAR_BYTES: usize = 2 << 20;
 pub const CACHE_LINES: usize = 16 << 10;
 /// The size of each.
 pub const CACHE_LINE_BYTES: usize = 64;
+/// Each MiB begins so many places further on, or lists that are read side by side would often take each other's.
+pub const CACHE_SKEW: usize = 10_125;
 
 /// How many bytes one unit of fuel copies, fills or grows, in the guest or across its boundary.
 pub const BYTES_PER_FUEL: usize = 8;

@@ -112,6 +112,19 @@ fn a_chase_of_links_pays_for_its_misses_and_only_for_those() {
 }
 
 #[test]
+fn two_lists_that_are_read_side_by_side_miss_each_line_once() {
+    let items = r#"(memory (export "memory") 1024)
+        (func $merge (local $at i32)
+          (loop
+            (local.set $at (i32.add (i32.add (local.get $at) (i32.const 4))
+              (i32.add (i32.load offset=8388608 (local.get $at)) (i32.load offset=16777216 (local.get $at)))))
+            (br_if 0 (i32.lt_u (local.get $at) (i32.const 2000000)))))"#;
+    for module in Guest::new(items, "(call $merge)").0 {
+        assert_eq!(module.run(&[], None, FUEL, &mut CountingMisses).unwrap().end, End::Done);
+    }
+}
+
+#[test]
 fn arithmetic_on_floats_is_priced_for_denormal_numbers() {
     let products = format!("f64.const 1e-310 {} drop", "f64.const 1 f64.mul ".repeat(100));
     assert!(fuel_of_a_turn(1, "", &products) >= 1600);
