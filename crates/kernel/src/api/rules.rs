@@ -165,6 +165,8 @@ pub(crate) const EFFECT_FUEL: u64 = 2_000;
 pub(crate) const BYTE_FUEL: u64 = 8;
 /// For each byte of a row that is compared with what its step found.
 pub(crate) const COMPARED_BYTE_FUEL: u64 = 1;
+/// For each byte of its schema, if that must be read.
+pub(crate) const SCHEMA_BYTE_FUEL: u64 = 64;
 /// For each call, undo or queued message that a cancel looks at.
 pub(crate) const GLANCE_FUEL: u64 = 200;
 

@@ -5,7 +5,7 @@ use crank_abi::{CallId, Caller, Envelope, home_id};
 use crate::Fault;
 use crate::actors::{Place, Written};
 use crate::api::rules::{BYTE_FUEL, COMPARED_BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
-use crate::apps::is_reordered;
+use crate::apps::{Outline, is_reordered};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::writer::{Writer, check_envelope};
@@ -40,7 +40,16 @@ impl Writer<'_, '_> {
             let before = lens.show(Some(row.map()), before.read()?, converted)?;
             let after = lens.show(Some(row.map()), after.read()?, converted)?;
             *converted += COMPARED_BYTE_FUEL * after.len() as u64;
-            if !is_reordered(&before, &after) {
+            if is_reordered(&before, &after) {
+                continue;
+            }
+            let (own, rules) = (
+                self.program.manifest.actor_type(self.actor.actor_type),
+                self.crank.state.head.rules()?,
+            );
+            let map = own.and_then(|it| it.maps.iter().find(|it| it.name == row.map()));
+            let schema = map.map_or("", |it| &it.value_schema);
+            if !Outline::adds_only_unset_fields(schema, [&before, &after], rules, converted) {
                 return Ok(true);
             }
         }

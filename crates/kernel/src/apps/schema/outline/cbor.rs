@@ -9,6 +9,8 @@ use crate::Hash;
 /// Below this depth, only the same bytes are the same value. Each level above it is copied once more.
 const SORT_DEPTH_MAX: u64 = 16;
 
+const NULL: u8 = 0xf6;
+
 /// A key and its value, as CBOR.
 pub(super) type Member<'v> = [&'v [u8]; 2];
 
@@ -99,14 +101,27 @@ fn fingerprint(from: &mut Decoder<'_>, depth: usize, all: &mut Vec<Hash>) -> Opt
 /// Whether two values differ at most in the order of their maps' members, at any depth.
 pub(crate) fn is_reordered(one: &[u8], other: &[u8]) -> bool {
     let sum = |value: &[u8]| value.iter().map(|it| u64::from(*it).pow(2)).sum::<u64>();
-    let digest = |value| unordered(&mut Decoder::new(value), 0);
+    let digest = |value| unordered(&mut Decoder::new(value), 0, &|_| false);
     one == other
         || one.len() == other.len()
             && sum(one) == sum(other)
             && digest(one).is_some_and(|it| Some(it) == digest(other))
 }
 
-fn unordered(from: &mut Decoder<'_>, depth: usize) -> Option<Vec<u8>> {
+/// The same, but for further members of the second that are null, under names for which that says nothing.
+pub(super) fn adds_only_nulls(one: &[u8], other: &[u8], is_mute: &dyn Fn(&str) -> bool) -> bool {
+    let nulls = |value: &[u8]| value.iter().filter(|it| **it == NULL).count();
+    let digest = |value| unordered(&mut Decoder::new(value), 0, is_mute);
+    one.len() < other.len()
+        && nulls(one) < nulls(other)
+        && digest(one).is_some_and(|it| Some(it) == digest(other))
+}
+
+fn unordered(
+    from: &mut Decoder<'_>,
+    depth: usize,
+    is_mute: &dyn Fn(&str) -> bool,
+) -> Option<Vec<u8>> {
     (depth < DEPTH_MAX).then_some(())?;
     let (mut left, kind) = match from.datatype().ok()? {
         Type::Map | Type::MapIndef => (from.map().ok()?, Type::Map),
@@ -115,9 +130,13 @@ fn unordered(from: &mut Decoder<'_>, depth: usize) -> Option<Vec<u8>> {
     };
     let mut parts = Vec::new();
     while has_next(from, &mut left)? {
-        let mut part = unordered(from, depth + 1)?;
+        let mut part = unordered(from, depth + 1, is_mute)?;
         if kind == Type::Map {
-            part.extend(unordered(from, depth + 1)?);
+            let value = unordered(from, depth + 1, is_mute)?;
+            if value == [NULL] && name_in(&part).is_some_and(is_mute) {
+                continue;
+            }
+            part.extend(value);
         }
         parts.push(part);
     }
