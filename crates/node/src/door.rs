@@ -387,6 +387,9 @@ fn slip(cx: &Context, operation: u64, number: u64) -> Slip {
     Slip { boot: cx.config.boot, shard: cx.config.shard.index, operation, number }
 }
 
+const CANCEL_WAITS: &str = "the cancel is not decided yet: it waits for a kernel that is down, a paused \
+                            handler, or a call to another server that is open or withheld; cancel again later";
+
 /// Methods that return a `bool` say whether the operation is still pending.
 impl Pending {
     fn pursue(&mut self, cx: &mut Context, kernel: KernelId, id: u64, numbers: &mut u64) -> bool {
@@ -396,6 +399,11 @@ impl Pending {
             let detail = match *self.operation {
                 Operation::Read(_, Freshness::Combined(_)) => {
                     "the actor is split, and its branches were not read in time; retry later".into()
+                }
+                Operation::Directive(ref it)
+                    if matches!(it.command, crank_kernel::Command::Cancel { .. }) =>
+                {
+                    CANCEL_WAITS.into()
                 }
                 _ => format!("kernel {kernel} did not answer in time; retry with the same key"),
             };
