@@ -55,9 +55,4 @@ The property test had no statement for the second fault. Twelve more seeds now a
 with those statements passed, 52 of them replayed through checkpoints too. Its first seed caught each of two planted bugs: a late reply that loses its undos,
 and a branch that keeps the home's undo beside its own. Destroy, quotas, calls to the outside and repairs were only read, and showed nothing.
 
-These limits remain:
-
-- An undo covers its whole step. If it reverses only one of the step's two changes, the request is `failed` and the other stays.
-- A step that stores the same row again, or removes an absent one, keeps its undo.
-- Undos that do not fit are dropped. The request stalls, but its incident does not list them.
-- If only the debit of a transfer has an undo, a caller's failure refunds it and leaves the credit. The request stalls, and the books are off until an operator acts.
+Of the limits that it named, [K18](bugs/k18-undo-covers-whole-step.md) and parts of [K22](bugs/k22-incident-omits-undos.md) and [K23](bugs/k23-debit-refunded-credit-stays.md) remain.

@@ -8,4 +8,7 @@ K22. Beyond 4,096 undos, or 1 MiB of them in one reply, undos were dropped. The 
 
 **Test.** `undos_that_do_not_fit_a_reply_or_its_receiver_fail_no_request_but_make_a_failure_stall`.
 
-**What remains.** The dropped undos themselves are not listed. To keep them would undo the bound on a task's size.
+Such a request also [withholds its undos of amounts](k23-debit-refunded-credit-stays.md) unless they balance, since a dropped one may be their other half.
+
+**What remains.** The dropped undos themselves are not listed. A request may make any number of changes and an incident is one record of bounded size, so no incident can list them all.
+To fail the call whose undos do not fit would fail large requests that succeed today, against promise N218.

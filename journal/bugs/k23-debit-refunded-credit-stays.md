@@ -22,3 +22,5 @@ If the undos of amounts would, in sum, go the same way, none of them is sent. Th
 
 **What remains.** The kernel cannot tell that a field, a one-way message or an outside call is a credit. Nor does it withhold a refund for a credit that the app has chosen to keep, with `keep_on_failure` or a callee's
 `point_of_no_return`. Only the first option above would cover those, and it breaks the promise that a committed change's undo is sent. `a_debit_is_not_refunded_beside_a_credit_to_a_field` is expected to fail.
+
+Each task is judged alone. So a callee that debits and then fails is still refunded, though its caller has credited before.

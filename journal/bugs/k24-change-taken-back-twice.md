@@ -11,3 +11,4 @@ An amount that is put back into an escrow falls under [the rule for half a payme
 
 **What remains.** A field that is put back by another call than the undo. The kernel sees the same writes as for an unrelated deposit, after which the refund is promised.
 The test that [K23](k23-debit-refunded-credit-stays.md) expects to fail has this case.
+Nor is a forward to the undo's own method noticed.

@@ -21,3 +21,5 @@ A first fix took any write after a read and a wait for a lost update. An indepen
 - An arm that reads a place again after its wait, and then writes the older value all the same. It makes the same reads and writes as a sound arm, and the promise that a method's own writes are no conflict holds too.
 - Futures that run side by side in any other way, and in Rust a field that is overwritten through one of its own methods.
 - Reads and writes beyond the bounds in those two files.
+
+`an_arm_that_looks_again_and_writes_the_older_value_conflicts` shows the first, and is expected to fail.

@@ -10,3 +10,5 @@ The error must be a type that can be sent, such as `String`. By reading, the SDK
 **Fix.** A method that may write is refused when its module is deployed or tested, if its result's schema has a `Result` anywhere. Views may still return such types.
 
 **Test.** `a_result_is_refused_wherever_it_hides`.
+
+The reproduction now ends at its deploy, which is refused. That test is as strict.

@@ -16,5 +16,5 @@ deadline only after it has tried that entry.
 
 **Cost.** Trades are netted only against the others of their 500.
 
-A cycle still tries one transfer for each entry that is short, so it can be long. The reproduction's one run after the fix gave no verdict for that reason:
-its control, behind 499 such entries, took 38 s on a busy machine. That of [the same cause](instructions-outlive-deadline.md) no longer shows.
+The reproduction's control, behind 499 entries that are short, then still took 38 s on a busy machine. A cycle left out one entry for each refusal, so it made 499 transfers in turn, of up to 1,000 legs each.
+That is still so. The test above has the same entries, and demands the same endings.

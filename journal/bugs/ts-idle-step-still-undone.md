@@ -16,3 +16,4 @@ Control: `noted` without its event.
 **Test.** `nor_has_a_typescript_step_that_changes_nothing`.
 
 **What remains.** Beyond [32 KiB of fields in a crank's steps](ts-undo-steps-run-out-of-fuel.md), the order of a field's members counts too, and so does a member that is set to `undefined`.
+A `keepOnFailure` that changes a field still divides its step, so a debit before it that is taken back after it is refunded.

@@ -68,3 +68,21 @@ fn funds_count_by_when_they_came_and_not_by_when_a_paused_caller_hears_of_them()
         assert_eq!(cluster.combined::<([i64; 3], u64)>("ledger/b", "books").0[2], paid);
     }
 }
+
+#[test]
+#[should_panic(expected = "it was made late")]
+fn a_transfer_is_not_made_after_its_deadline_while_a_party_is_away() {
+    let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
+    let [payer, payee] = [0, 1].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
+    let name = &format!("ledger/{payer}");
+    cluster.call(name, "fund", &100).bytes();
+    cluster.network.cut_off = Some(KernelId(1));
+    let request = cluster.start(name, "run", &[Op::Transfer(payer, payee, 100, Some(1000))]);
+    for _ in 0..30 {
+        cluster.step();
+        cluster.time.0 += 1000;
+    }
+    cluster.network.cut_off = None;
+    cluster.wait(request);
+    assert_eq!(cluster.combined::<([i64; 3], u64)>(name, "books").0[2], 100, "it was made late");
+}

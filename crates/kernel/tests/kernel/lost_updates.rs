@@ -79,3 +79,10 @@ fn an_arm_conflicts_only_if_it_overwrites_what_another_has_written() {
         FailureKind::Conflict
     );
 }
+
+/// What remains of K3.
+#[test]
+#[should_panic(expected = "expected `stalled`")]
+fn an_arm_that_looks_again_and_writes_the_older_value_conflicts() {
+    Cluster::new(1, &["bank"], Calm, 0).call("jug/a", "add_after_a_second_look", &()).stall();
+}

@@ -50,3 +50,13 @@ fn no_two_parts_give_their_timers_the_same_number() {
         (0..3).for_each(|kernel| assert!(numbers.insert(promise(&mut stage, kernel))));
     }
 }
+
+/// K82.
+#[test]
+#[should_panic(expected = "another part")]
+fn a_timer_can_be_cancelled_after_a_split() {
+    let mut stage = Stage::new();
+    let timer = promise(&mut stage, 1);
+    stage.run("split");
+    retract(&mut stage, 1, timer).bytes();
+}

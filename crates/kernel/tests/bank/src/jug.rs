@@ -44,6 +44,18 @@ impl Jug {
         join_all(keys.into_iter().map(add)).await.into_iter().collect()
     }
 
+    #[public]
+    #[isolated]
+    async fn add_after_a_second_look(ctx: Context<Self>) -> Result<()> {
+        let add = |_| async move {
+            let old = ctx.read(|jug| jug.rows.get(&0).unwrap_or(0))?;
+            ctx.yield_now().await;
+            ctx.read(|jug| jug.rows.get(&0))?;
+            ctx.with(|jug| jug.rows.insert(&0, &(old + 100)))
+        };
+        join_all((0..2).map(add)).await.into_iter().collect()
+    }
+
     #[view]
     fn total(&self) -> i64 {
         self.coins
