@@ -9,3 +9,5 @@ K78. A step with no undo took a row out and put it back, or stored it with its m
 **Tests.** `a_row_that_is_put_back_gets_nothing_refunded` and `a_flattened_hash_map_that_is_written_back_gets_nothing_refunded`.
 
 The third case of K78, a callee that answers with a call still open, is no bug. That call may take effect after the request has ended, so `failed` could be false. `a_callee_that_answers_with_a_call_open_makes_a_later_failure_stall` shows one that does.
+
+To ignore the order of members has [a fault of its own](reordered-row-is-not-undone.md).

@@ -1,0 +1,5 @@
+# A Rust step that keeps a field still has its undo sent, though it has changed nothing else
+
+**Open.** An independent check of [the fix for kept fields](kept-field-sends-undo.md) found it.
+
+It takes a debit that is taken back after the kept change, a `keep_on_failure` on a scratch copy of the state, or a local closure in an `async` method. The second case came with that fix, which does not check that the fields it is shown are the actor's.
