@@ -65,7 +65,7 @@ fn a_refusal_says_nothing_of_an_earlier_try_of_an_operators_command() {
                 let body = json!({"status": status, "code": "c", "outcome": outcome, "detail": ""});
                 let head =
                     format!("HTTP/1.1 {status} X\r\ncontent-length: {}", body.to_string().len());
-                write!(&socket, "{head}\r\n\r\n{body}").unwrap();
+                write!(&socket, "{head}\r\nconnection: crank-direct\r\n\r\n{body}").unwrap();
                 lines.for_each(drop);
             }
         });
