@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use crank_kernel::{Code, Command, Directive, Key, Problem};
+use crank_kernel::{Command, Directive, Key, Problem};
 use crank_node::Operation;
 
 use super::Pass;
@@ -28,9 +28,7 @@ pub struct Author {
 impl Author {
     /// Fails if this node has been away since the command may have been sent, or its token has lapsed meanwhile.
     pub fn check(&self) -> Result<(), Problem> {
-        if self.pass.check().is_err() {
-            return Err(Problem::new(Code::Forbidden, "this token has expired or been revoked"));
-        }
+        self.pass.recheck()?;
         self.visit.check_absence(ABSENCE_MAX)
     }
 

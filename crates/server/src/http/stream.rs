@@ -21,7 +21,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use crank_kernel::{ActorId, Code, KernelId, Problem};
+use crank_kernel::{ActorId, KernelId};
 use crank_node::{Operation, Overload, Reply};
 use crank_trust::Need;
 use futures_util::future::OptionFuture;
@@ -395,13 +395,7 @@ impl Stream {
         let (api, outlet, arrival) = (Arc::clone(&self.api), self.outlet.clone(), self.arrival);
         let (pass, deadline) = (self.pass.clone(), Instant::now() + patience);
         tokio::spawn(async move {
-            let lapsed =
-                |_| Problem::new(Code::Forbidden, "this token has expired or been revoked");
-            match search
-                .settle(&api, &pass, &mut call, deadline)
-                .await
-                .and(pass.check().map_err(lapsed))
-            {
+            match search.settle(&api, &pass, &mut call, deadline).await.and(pass.recheck()) {
                 Ok(()) => {
                     let (operation, patience) = (Packed::new(call), deadline - Instant::now());
                     let reply_to = ReplyTo::Line(outlet.id(), line);

@@ -88,6 +88,16 @@ impl Pass {
         }
     }
 
+    /// The same, for work that is under way. A node whose lease has lapsed does not blame the token.
+    pub fn recheck(&self) -> Result<(), Problem> {
+        self.check().map_err(|error| match error.will_pass() {
+            true => {
+                Problem::new(Code::Unavailable, "this node's --map-lease has lapsed; use another")
+            }
+            false => Problem::new(Code::Forbidden, "this token has expired or been revoked"),
+        })
+    }
+
     /// Returns once it has expired or been revoked.
     pub async fn lapsed(&self) -> ApiError {
         let Some(holder) = &self.0 else { return std::future::pending().await };
