@@ -29,7 +29,6 @@ use crate::api::rules::BYTE_FUEL;
 use crate::apps::{Outline, sorted};
 use crate::crank::lens::{Lens, name_value};
 use crate::guest::Halt;
-use crate::messages::message::Message;
 
 /// For each byte of a value that is looked through or sorted.
 const OUTLINE_BYTE_FUEL: u64 = 16 * BYTE_FUEL;
@@ -39,7 +38,7 @@ const ALLOW_REMOVAL: &str = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
 fn check_old_writes(
     lens: Lens<'_>,
     read: Read<'_>,
-    messages: &[Message],
+    sent: &[&[u8]],
     fuel: &mut u64,
 ) -> Result<Vec<(Place, Vec<u8>)>, Halt> {
     // For each place that had a newer value: that value, and what the crank has left there.
@@ -81,7 +80,7 @@ fn check_old_writes(
         };
         merged.extend(value.map(|value| (place.clone(), value)));
     }
-    check.copies(read, messages)?;
+    check.copies(read, sent)?;
     if let Some(from) = read.in_crank.ambiguous_from
         && read.in_crank.is_root_given_back
         && !changes.contains_key(&Place::Root)

@@ -153,6 +153,24 @@ fn old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use() {
     }
 }
 
+#[test]
+fn old_code_may_return_such_a_row_to_a_client_but_not_to_an_actor() {
+    for (actor, way, is_copy) in [(PURSE, "show", false), ("purse/other", "ask to see", true)] {
+        let mut cluster = after(RULES, b"C");
+        cluster.call(PURSE, "issue", &2).bytes();
+        cluster.deploy(&build(b'F', 0)).unwrap();
+        cluster.call(PURSE, "freeze", &(1, true)).bytes();
+        crate::new_fields::activate(&mut cluster, b'C');
+        cluster.start(actor, "handle", &way);
+        for _ in 0..2 {
+            cluster.drain();
+            cluster.pass_time(100_000);
+        }
+        let is_held = cluster.standing(0).paused.iter().any(|(it, _)| it.note.contains("copies"));
+        assert_eq!(is_held, is_copy, "{way}");
+    }
+}
+
 /// An old task handles two cards in some way, once a version with a `merge` has frozen the first.
 fn handle_cards(way: &str) -> (Cluster, Ticket) {
     let mut cluster = after(RULES, b"C");

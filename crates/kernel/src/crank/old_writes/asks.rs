@@ -6,9 +6,11 @@ use super::copies::{Read, note_row};
 use super::{check_old_writes, has_newer_root, outline_of};
 use crate::actors::{Place, RowName};
 use crate::api::fault::decode_own;
+use crate::collections::encoding::decode;
 use crate::crank::lens::Lens;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
+use crate::messages::message::{Body, Handle, Waiter};
 use crate::tasks::shown::Shown;
 
 impl Writer<'_, '_> {
@@ -54,6 +56,22 @@ impl Writer<'_, '_> {
         rows.into_iter().map(|(key, shown)| note_row(read, lens, (map, key), shown)).sum()
     }
 
+    /// The run's arguments, and its result unless that is for a client.
+    fn sent_to_actors(&self) -> Result<Vec<&[u8]>, Halt> {
+        let (effects, mut sent) = (&self.crank.work.effects, Vec::new());
+        for message in &effects.messages {
+            if let Body::Start(start) = message.open()?.body {
+                sent.push(start.envelope.argument);
+            }
+        }
+        if let Some(Handle { waiter: Waiter::Task(..), .. }) = self.task.handle
+            && let Some(Ask::Return(result)) = decode(&effects.answer)
+        {
+            sent.push(result);
+        }
+        Ok(sent)
+    }
+
     /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
     #[cold]
     pub fn check_old_writes(&mut self) -> Result<(), Halt> {
@@ -64,7 +82,7 @@ impl Writer<'_, '_> {
         let in_crank = effects.shown.as_deref().unwrap_or(&nothing);
         let read =
             Read { in_crank, earlier: &lens.state.tasks.rows_in_hand, task: self.task.name() };
-        let merged = check_old_writes(lens, read, &effects.messages, &mut fuel);
+        let merged = check_old_writes(lens, read, &self.sent_to_actors()?, &mut fuel);
         self.crank.fuel += fuel;
         // A merge only completes a write of the handler's, so it is no effect of its own.
         for (place, value) in merged? {

@@ -2,7 +2,7 @@
 //!
 //! A copy lacks what its writer could not see, and a `merge` at its new key would give it another row's. So old code may copy a
 //! row only if it might also remove it. The kernel cannot follow a value through a guest, and knows a copy by its looks: an object
-//! or array that equals a row which this handler has read, in a message, or in a place that had fewer such before.
+//! or array that equals a row which this handler has read, in a message or a reply to an actor, or in a place that had fewer such before.
 //! A row that was read and overwritten has merely been updated, unless such rows have exchanged their values.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,6 @@ use crate::api::rules::ASK_FUEL;
 use crate::apps::fingerprints;
 use crate::crank::lens::Lens;
 use crate::guest::Halt;
-use crate::messages::message::{Body, Message};
 use crate::tasks::rows_in_hand::RowsInHand;
 use crate::tasks::shown::{ReadRows, Shown};
 
@@ -63,13 +62,13 @@ impl<'a> Read<'a> {
 
 impl<'a> Check<'a, '_> {
     /// Fails if the crank has copied a row, and would so leave behind what a newer version has stored in it.
-    pub(super) fn copies(&mut self, read: Read<'a>, messages: &[Message]) -> Result<(), Halt> {
+    pub(super) fn copies(&mut self, read: Read<'a>, sent: &[&[u8]]) -> Result<(), Halt> {
         if read.in_crank.rows.is_empty() && read.earlier.weight(read.task) == 0 {
             return Ok(());
         }
         let (actors, mut before) = (&self.lens.state.actors, BTreeMap::new());
         actors.written().for_each(|it| _ = before.entry(it.place).or_insert(it.before));
-        for (fingerprint, targets) in self.targets(read, messages)? {
+        for (fingerprint, targets) in self.targets(read, sent)? {
             let sources = read.sources(fingerprint);
             for place in sources.filter(|it| targets.iter().any(|to| to.as_ref() != Some(it))) {
                 let Place::Row(row) = place else { continue };
@@ -89,7 +88,7 @@ impl<'a> Check<'a, '_> {
     fn targets(
         &mut self,
         read: Read<'_>,
-        messages: &[Message],
+        sent: &[&[u8]],
     ) -> Result<BTreeMap<Hash, Vec<Option<Place>>>, Halt> {
         let (lens, mut changes, mut targets) =
             (self.lens, BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
@@ -125,10 +124,9 @@ impl<'a> Check<'a, '_> {
         for (fingerprint, place) in exchanged(updates) {
             targets.entry(fingerprint).or_default().push(Some(place));
         }
-        for message in messages {
-            let Body::Start(start) = message.open()?.body else { continue };
-            *self.fuel += OUTLINE_BYTE_FUEL * start.envelope.argument.len() as u64;
-            for fingerprint in count(fingerprints(start.envelope.argument)).into_keys() {
+        for value in sent {
+            *self.fuel += OUTLINE_BYTE_FUEL * value.len() as u64;
+            for fingerprint in count(fingerprints(value)).into_keys() {
                 targets.entry(fingerprint).or_default().push(None);
             }
         }

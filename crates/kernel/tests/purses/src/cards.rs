@@ -61,6 +61,10 @@ pub mod old {
                 "hold" => take().and_then(|card| ctx.with(|it| it.in_hand = Some(card)))?,
                 "send" => other.receive(take()?).send(),
                 "return" => return take().map(Some),
+                "show" => return get(0).map(Some),
+                "ask to see" => {
+                    put(0, ctx.actor::<Self>("p").handle("show".into()).await?.unwrap_or_default())?
+                }
                 "undo" => {
                     ctx.with(|it| {
                         ctx.undo_by(ctx.me().receive(it.cards.take(&0).unwrap_or_default()));
