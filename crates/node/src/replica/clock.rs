@@ -198,7 +198,8 @@ impl Clock {
     fn note_leap(&mut self, now: Now) {
         let before = self.looked.replace((now.wall, now.steady));
         let leap_ms = |before| now.wall.0.saturating_sub(advance(before, now.steady).0);
-        if before.is_some_and(|it| leap_ms(it) > LATE_MS_MAX) {
+        // One that keeps no time has none to be late with.
+        if self.known.is_some() && before.is_some_and(|it| leap_ms(it) > LATE_MS_MAX) {
             self.leapt_ms = Some(now.steady.ms());
         }
     }
