@@ -92,6 +92,8 @@ pub enum Fault {
     StrayVouch,
     /// An empty machine replaces one that was only out of reach, and both run as one node for a while.
     TwoMachines,
+    /// A whole group comes back on old copies, or most of one loses what only a running replica has been told of. Its kernel must stay shut.
+    OldMajority,
 }
 
 /// A set of kinds of fault.
@@ -118,6 +120,8 @@ impl Fault {
             Self::PausedVat => 0.75,
             _ => share,
         };
-        Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect()
+        // Another draw would change what every seed means, so the simulator adds that one itself.
+        let drawn = Self::all().into_iter().filter(|&fault| fault != Self::OldMajority);
+        drawn.filter(|&fault| chance.odds(odds(fault))).collect()
     }
 }

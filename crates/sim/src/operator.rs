@@ -3,7 +3,7 @@
 //! Some commands are sent again under the same key, answered or not, and the rest are left to their fate.
 //! So after the storm the operator keeps reading how each kernel is set, and puts back whatever differs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::{
@@ -11,7 +11,7 @@ use crank_kernel::{
     Standing,
 };
 use crank_node::{Freshness, Operation};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::agenda::Agenda;
 use crate::shape::ms;
@@ -40,6 +40,10 @@ pub(crate) struct Operator {
     is_wary: bool,
     /// The incidents that it has tried to repair without consent.
     tried: BTreeSet<(KernelId, u64)>,
+    /// Whether it goes by the records of the server outside, and [mends](crate::Workload::mend) the rest in the end.
+    pub mends: bool,
+    /// For each payment, the withheld call that it has let go.
+    released: BTreeMap<String, (KernelId, u64)>,
 }
 
 enum Plan {
@@ -50,7 +54,7 @@ enum Plan {
 }
 
 impl Operator {
-    pub fn new(chance: Chance, faults: Faults) -> Self {
+    pub fn new(chance: Chance, faults: Faults, mends: bool) -> Self {
         let (span, pause_odds, has_commanded, is_restoring) = Default::default();
         let agenda = Agenda::new();
         let (has_reinstalled, resumes_only_held) = (false, false);
@@ -67,6 +71,8 @@ impl Operator {
             ends_withholding: false,
             is_wary: false,
             tried: BTreeSet::new(),
+            mends,
+            released: BTreeMap::new(),
         }
     }
 
@@ -126,7 +132,7 @@ impl Operator {
     /// Decides whether to consent to repeats after a loss. Without that, the world outside must see none.
     pub fn face_loss(&mut self, world: &mut World) {
         self.is_wary = self.chance.one_in(2) && world.shape.rules == crank_kernel::RULES;
-        if !self.is_wary {
+        if !self.is_wary && !self.mends {
             world.accept_repeats();
         }
     }
@@ -179,6 +185,9 @@ impl Operator {
                 if let Some(last) = incidents.last() {
                     self.read(world.now(), kernel, Query::Stalled { after: last.number });
                 }
+                if self.mends {
+                    return incidents.iter().for_each(|it| self.look_up(world, kernel, it));
+                }
                 let asking =
                     incidents.iter().filter(|it| it.failure.message.contains("--accept-repeat"));
                 let decide = |it: &Incident| Command::Resolve {
@@ -222,6 +231,25 @@ impl Operator {
             _ => Vec::new(),
         };
         commands.into_iter().for_each(|command| self.command(world.now(), kernel, command));
+    }
+
+    /// Has a withheld call sent if the server never had it, and otherwise gives it the server's response.
+    fn look_up(&mut self, world: &World, kernel: KernelId, incident: &Incident) {
+        let (words, incident) = (&incident.failure.message, incident.number);
+        let shown = words.split_once("/once/").filter(|_| words.starts_with("this waits"));
+        let Some(name) = shown.and_then(|(_, rest)| rest.split_whitespace().next()) else { return };
+        let remedy = if world.was_paid(name) {
+            let response = json!({"status": 200, "headers": [], "body": "paid"});
+            Remedy::Decide(Outcome::Returned(encode(&response)))
+        } else if *self.released.entry(name.into()).or_insert((kernel, incident))
+            == (kernel, incident)
+        {
+            Remedy::Retry
+        } else {
+            return;
+        };
+        let command = Command::Resolve { incident, key: 0, remedy, accept_repeat: true };
+        self.command(world.now(), kernel, command);
     }
 
     fn times(&mut self, fault: Fault, most: u64) -> u64 {

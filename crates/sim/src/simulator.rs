@@ -1,10 +1,13 @@
 //! The course of one seed: set up, storm, heal, siege, rest, surge, audit.
 
+mod console;
+
 use std::time::Duration;
 
 use crank_kernel::Hash;
 use crank_node::Reply;
 
+pub use self::console::Console;
 use crate::clients::Clients;
 use crate::failure::catch;
 use crate::judge::Replay;
@@ -26,6 +29,10 @@ const QUIET: Duration = Duration::from_secs(3);
 
 /// A run that takes more steps than this for each node is going round in circles.
 const STEPS_PER_NODE_MAX: u64 = 1_000_000;
+
+/// The seeds that may draw [`Fault::OldMajority`]. All others keep the runs that they had before it, which tests and the journal name.
+const NEWER_SEEDS: [std::ops::Range<u64>; 2] =
+    [86_000_000..1 << 40, 1_799_480_000_000_000..u64::MAX];
 
 /// Runs seeds. Cheap to clone, and usable from many threads at once.
 #[derive(Clone)]
@@ -84,12 +91,22 @@ impl Simulator {
     pub fn run(&self, seed: u64) -> Report {
         let mut chance = Chance::new(seed);
         let drawn = Shape::draw(&mut chance.fork());
-        let shape = self.shape.clone().unwrap_or(drawn);
-        let faults = &(&Fault::mix(&mut chance.fork()) & &self.allowed) | &self.forced;
+        let mut shape = self.shape.clone().unwrap_or(drawn);
+        let mut mixer = chance.fork();
+        let mut mix = Fault::mix(&mut mixer);
+        if NEWER_SEEDS.iter().any(|it| it.contains(&seed)) && mixer.one_in(10) {
+            mix.insert(Fault::OldMajority);
+        }
+        let faults = &(&mix & &self.allowed) | &self.forced;
         let app = if chance.one_in(50) { self.app.clone() } else { self.app.abridged() };
-        let world = World::new(app, shape.clone(), chance.fork(), self.tracing);
-        let nemesis = Nemesis::new(chance.fork(), faults.clone(), &world);
+        let (of_world, of_nemesis) = (chance.fork(), chance.fork());
         let clients = Clients::new(chance.fork(), (self.workloads)(&mut chance.fork()), &faults);
+        if clients.operator.mends {
+            shape.remember_all();
+        }
+        let mut world = World::new(app, shape.clone(), of_world, self.tracing);
+        world.known_batches = faults.contains(&Fault::OldMajority).then(Default::default);
+        let nemesis = Nemesis::new(of_nemesis, faults.clone(), &world);
         let mut run = Run { chance, operator: Chance::new(!seed), world, clients, nemesis };
 
         // What goes wrong in the open often began with a false word, so the audit is held either way.
@@ -258,6 +275,7 @@ impl Run {
         self.clients.install_next(&self.world);
         // Its actors may have been lost, or never opened.
         self.clients.set_up(&self.world);
+        self.clients.repeat_all(&self.world, span);
         self.clients.plan(&self.world, self.chance.scale(24..=200), span);
         self.clients.operator.plan(&self.world, span);
         if !self.rage_again(span) {
@@ -277,6 +295,7 @@ impl Run {
             self.world.probes.reach(Probe::SurvivorsJudged);
         }
         for workload in workloads {
+            workload.mend(&mut Console(self));
             workload.check_after_loss(&mut |action| self.perform(action));
         }
         self.world.assert_histories_replay();

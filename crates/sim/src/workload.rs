@@ -6,9 +6,9 @@ use bytes::Bytes;
 use crank_kernel::{ActorId, Answer, BranchRead, BranchResults, Outcome, Query};
 use serde_json::Value;
 
-use crate::Chance;
 use crate::app::App;
 use crate::judge::{Replay, Survivors};
+use crate::{Chance, Console};
 
 /// A stream of calls and reads, with the app's own idea of what is right.
 ///
@@ -34,6 +34,15 @@ pub trait Workload {
     fn is_cancelled(&self) -> bool {
         false
     }
+
+    /// Whether an operator [mends](Self::mend) it after a loss. Its cluster then forgets no key and keeps its app, its clients repeat
+    /// all calls and cancels after the loss, and withheld calls are decided by the records of the server outside.
+    fn is_mended(&self) -> bool {
+        false
+    }
+
+    /// Follows the manual's repair, and panics unless the books end exact.
+    fn mend(&self, _: &mut Console<'_>) {}
 
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);

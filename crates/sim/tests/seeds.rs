@@ -54,6 +54,31 @@ fn transfers_keep_the_books_whatever_fails_while_they_wait() {
     }
 }
 
+/// Requires that all seeds pass, and that some reach each of these probes.
+fn assert_pass_and_reach(simulator: &Simulator, seeds: std::ops::Range<u64>, probes: &[&str]) {
+    let sweep = simulator.sweep(seeds, 2, 1, |_| {});
+    if let Some(report) = sweep.failed.first() {
+        panic!("seed {}: {}", report.seed, report.failure.as_ref().expect("it failed"));
+    }
+    for probe in probes {
+        assert!(sweep.probes.counts().any(|it| it.0.ends_with(probe) && it.1 > 0), "{probe}");
+    }
+}
+
+#[test]
+fn the_manual_s_repair_makes_no_effect_twice_and_leaves_the_books_exact() {
+    let probes = ["lost_call_repeated", "finished_by_hand", "request_cancelled"];
+    assert_pass_and_reach(&sagas::repairs(Optimize::None), 0..60, &probes);
+}
+
+#[test]
+fn a_loss_that_no_disk_of_its_group_shows_keeps_the_kernel_shut() {
+    let simulator = Simulator { forced: [Fault::OldMajority].into(), ..SIMULATOR.clone() };
+    assert_pass_and_reach(&simulator, 0..60, &["inquiry_answered", "old_majority_restored"]);
+    let alone = Simulator { allowed: Default::default(), ..simulator };
+    assert_pass_and_reach(&alone, 0..40, &["loss_known_only_in_memory"]);
+}
+
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../failed-seeds.txt").lines();

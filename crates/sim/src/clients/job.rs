@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crank_kernel::KernelId;
-use crank_node::{NodeId, Operation};
+use crank_kernel::{Code, KernelId};
+use crank_node::{NodeId, Operation, Reply};
 
 use super::{Clients, Errand};
 use crate::shape::ms;
@@ -36,6 +36,8 @@ pub(super) enum Purpose {
     Oversized,
     /// Its result is wanted at once.
     Check,
+    /// It is a step of a repair, whose reply is wanted even if that is a refusal.
+    ByHand,
 }
 
 impl Job {
@@ -49,6 +51,33 @@ impl Job {
 }
 
 impl Clients {
+    /// Sends every call and cancel once more under its key, if an operator is to mend what comes of that.
+    pub fn repeat_all(&mut self, world: &World, span: Duration) {
+        for job in std::mem::take(&mut self.repeatable) {
+            self.agenda.add(world.now() + self.chance.within(span), Errand::Send(job));
+        }
+    }
+
+    /// Sends an operation until it has a reply, and puts that in `answered`.
+    pub fn begin_by_hand(&mut self, world: &World, kernel: KernelId, operation: Operation) {
+        let job = Job { purpose: Purpose::ByHand, ..Job::new(kernel, operation) };
+        self.agenda.add(world.now(), Errand::Send(job));
+    }
+
+    pub(super) fn hear_by_hand(&mut self, world: &World, job: Job, reply: Reply) {
+        match reply {
+            Reply::Refused(it)
+                if matches!(
+                    it.code,
+                    Code::Overloaded | Code::Unavailable | Code::Timeout | Code::Overtaken
+                ) =>
+            {
+                self.retry(world, job);
+            }
+            reply => self.answered = Some(reply),
+        }
+    }
+
     /// Some clients know the leader, some still believe in one that was deposed, and the rest knock
     /// anywhere.
     pub(super) fn any_node(&mut self, world: &World, kernel: KernelId) -> NodeId {
@@ -68,6 +97,11 @@ impl Clients {
     }
 
     pub(super) fn send_to(&mut self, world: &mut World, node: NodeId, mut job: Job) {
+        let is_clients = matches!(job.purpose, Purpose::Work | Purpose::Regretted)
+            && matches!(job.operation, Operation::Call(..) | Operation::Directive(_));
+        if self.operator.mends && is_clients && job.attempts == 0 {
+            self.repeatable.push(job.clone());
+        }
         job.attempts += 1;
         let patience = match job.purpose {
             Purpose::Operator => OPERATOR_PATIENCE,

@@ -47,6 +47,10 @@ pub(crate) struct Clients {
     oversized_odds: f64,
     /// The result of the last [`check`](Self::begin_check), unless it failed.
     pub checked: Option<Value>,
+    /// The reply to what was last done [by hand](Self::begin_by_hand).
+    pub answered: Option<Reply>,
+    /// The calls and cancels that are sent again after a loss.
+    repeatable: Vec<Job>,
 }
 
 /// A workload, with every call that it has made and every read that was answered.
@@ -64,15 +68,18 @@ enum Errand {
 
 impl Clients {
     pub fn new(mut chance: Chance, workloads: Vec<Box<dyn Workload>>, faults: &Faults) -> Self {
+        let mends = workloads.iter().any(|it| it.is_mended());
         let workloads = workloads
             .into_iter()
             .map(|workload| Activity { workload, calls: Vec::new(), readings: Vec::new() })
             .collect();
         let (sent, keys, rollout) = Default::default();
         Self {
-            operator: Operator::new(chance.fork(), faults.clone()),
+            operator: Operator::new(chance.fork(), faults.clone(), mends),
             oversized_odds: if faults.contains(&Fault::Oversized) { 0.05 } else { 0.0 },
             checked: None,
+            answered: None,
+            repeatable: Vec::new(),
             chance,
             workloads,
             agenda: Agenda::new(),
@@ -243,6 +250,7 @@ impl Clients {
                 self.retry(world, job)
             }
             None | Some(Reply::Unknown(_)) => self.retry(world, job),
+            Some(reply) if job.purpose == Purpose::ByHand => self.hear_by_hand(world, job, reply),
             Some(Reply::Read(answer, _)) if job.purpose == Purpose::Operator => {
                 self.operator.hear(world, job.kernel, answer);
             }

@@ -15,8 +15,9 @@ impl Nemesis {
     /// Now and then takes a backup, for someone to restore by mistake.
     pub(super) fn keep_copy(&mut self, world: &World, node: NodeId) {
         let copies = self.copies.entry(node).or_default();
-        let is_needed =
-            [Fault::Rollback, Fault::MajorityWipe].iter().any(|it| self.faults.contains(it));
+        let is_needed = [Fault::Rollback, Fault::MajorityWipe, Fault::OldMajority]
+            .iter()
+            .any(|it| self.faults.contains(it));
         if is_needed && (copies.is_empty() || self.chance.one_in(8)) {
             if copies.len() == COPIES_MAX {
                 copies.remove(self.chance.index(COPIES_MAX));

@@ -5,6 +5,8 @@
 
 mod disks;
 mod moves;
+mod old_majority;
+mod plan;
 mod reopening;
 mod siege;
 mod traces;
@@ -20,6 +22,7 @@ use crate::agenda::Agenda;
 use crate::shape::ms;
 use crate::world::{Room, Weather};
 use crate::{Chance, Death, Disk, Fault, Faults, World};
+use plan::Move;
 use wounds::Wounds;
 
 /// How often the nemesis looks for nodes that have tripped, replicas that have halted and wounds that
@@ -50,6 +53,7 @@ pub(crate) struct Nemesis {
     /// The boot in which each node was last told to drain.
     drained: BTreeMap<NodeId, u64>,
     wounds: Wounds,
+    ambush: Option<old_majority::Ambush>,
     /// Earlier copies of each node's disk.
     copies: BTreeMap<NodeId, Vec<Disk>>,
     /// The victims of the siege, and whether each is wholly out of reach.
@@ -67,27 +71,6 @@ pub(crate) struct Nemesis {
     pub strikes: Vec<(Duration, Fault)>,
 }
 
-enum Move {
-    Strike,
-    Review,
-    Start(NodeId),
-    Kill(NodeId),
-    /// The next step of a clean stop, for a process that has drained.
-    Stop(NodeId, Stop),
-    Resume(NodeId),
-    Mend(BTreeSet<(NodeId, NodeId)>),
-    Clog(NodeId, Duration),
-    /// Back to its usual pace.
-    Hurry(NodeId),
-    Unstick(NodeId),
-    MakeRoom(NodeId),
-    /// Tell it the placement.
-    Inform(NodeId),
-    /// Let its other machine run.
-    ChangePlaces(NodeId),
-    EndDouble(NodeId),
-}
-
 impl Nemesis {
     pub fn new(mut chance: Chance, faults: Faults, world: &World) -> Self {
         let striking = faults.iter().filter(|it| !WEATHER.contains(it) && !HUMAN.contains(it));
@@ -98,6 +81,7 @@ impl Nemesis {
             gap: chance.time(election / 6, election * 3),
             bad_clock: chance.pick(world.shape.placement.group(KernelId(0))),
             raging: false,
+            ambush: None,
             wiped: Vec::new(),
             agenda: Agenda::new(),
             restarting: BTreeSet::new(),
@@ -226,6 +210,7 @@ impl Nemesis {
 
     fn review(&mut self, world: &mut World) {
         self.wounds.review(world);
+        self.spring_ambush(world);
         for node in world.shape.node_ids() {
             if !world.is_up(node) && !self.restarting.contains(&node) {
                 self.take_down(world, node, Death::PowerLoss);
@@ -352,6 +337,8 @@ impl Nemesis {
             }
             Fault::TwoMachines => self.replace_living(world, node),
             Fault::Rot => self.rot(world, kernel, group[0]),
+            Fault::OldMajority if self.chance.one_in(3) => self.lay_ambush(world, kernel),
+            Fault::OldMajority => self.restore_all(world, kernel),
             Fault::MajorityWipe => self.wipe_majority(world, kernel),
             Fault::SlowDisk | Fault::SlowRuns | Fault::SlowArchive => {
                 let slow = self.chance.time(ms(20), world.shape.timing.election * 2);

@@ -20,6 +20,21 @@ impl Nemesis {
         let group = self.chance.pick(&halves).to_vec();
         let group = self.chance.shuffled(group);
         let (victims, others) = group.split_at(group.len() / 2 + 1);
+        // One old copy of a group of one would take itself for the group.
+        if self.wipe_together(world, victims)
+            && !self.chance.one_in(4)
+            && world.least_replicas() > 1
+        {
+            let restore = |&node| self.restore_backup(world, (kernel, node), victims, others);
+            if others.iter().map(restore).min() == Some(Trace::InMemory) {
+                world.probes.reach(Probe::LossKnownOnlyInMemory);
+                self.relent(world);
+            }
+        }
+    }
+
+    /// Says whether it has, which takes witnesses in every group.
+    pub(super) fn wipe_together(&mut self, world: &mut World, victims: &[NodeId]) -> bool {
         let remembers = |kernel, node: &NodeId| {
             let log = world.machines[node].log.synced.get(&kernel);
             log.is_some_and(|log| !log.entries.is_empty()) && !self.wounds.has(kernel, *node)
@@ -31,7 +46,7 @@ impl Nemesis {
             })
         });
         if !witnessed || !self.shut.is_empty() {
-            return;
+            return false;
         }
         for kernel in world.shape.placement.kernels() {
             // A demoted member's disk counts again once it is promoted.
@@ -52,14 +67,7 @@ impl Nemesis {
             world.inform(node);
             world.kernels_of(node).into_iter().for_each(|id| self.wounds.wound(world, id, node));
         }
-        // One old copy of a group of one would take itself for the group.
-        if !self.chance.one_in(4) && world.least_replicas() > 1 {
-            let restore = |&node| self.restore_backup(world, (kernel, node), victims, others);
-            if others.iter().map(restore).min() == Some(Trace::InMemory) {
-                world.probes.reach(Probe::LossKnownOnlyInMemory);
-                self.relent(world);
-            }
-        }
+        true
     }
 
     /// Gives one replica an earlier copy of its data, which its peer kernels have seen it go beyond.
@@ -90,7 +98,12 @@ impl Nemesis {
         trace
     }
 
-    fn swap_replica(&mut self, world: &mut World, (kernel, node): (KernelId, NodeId), from: Disk) {
+    pub(super) fn swap_replica(
+        &mut self,
+        world: &mut World,
+        (kernel, node): (KernelId, NodeId),
+        from: Disk,
+    ) {
         self.take_down(world, node, Death::PowerLoss);
         let (mut disk, Disk { logs, files, .. }) = (world.copy_disk(node), from);
         disk.logs.remove(&kernel);

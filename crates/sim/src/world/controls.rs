@@ -43,6 +43,10 @@ impl World {
         self.tell(format_args!("n{node} starts"));
         let machine = self.machines.get_mut(&node).expect("there is such a node");
         machine.boot(self.now, &self.shape, &self.app, self.chance.between(0..=u64::MAX));
+        // All who know more than a group's disks may be out of reach, so no other promise may rest on their word.
+        if let Some(process) = machine.process.as_mut().filter(|_| self.known_batches.is_none()) {
+            process.node.waive_inquiries(machine.clocks.read(self.now));
+        }
         self.judge.started(node, machine.clocks.read(self.now).steady);
         if machine.room != Room::Plenty {
             self.post(node, Event::DiskFull(true));

@@ -7,6 +7,7 @@
 mod clocks;
 mod controls;
 mod doubles;
+mod inquiry;
 mod log;
 mod machine;
 mod network;
@@ -68,6 +69,8 @@ pub struct World {
     pub(crate) last_write: Duration,
     /// How many steps have been taken.
     pub(crate) steps: u64,
+    /// The last commit of each kernel that is known outside its group, if inquiries are answered.
+    pub(crate) known_batches: Option<BTreeMap<KernelId, crank_storage::Moment>>,
     now: Duration,
     chance: Chance,
     agenda: Agenda<Step>,
@@ -120,6 +123,7 @@ impl World {
             trace: Trace::new(tracing),
             last_write: Duration::ZERO,
             steps: 0,
+            known_batches: None,
             now: Duration::ZERO,
             agenda: Agenda::new(),
             outside: Outside::default(),
@@ -358,7 +362,7 @@ impl World {
                 self.judge.ordered(self.now, node, kernel, &order);
                 self.order(node, kernel, order);
             }
-            Effect::Inquire(kernel) => self.post(node, Event::Reached(kernel, Default::default())),
+            Effect::Inquire(kernel) => self.inquire(node, kernel),
             Effect::CallOut(call) => self.call_out(node, *call),
             // An answer may always be on its way already, so the node must bear getting them all.
             Effect::HangUp(_) | Effect::Index(..) => {}

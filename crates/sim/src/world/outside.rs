@@ -44,6 +44,10 @@ impl World {
         self.outside.payments = None;
     }
 
+    pub(crate) fn was_paid(&self, name: &str) -> bool {
+        self.outside.payments.iter().flatten().any(|url| url.ends_with(name))
+    }
+
     pub(super) fn call_out(&mut self, node: NodeId, call: Outbound) {
         let Outbound { kernel, term, ref fetch, .. } = call;
         self.tell(format_args!("n{node} k{kernel} calls out as {}", fetch.key));

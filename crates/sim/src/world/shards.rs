@@ -27,14 +27,17 @@ impl Sharded {
     ) -> Self {
         let shards = Shards::new(&config.placement, config.me, count);
         let node = |shard| Node::new(Config { shard, ..config.clone() }, logs.clone(), now);
-        let mut nodes: Vec<_> = shards.iter().map(node).collect();
-        // All who know more than a group's disks may be out of reach, so no promise may rest on their word.
-        for node in &mut nodes {
+        let nodes = shards.iter().map(node).collect();
+        Self { shards, nodes, writes: VecDeque::new(), last_write: WriteId(0) }
+    }
+
+    /// Tells every replica that nobody knows more than its group's disks.
+    pub fn waive_inquiries(&mut self, now: Now) {
+        for node in &mut self.nodes {
             for (kernel, _) in node.reaches() {
                 node.handle(now, Event::Reached(kernel, Default::default()));
             }
         }
-        Self { shards, nodes, writes: VecDeque::new(), last_write: WriteId(0) }
     }
 
     pub fn handle(&mut self, now: Now, event: Event) {

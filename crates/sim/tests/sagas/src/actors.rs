@@ -43,6 +43,20 @@ pub enum Form {
     OneWay,
 }
 
+/// A transfer of one unit, an entry in an account, and a payment outside, all under one name.
+#[crankworks::data]
+#[derive(Clone)]
+pub struct Order {
+    name: String,
+    clerk: String,
+    payer: String,
+    from: String,
+    to: String,
+    account: String,
+    pause_ms: u64,
+    fails: bool,
+}
+
 #[crankworks::state]
 #[derive(Default)]
 pub struct Saga {}
@@ -122,6 +136,30 @@ impl Saga {
         Ok(is_made)
     }
 
+    #[public]
+    #[overlapping]
+    async fn settle(ctx: Context<Self>, order: Order) -> Result<()> {
+        ctx.actor::<Saga>(&order.clerk).clear(order.clone()).await?;
+        ctx.sleep(Duration::from_millis(order.pause_ms)).await;
+        if order.fails {
+            bail!("no, after all");
+        }
+        ctx.actor::<Saga>(&order.payer).pay(order.name).await
+    }
+
+    #[internal(Saga)]
+    #[overlapping]
+    async fn clear(ctx: Context<Self>, order: Order) -> Result<()> {
+        ctx.transfer([Leg::new::<Pool>(&order.from, &order.to, &order.name, 1)]).await?;
+        ctx.actor::<Account>(&order.account).enter((Entry::new(order.name, 1), 0, false)).await
+    }
+
+    #[public]
+    #[overlapping]
+    async fn pay(ctx: Context<Self>, name: String) -> Result<()> {
+        ctx.fetch("POST", &format!("http://outside/once/{name}")).await?.success().map(drop)
+    }
+
     /// Spends at the nearest part of the pool.
     #[public]
     #[overlapping]
@@ -153,6 +191,12 @@ impl Account {
             account.entered.insert(&entry.saga, &sum);
             ctx.undo_by(ctx.me().reverse(entry));
         })
+    }
+
+    /// For an operator who finishes a request by hand.
+    #[public]
+    fn book(&mut self, name: String) {
+        self.entered.insert(&name, &(self.sum(name.clone()) + 1));
     }
 
     /// Fails if it has overtaken its entry.
@@ -241,6 +285,25 @@ impl Pool {
         let Ok(hold) = escrow.hold([("cash", -amount)]).await else { return false };
         hold.release().await;
         true
+    }
+
+    #[public]
+    fn stock(ctx: Context<Self>, assets: Vec<(String, u64)>) -> Result<Self> {
+        ctx.escrow().deposit(assets)?;
+        Ok(Self {})
+    }
+
+    /// For an operator who finishes a transfer by hand.
+    #[public]
+    #[overlapping]
+    async fn adjust(ctx: Context<Self>, change: (String, i64)) -> Result<()> {
+        ctx.escrow().apply([change]).await?;
+        Ok(())
+    }
+
+    #[view]
+    fn amount(&self, ctx: Context<Self>, asset: String) -> u64 {
+        ctx.escrow().total(&asset)
     }
 
     /// Its cash, and how many holds are open.
