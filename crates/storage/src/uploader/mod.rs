@@ -73,6 +73,7 @@ pub struct Uploader {
     is_current: bool,
     /// Whether it has sent a segment since it last saw to the marks.
     has_sent: bool,
+    has_compared_tail: bool,
 }
 
 /// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
@@ -125,6 +126,7 @@ impl Uploader {
             former: Vec::new(),
             is_current: false,
             has_sent: false,
+            has_compared_tail: false,
             stored: None,
             is_identified: false,
             local_batches,
@@ -235,6 +237,11 @@ impl Uploader {
             self.is_carrying = false;
             if self.still >= TAIL_ROUNDS {
                 self.still = 0;
+                // A kernel that was reopened may take no checkpoint for long, and the store would pass for current.
+                let is_new = !self.has_compared_tail;
+                let (first, later) = if is_new { (tail(), None) } else { (Vec::new(), Some(tail)) };
+                self.check_tail_unforked(&first)?;
+                let tail = || later.map_or(first, |tail| tail());
                 self.is_current = self.tail.turn(leads, &kept.summary, tail)?;
             }
         }
@@ -387,6 +394,23 @@ impl Uploader {
             Some(rival) => Err(UploaderError::Forked { rival, stored }),
             None => Ok(()),
         }
+    }
+
+    /// Fails if the store's next segment has other batches than these, which follow the last checkpoint.
+    fn check_tail_unforked(&mut self, tail: &[Recorded]) -> Result<()> {
+        let stored = self.reached();
+        let spans = if tail.is_empty() { return Ok(()) } else { reader::spans(&*self.store)? };
+        for rival in spans.into_iter().filter(|it| it.last > stored) {
+            if let Some(ours) = tail.iter().rfind(|it| rival.contains(it.index))
+                && let Some(file) = self.store.get(&rival.name())?
+                && let Ok(theirs) = Segment::decode_as(self.kernel, rival, &file)
+                && theirs.hash(ours.index) != Ok(Some(ours.hash))
+            {
+                return Err(UploaderError::Forked { rival, stored });
+            }
+        }
+        self.has_compared_tail = true;
+        Ok(())
     }
 
     /// Sends the landmark at a batch, if there is a whole one.

@@ -160,3 +160,18 @@ fn an_idle_kernel_keeps_its_mark_up_with_a_busy_one_and_an_idle_cluster_writes_n
     assert_eq!(marks_after(200_000, 1), [100_000; 2]);
     assert_eq!(marks_after(300_000, 2), [300_000; 2]);
 }
+
+#[test]
+fn a_past_that_was_given_up_is_reported_before_the_next_checkpoint() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(20);
+    depot.round(0, true).unwrap();
+    let given_up = crate::shared::store_another_past(&depot, &[23]);
+    let turn = |depot: &mut Depot| {
+        (0..ROUNDS_A_TURN)
+            .try_for_each(|_| depot.uploaders[0].round(true, || SCRIPT[20..22].to_vec()))
+    };
+    assert!(turn(&mut depot).unwrap_err().to_string().contains("another history"));
+    depot.shared.kernel(KERNEL).delete(&given_up[0]).unwrap();
+    turn(&mut depot).unwrap();
+}

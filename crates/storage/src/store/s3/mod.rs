@@ -6,6 +6,7 @@
 //! fails only when nothing arrives for `AWS_TIMEOUT`. An upload's progress is hidden by socket buffers and
 //! proxies, so its limit grows with its size.
 
+mod listings;
 #[cfg(test)]
 mod tests;
 
@@ -99,7 +100,8 @@ impl Bucket {
 
         let builder = builder.with_bucket_name(name).with_retry(retries.config());
         let reading = options.clone().with_read_timeout(timeout);
-        let client = builder.clone().with_client_options(reading).build()?;
+        let client = builder.clone().with_client_options(reading);
+        let client = client.with_http_connector(listings::CheckListings).build()?;
         // A bucket with an object lock refuses an upload without a checksum. The signature needs this one anyway.
         let mut headers = HeaderMap::new();
         headers.insert("x-amz-sdk-checksum-algorithm", HeaderValue::from_static("SHA256"));

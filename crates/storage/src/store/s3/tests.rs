@@ -152,3 +152,16 @@ fn a_bucket_that_never_answers_times_out() {
         assert!(error.to_string().contains("timed out"), "{error}");
     }
 }
+
+#[test]
+fn a_page_that_is_no_listing_is_not_taken_for_an_empty_folder() {
+    let list = |body: &'static str| {
+        let server = serve(move |mut request| {
+            request.begin(200, body.len());
+            request.socket.write_all(body.as_bytes()).unwrap();
+        });
+        store(server, Retries::Few, "30s").list("history")
+    };
+    assert_eq!(list("<ListBucketResult></ListBucketResult>"), Ok(Vec::new()));
+    assert!(list("<html><body>Back soon</body></html>").is_err());
+}
