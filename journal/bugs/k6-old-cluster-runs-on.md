@@ -18,7 +18,7 @@ and before they answer anybody after a freeze of two seconds. They then exit wit
 ## What no fix can reach
 
 An old cluster that cannot reach its store runs on. Only a lease would end that, and then a store that is down would stop a healthy cluster, which the manual promises it does not.
-An export that was taken from the nodes names no store, so its restore stops nobody.
+An export that was only ever taken from the nodes names no store, so its restore stops nobody. If the store has moved since the export, nodes look at its former place too, for as long as that exists.
 
 ## Test
 

@@ -12,7 +12,7 @@ Such a name was let through, since it often means a real address on other machin
 
 ## Fix
 
-The node says so as it joins. It cannot know what the name means elsewhere, so it does not refuse.
+The node says so as it joins. It cannot know what the name means elsewhere, but a seed can. So a seed refuses a newcomer from another machine whose name stands only for loopback at the seed too.
 
 ## Test
 

@@ -16,7 +16,7 @@ Such a node is first asked for its map, and counts as silent until it can answer
 
 ## Test
 
-Only the check's script, which needs the program of `96095e44`. No test in the suite forces it.
+`disks_from_before_the_upgrade_ask_the_upgraded_nodes_what_is_lost`, with the program of `96095e44`.
 
 ## Cost
 

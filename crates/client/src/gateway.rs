@@ -104,10 +104,16 @@ impl Gateway {
             let node = self.current(deadline.saturating_duration_since(Instant::now())).await?;
             let exchange = node.exchange(method.clone(), path, &headers, body.to_owned());
             let problem = match watched(&node, deadline, exchange).await.and_then(|it| it.json()) {
-                Err(problem) if problem.is_of_the_address() => problem,
+                // A node that is cut off from its peers answers, but cannot serve.
+                Err(it)
+                    if it.is_of_the_address() || matches!(&*it.code, "unavailable" | "timeout") =>
+                {
+                    it
+                }
                 answer => return answer,
             };
             *self.current.lock() = None;
+            self.addresses.lock().sort_by_key(|it| *it == node);
             tries_left -= 1;
             let may_repeat = problem.outcome == Outcome::Refused || method == Method::GET;
             if !may_repeat || tries_left == 0 || Instant::now() >= deadline {

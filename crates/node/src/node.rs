@@ -243,6 +243,11 @@ impl Node {
         self.replicas.values().map(Replica::reach).collect()
     }
 
+    /// Whether its replica lacks no batch that the kernel had committed a few seconds ago.
+    pub fn is_level(&self, kernel: KernelId) -> bool {
+        self.replicas.get(kernel).is_some_and(Replica::is_level)
+    }
+
     fn keep_time(&mut self) {
         let now = self.cx.now.steady;
         if now >= self.next_tick {

@@ -106,6 +106,11 @@ impl Custody {
         self.shared.as_ref()
     }
 
+    /// Where that store lay before it was moved.
+    pub fn former_stores(&self) -> &[SharedStore] {
+        &self.former
+    }
+
     /// Whether history is also kept off this node's disk.
     pub fn has_shared_store(&self) -> bool {
         self.shared.is_some()
@@ -225,7 +230,9 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
                     })
                 }
             };
-            let leader = replica.leader;
+            // A follower that lags would find all of its own batches in the store, and call that up to date.
+            let is_level = api.inbox.inspect(kernel, move |node| node.is_level(kernel)).await;
+            let leader = replica.leader.filter(|_| is_level);
             let (api, hands, prepared) = (Arc::clone(&api), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;

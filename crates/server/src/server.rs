@@ -228,6 +228,10 @@ fn start(
     crate::folder_watch::start(settings.data_dir.clone(), Arc::clone(&metrics))?;
     let custody = Custody::open(&settings, me, &map)?;
     restore((&settings, &map, &own), (folder, &custody), &sandbox, &mut saved)?;
+    // An export names the place that the store had then.
+    for former in custody.former_stores() {
+        tokio::spawn(crate::fence::keep_looking(Some(former.clone())));
+    }
     tokio::spawn(crate::fence::keep_raising(predecessor(&settings, &map, me)));
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;

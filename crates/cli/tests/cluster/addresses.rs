@@ -138,3 +138,21 @@ fn commands_need_only_a_proxy_to_one_node_and_pass_over_a_silent_address() {
     assert_eq!(run(&["history", "keys", &file("keys.json")])["keys"], 3);
     assert_eq!(run(&["history", "export", &file("export")])["unsigned"], json!([]));
 }
+
+#[test]
+fn commands_pass_over_a_node_that_is_cut_off_from_its_peers() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    let network = cluster.interpose().unwrap();
+    cluster.wait_until_serving().unwrap();
+    crank(&cluster, &["call", "firm/a", "open", CASH]);
+    network.cut([(1, 2), (2, 1), (1, 3), (3, 1)]);
+    for (node, status) in [(1, 503), (2, 200)] {
+        let says_so = |it: &Cluster| {
+            it.get(node, "/v1/actors/firm/a/cash").ok().filter(|it| it.status == status)
+        };
+        cluster.wait_for("the cut to show", says_so).unwrap();
+    }
+    for words in [&["vat", "pause", "firm/a"][..], &["apps"], &["quotas"], &["logbook"]] {
+        crank(&cluster, words);
+    }
+}

@@ -77,3 +77,17 @@ fn a_cluster_that_was_frozen_through_a_restore_confirms_nothing_as_it_wakes() {
     assert!(!answer.starts_with("HTTP/1.1 200"), "{answer}");
     old.wait_until_ended(1).unwrap();
 }
+
+#[test]
+fn a_cluster_whose_store_has_moved_since_the_export_stops_too() {
+    let parent = folder();
+    let ((mut old, store, export), moved) = (exported(&parent), parent.path().join("moved"));
+    old.terminate(&[1]).unwrap();
+    let copied = std::process::Command::new("cp").arg("-R").args([&store, &moved]).status();
+    assert!(copied.unwrap().success());
+    old.set_flag(1, "--archive", moved.to_str().unwrap()).unwrap();
+    old.restart(&[1]).and_then(|()| old.wait_until_serving()).unwrap();
+    old.expect_to_end(&[1]);
+    let _new = restore(1, &export, &[1]);
+    old.wait_until_ended(1).unwrap();
+}

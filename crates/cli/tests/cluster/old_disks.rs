@@ -114,3 +114,19 @@ fn a_node_whose_folder_is_taken_from_under_it_stops_and_rejoins() {
     cluster.restart(&[3]).unwrap();
     cluster.wait_until_serving().unwrap();
 }
+
+#[test]
+fn a_lone_replica_whose_log_ends_before_its_checkpoint_does_not_serve() {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    back_up(&mut cluster, &[1]);
+    let firm = (0..10).map(|_| open_firm_on(&cluster, 0)).max().unwrap();
+    cluster.terminate(&[1]).unwrap();
+    let folder = &cluster.node(1).data_dir;
+    fs::remove_dir_all(folder.join("log")).unwrap();
+    fs::rename(folder.with_extension("old").join("log"), folder.join("log")).unwrap();
+    cluster.restart(&[1]).unwrap();
+    wait_until_shut(&mut cluster, 1);
+    vouch(&mut cluster, "0");
+    assert!(crate::stage::is_open(&cluster, &firm));
+    open_firm_on(&cluster, 0);
+}

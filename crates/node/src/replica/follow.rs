@@ -129,6 +129,11 @@ impl Replica {
         self.gate.ran().0 + KEEPING_UP < self.consensus.committed().0
     }
 
+    /// Whether it lacks no batch that its leader had committed a few seconds ago.
+    pub fn is_level(&self) -> bool {
+        self.role.is_leader() || self.level.1
+    }
+
     /// For how long it has known no leader with a majority, if that is longer than a late heartbeat explains.
     /// One that has known none since it started says nothing, since its group may be about to open.
     pub fn leaderless_for(&self, cx: &Context) -> Option<Duration> {

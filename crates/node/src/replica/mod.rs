@@ -110,6 +110,8 @@ pub struct Replica {
     consensus: Consensus,
     /// The furthest entry that a leader or a referral has said to be committed.
     told_committed: Position,
+    /// What that was a second ago, and whether all that it was two seconds ago had then been released.
+    level: (BatchIndex, bool),
     /// A batch beyond that which the rest of the cluster has named, and when.
     late_proof: Option<((Era, BatchIndex), Instant)>,
     damage: Damage,
@@ -182,6 +184,7 @@ impl Replica {
             mark: Mark::Settled,
             consensus: Consensus::new(me, label.members.clone(), label.raft, saved.entries),
             told_committed: Position::default(),
+            level: Default::default(),
             late_proof: None,
             damage: Damage::default(),
             timer: ElectionTimer::new(cx, &label.members),
@@ -316,6 +319,7 @@ impl Replica {
             // Its erasure may be waiting for room.
             return self.order(cx, crate::archive::Order::Tick);
         }
+        self.level = (self.told_committed.index, self.gate.released() >= self.level.0);
         self.name_donors(cx);
         self.order(cx, crate::archive::Order::Tick);
         self.executor.scrub_some();

@@ -175,6 +175,10 @@ impl Group {
         self.nodes[&node].status().remove(0)
     }
 
+    pub fn is_level(&self, node: NodeId) -> bool {
+        self.nodes[&node].is_level(KERNEL)
+    }
+
     pub fn tail(&self, node: NodeId) -> Option<Vec<Recorded>> {
         self.nodes[&node].tail(KERNEL)
     }

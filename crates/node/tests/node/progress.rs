@@ -134,3 +134,15 @@ fn a_kernel_shuts_when_word_of_lost_batches_comes_late_and_a_vouch_reopens_it() 
     NODES.into_iter().for_each(|node| group.intervene(node, crank_node::Intervention::Vouch));
     group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
 }
+
+#[test]
+fn a_follower_that_stays_one_batch_behind_answers_but_is_not_level() {
+    let (mut group, node) = (Group::start(), NODES[2]);
+    group.wait_until("all are level", |group| NODES.iter().all(|&it| group.is_level(it)));
+    group.slow = Some(node);
+    group.perform(NODES[0], crate::group::call(|_| {}));
+    group.wait_until("it is not level", |group| !group.is_level(node));
+    assert!(group.status(node).answers && group.is_level(NODES[1]));
+    group.slow = None;
+    group.wait_until("it is level", |group| group.is_level(node));
+}

@@ -28,6 +28,7 @@ use tokio::net::TcpStream;
 use super::frame::{self, FrameError};
 use super::{Channel, PeerError, Socket};
 use crate::cluster::control::Incarnation;
+use crate::cluster::join::check_newcomer;
 use crate::cluster::join::knock::{Knock, Reception};
 use crate::cluster::join::locate::NodeName;
 use crate::cluster::join::roll_call::RollCall;
@@ -93,6 +94,7 @@ pub async fn open(
     trust: Option<&Trust>,
     tcp: TcpStream,
 ) -> Result<Option<(Socket, Greeting)>, PeerError> {
+    let host = tcp.peer_addr()?.ip();
     let Some((mut stream, caller)) = trust::answer(trust, tcp).await? else { return Ok(None) };
     match (greeting(&mut stream).await?, caller.bar_to_joining()) {
         (
@@ -112,7 +114,15 @@ pub async fn open(
             say(&mut stream, &Reception::Refused(why.to_owned())).await?;
             Err(PeerError::Stranger(why.to_owned()))
         }
-        (greeting, _) => Ok(Some((stream, greeting))),
+        (greeting, _) => {
+            if let Greeting::Knock(Knock { member: None, profile, .. }) = &greeting
+                && let Err(why) = check_newcomer(&profile.peer, host).await
+            {
+                say(&mut stream, &Reception::Refused(why.clone())).await?;
+                return Err(PeerError::Stranger(why));
+            }
+            Ok(Some((stream, greeting)))
+        }
     }
 }
 

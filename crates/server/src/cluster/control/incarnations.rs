@@ -239,3 +239,15 @@ impl Incarnations {
         there.max_by_key(|&node| self.of(node).map(|it| it.start))
     }
 }
+
+#[test]
+fn a_move_is_ignored_by_a_member_that_knows_of_a_later_start_of_its_original() {
+    let (inbox, node) = (Inbox::new(crank_node::Shard::whole().shards).0, NodeId(2));
+    let first = Incarnation::default().replaced("here:1");
+    let moved = first.restarted("there:1");
+    let later = Incarnation { start: moved.start + 1, ..first };
+    let known =
+        Incarnations::new(NodeId(1), Incarnation::default(), [(node, later.clone())].into(), inbox);
+    known.meet(node, &moved);
+    assert!(moved > later && known.may_hear(node, &later));
+}

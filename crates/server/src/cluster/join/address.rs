@@ -65,6 +65,20 @@ pub async fn check_reachable<'a>(
     Ok(None)
 }
 
+/// Fails if a caller on another machine gives an address that stands only for loopback here too.
+pub async fn check_newcomer(address: &str, caller: IpAddr) -> Result<(), String> {
+    if UdpSocket::bind((caller.to_canonical(), 0)).is_ok() {
+        return Ok(());
+    }
+    let found = Vec::from_iter(lookup_host(address).await.into_iter().flatten());
+    match !found.is_empty() && found.iter().all(|it| it.ip().is_loopback()) {
+        true => {
+            Err(format!("{address} is only a loopback address at this seed; change --advertise"))
+        }
+        false => Ok(()),
+    }
+}
+
 /// Fails if a seed's address is the one on which this node serves clients.
 pub async fn check_not_http(seeds: &[String], http: SocketAddr) -> Result<(), String> {
     match own_address(seeds, http).await {
@@ -105,6 +119,10 @@ async fn addresses_that_cannot_work_together_are_refused() {
     }
     // Like a machine's name, this form is known only to the resolver.
     assert!(check("127.1:7501", "0.0.0.0:7501", far).await.unwrap().is_some());
+    let [here, elsewhere] = ["127.0.0.1", "192.0.2.1"].map(|it| it.parse().unwrap());
+    assert!(check_newcomer("127.1:7501", elsewhere).await.is_err());
+    assert!(check_newcomer("127.1:7501", here).await.is_ok());
+    assert!(check_newcomer("192.0.2.2:7501", elsewhere).await.is_ok());
     let http = "127.0.0.1:7401".parse().unwrap();
     assert!(check_not_http(&["localhost:7401".into()], http).await.is_err());
     assert!(check_not_http(&["localhost:7501".into()], http).await.is_ok());

@@ -17,14 +17,16 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
+use super::locate::Dialler;
 use super::{CALLS_MAX, Membership};
 use crate::cluster::control::{Control, Incarnation, Incarnations};
 use crate::cluster::trust::Trust;
 use crate::listen::accept;
-use crate::peer::handshake::{self, Greeting};
-use crate::peer::{HANDSHAKE_LIMIT, within};
+use crate::peer::handshake::{self, Greeting, Hello};
+use crate::peer::{Channel, HANDSHAKE_LIMIT, within};
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::join_comeback::ELSEWHERE_PATIENCE;
+use crate::timeouts::peer_acquaintance::CALL_PAUSE;
 use crate::{Settings, StartError};
 
 impl Membership {
@@ -48,8 +50,11 @@ impl Membership {
         };
         let (mut calls, mut patience) =
             (FuturesUnordered::new(), std::pin::pin!(sleep(ELSEWHERE_PATIENCE)));
+        let mut calling =
+            Box::pin(self.call_on_others(Dialler { settings, trust: trust.map(Arc::as_ref) }));
         loop {
             tokio::select! {
+                never = &mut calling, if successor.address == address => never,
                 (tcp, _) = accept(listener), if calls.len() < CALLS_MAX => {
                     calls.push(hear(tcp));
                 }
@@ -67,10 +72,42 @@ impl Membership {
                 }
             }
         }
+        drop(calling);
         tracing::warn!("node {me} is dialled here, so this disk takes its place as a damaged one");
         self.own = successor.replaced(&address);
         self.latest.insert(me, self.own.clone());
         Ok(())
+    }
+
+    /// Dials the control kernel's nodes, which may all be waiting for a call too.
+    async fn call_on_others(&self, dialler: Dialler<'_>) -> ! {
+        let keepers = self.map.group(self.map.control()).map_or(&[][..], |group| &group.wanted);
+        let secret = rand::random();
+        loop {
+            sleep(CALL_PAUSE).await;
+            let others = self.view().addresses().filter(|it| it.0 != self.me).collect::<Vec<_>>();
+            for (to, address) in others.into_iter().filter(|it| keepers.contains(&it.0)) {
+                // It is never confirmed, so a node that runs takes no notice.
+                let (charter, incarnation) = (self.map.charter().clone(), self.own.clone());
+                let (node, knows, channel) =
+                    (self.me, self.latest.get(&to).cloned(), Channel::Urgent);
+                let hello = Hello {
+                    charter,
+                    node,
+                    incarnation,
+                    to,
+                    knows,
+                    secret,
+                    channel,
+                    dismisses: false,
+                };
+                let _ = within(
+                    HANDSHAKE_LIMIT,
+                    dialler.ask::<Hello>(to, &address, Greeting::Peer(hello)),
+                )
+                .await;
+            }
+        }
     }
 
     /// If the disk has come back, marks its logs as lacking what its successor has promised. Only then is
@@ -108,4 +145,35 @@ pub fn dismissal(me: crank_node::NodeId, successor: &Incarnation) -> StartError 
 
 fn describe(me: crank_node::NodeId, successor: &Incarnation) -> String {
     format!("another disk has taken the place of node {me}, at {}", successor.address)
+}
+
+#[tokio::test]
+async fn disks_that_all_wait_to_be_dialled_dial_each_other() {
+    let (folder, settings) = (tempfile::tempdir().unwrap(), crate::peer::tests::settings());
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ports = [bind().await, bind().await];
+    let profiles = ports.each_ref().map(|port| crank_control::Profile {
+        peer: port.local_addr().unwrap().to_string(),
+        ..Default::default()
+    });
+    let charter = crank_control::Charter {
+        name: "test".into(),
+        id: 7,
+        kernel: crank_kernel::Settings::new(1),
+    };
+    let map = crank_control::Map::found(charter, profiles.to_vec(), 1);
+    let memo = crank_storage::Claim::new(folder.path()).unwrap().memo();
+    let start = async |index: usize| {
+        let (me, profile) = (crank_node::NodeId(index as u64 + 1), profiles[index].clone());
+        let own = Incarnation::default().replaced(&profile.peer);
+        let (successor, previous) = (Some(own.replaced(&profile.peer)), own.clone());
+        let (map, memo, latest) = (map.clone(), memo.clone(), Default::default());
+        let mut disk = Membership { me, profile, map, own, previous, latest, successor, memo };
+        disk.take_place(&settings, (&ports[index], None)).await.unwrap();
+    };
+    tokio::select! {
+        () = start(0) => {}
+        () = start(1) => {}
+        () = sleep(std::time::Duration::from_secs(60)) => panic!("each waits for the other"),
+    }
 }

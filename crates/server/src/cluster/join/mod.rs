@@ -27,6 +27,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{Instant, interval_at, sleep};
 
+pub use self::address::check_newcomer;
 pub use self::comeback::dismissal;
 use self::knock::{Knock, Purpose, Reception};
 pub use self::lobby::Lobby;

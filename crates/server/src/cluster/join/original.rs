@@ -201,7 +201,7 @@ impl Membership {
         self.previous.address != self.profile.peer
     }
 
-    fn view(&self) -> View<'_> {
+    pub(super) fn view(&self) -> View<'_> {
         View { me: self.me, own: &self.own, map: &self.map, latest: &self.latest }
     }
 }
