@@ -743,3 +743,26 @@ An independent check read these changes in 42899e94, 801b3fa5, 572410aa, 13bf575
 - cli `builds::a_build_with_other_results_takes_over_only_after_a_clean_stop` (0f0ad97d) and server `stale_maps::nodes_that_start_together_hear_each_other_though_all_witnesses_are_slow` (13bf5752): stricter. They add replays and a token after their old assertions.
 - node `builds::an_old_disk_and_a_replica_that_missed_a_batch_do_not_outvote_its_leader` and sim `demotions::a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing` (4e75b12d): as strict. Their set-ups moved into functions, with the same steps, waits and assertions.
 - The rest is as strict: `from: None` in the audit tests and the fuzzer is the old behaviour, the node's `Group` clears `given_up` where it cleared `has_given_up`, the archive's `Group` notes a report that it ignored, and the peer tests give both entrances the runtime that they had.
+
+## Clients behind proxies, earlier keys, credits and moves
+
+An independent check read these changes in 158fbf7c..abe07411, and ran none of the tests. Model-labelled.
+
+- cli `client_cases` (98774c8a, c028535d): stricter. Cases are added, and no earlier one is removed. A proxied stand-in now ends with `bad_token`, since `token_expired` behind a proxy is itself `unknown`, and the case would then pass though a client trusted the 503. The command line's `trace` case returns its expected words without running anything, so it checks only the three clients.
+- Python's `test_attempts` and TypeScript's `attempts` (98774c8a): as strict. The stand-ins send `crank-direct`, as a node does. No assertion changed. `ask.py` and `ask.ts` only gain cases.
+- cli `format_upgrade::feeds::feeds_begin_at_the_upgrade_...` (92fc05d8): rightly changed. An earlier key that the kernel keeps must now give its very answer, which is more than the 410 was. The 410 is asked of a key that was never used, which a node cannot tell from one that it has forgotten.
+- chaos `clients/wire.rs` (92fc05d8): **weaker**. Any 202 with no hash to a call with a key now counts as `unknown`, where it was not understood. The system needs that only for a repeat while no index answers. A first answer without its receipt now passes too, and the record drops the word that such a call is saved.
+- kernel `backlogs::a_timer_ends_a_flood_...` (39740ce0): stricter. It is no longer expected to fail, and its body is the same.
+- node `credits.rs`, the test of where credits settle (689e0a99): rightly changed. It demanded 64 credits at a second for each request, which is K57. It now demands that floor at 2 ms, one credit at a second, and a full recovery from both. The recovery from one credit has 16 rounds, and the other keeps its 12.
+- sim `surges` (689e0a99, c6cc8f7c): as strict. Earlier stories keep their patience, and have no flood whose answers could be skipped.
+- cli `testing::what_a_test_would_overlook_fails_it` and both `the_guide_holds_...` (f8132e64, 1271ff9b): stricter. A stray `CRANK_SEED` must be overruled, and a filter must match.
+- typescript `ledgers` (an app for tests): as strict. `Apply` now heeds its flag, and an undoable one is as before.
+- cli `backups::a_move_that_was_given_up_displaces_nobody` (572410aa): as strict in what it demands. All three nodes must now serve, and the copy is still refused. The copy may now wait instead of running, and it is killed where it was paused, so an original no longer starts beside a copy that hangs.
+- cli `members::of_two_copies_of_one_disk_...` (572410aa): a little more lenient. The original resumes only once the copy is ready, so a resume in the middle of the move is no longer tried. The assertions are the same.
+- kernel `awaits::the_same_holds_in_typescript` (5ae997e4): rightly changed. An unmarked method that waits had to meet a conflict, and must now fail at once, in the same three ways.
+- kernel `undo_cases`, two tests of rows that are put back: stricter. Still nothing may be refunded, and now nothing may stall.
+- kernel `successors` and typescript `stores::an_object_is_not_stored_...`: stricter; more cases.
+- node `builds` and `group`, sim `demotions` and `slow_links`, server `peer/tests.rs`, cli `old_disks`, kernel `lost_work`, storage `group` and audit's `Options`: as strict. Set-up is shared or follows a changed type.
+- kernel `lost_repeats` gains a case, and `lost_searches` counts the census as a third question, with the same books: as strict.
+- sdk-macros `only_an_assignment_to_a_field_of_a_step_with_an_undo_is_refused` (cd343f59): removed with the refusal that it tested, since such a field is now kept. Its two cases of code that must build have left this test with it. What replaces it was not read.
+- chaos `judge/answers.rs` (f365e45b): rightly changed, and it mends the weakness of `clients/wire.rs` above, which is as it was again. A 202 with no hash passes only if another attempt was sent before it ended, some receipt names the same request, and it came no earlier than any 202 may.

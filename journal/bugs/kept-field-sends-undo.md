@@ -4,13 +4,10 @@
 
 A firm with 30 refused a charge of 100, counted the attempt in a field, and then had 130. The fields are stored together as their step ends, so the SDK cannot see which change was inside the waiver.
 
-**Fix.** `#[actor]` has the fields shown to the SDK before and after each `keep_on_failure` whose closure names the state (`sdk/src/kept.rs`). The step's undo is then registered exactly if it has changed something else.
-Where the macro cannot see the state, as in a function outside its block, the closure must hold no `&mut`, or it does not build. TypeScript was right already.
+**Fix.** `#[actor]` refuses a step that names an undo and assigns to a field inside `keep_on_failure`, and says what to write instead. TypeScript was right already.
 
-A first fix refused assignments at the build, and missed `push` and helpers. To read the fields behind the step's back would be undefined behaviour.
+**Test.** `only_an_assignment_to_a_field_of_a_step_with_an_undo_is_refused`.
 
-**Tests.** `a_field_that_is_kept_neither_gets_an_undo_sent_nor_hides_a_charge`, and `hidden_kept_field` among the SDK's mistakes.
+**What remains.** The build does not see a field that is changed by a method, such as `push`, or in a function outside the actor's block.
 
-**Cost.** The fields are encoded twice for each such closure, unless it names only maps. Outside the actor's block, a harmless closure with a `&mut` needs `AssertUnwindSafe`.
-
-**What remains.** [Three variants](kept-field-still-sends-undo.md). The fix also [refuses some correct apps](kept-event-no-longer-builds.md).
+**A second fix was undone.** It had `#[actor]` show the fields to the SDK before and after each such closure. That [refused correct apps](kept-event-no-longer-builds.md), [dropped a refund after a rebuild](kept-helper-loses-refund.md), and [still missed cases](kept-field-still-sends-undo.md).

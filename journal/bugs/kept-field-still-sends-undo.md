@@ -2,4 +2,4 @@
 
 **Open.** An independent check of [the fix for kept fields](kept-field-sends-undo.md) found it.
 
-It takes a debit that is taken back after the kept change, a `keep_on_failure` on a scratch copy of the state, or a local closure in an `async` method. The second case came with that fix, which does not check that the fields it is shown are the actor's.
+It takes a debit that is taken back after the kept change, a `keep_on_failure` on a scratch copy of the state, or a local closure in an `async` method. The second case came with a fix that has been undone.

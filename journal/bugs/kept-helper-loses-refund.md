@@ -1,5 +1,5 @@
 # After a rebuild, a debit that a helper makes inside `keep_on_failure` is no longer refunded
 
-**Open.** An independent check of [the fix for kept fields](kept-field-sends-undo.md) found it.
+**Fixed.** An independent check of [the second fix for kept fields](kept-field-sends-undo.md) found it, and that fix was undone. It has no test.
 
-With 96095e44 a field that was changed there was not kept, and its comment said so. It now is kept, as in TypeScript. The changelog has the step for upgrading, but nothing warns at the build.
+With 96095e44 a field that was changed there was not kept, and its comment said so. That fix kept it, as TypeScript does, and nothing warned at the build.

@@ -80,14 +80,14 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         let markers = method::take_markers(function);
-        let mut checked = overlap::apply(function, !markers.is_empty());
+        let mut checked =
+            overlap::apply(function, !markers.is_empty()).and(kept_fields::check(&function.block));
         if !markers.is_empty() {
             match Method::parse(function, &markers, &block.self_ty) {
                 Ok(method) => methods.push(method),
                 Err(error) => checked = Err(error),
             }
         }
-        kept_fields::show(function);
         errors.extend(checked.err().map(Error::into_compile_error));
     }
     let generated = generate(options, &block, &methods).unwrap_or_else(Error::into_compile_error);

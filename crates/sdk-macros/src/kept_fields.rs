@@ -1,109 +1,80 @@
-//! Has the SDK shown the fields before and after each `keep_on_failure` whose closure names the state.
+//! Refuses a step that has an undo, and assigns to a field inside `keep_on_failure`.
 //!
-//! The fields are stored together as their step ends, so it could not otherwise tell a kept change from the one that an undo is
-//! for. This goes by tokens. A call that it leaves as it is builds only if its closure holds no `&mut`.
+//! The fields are stored together as their step ends, so the SDK cannot tell that change from the one that the undo is for. It
+//! would send the undo even if nothing else had changed.
 
-use proc_macro2::{Group, Ident, TokenStream, TokenTree};
-use quote::{ToTokens, quote};
-use syn::{ExprClosure, FnArg, ImplItemFn, Pat};
+use proc_macro2::{Delimiter, TokenStream, TokenTree};
+use quote::ToTokens;
+use syn::{Block, Error, Result};
 
-use crate::used_fields::fields_of;
+const ADVICE: &str = "a step that has an undo cannot keep a field: this change alone would have the undo sent. Keep it in a row, \
+                      or in a step of its own: `ctx.keep_on_failure(|| ctx.with(..))`";
 
-#[derive(Clone, Copy)]
-enum Scope<'a> {
-    /// A step, whose state has this name.
-    Step(&'a str),
-    NoStep,
-    Unknown,
+pub fn check(block: &Block) -> Result<()> {
+    check_step("self", &block.to_token_stream())
 }
 
-pub fn show(function: &mut ImplItemFn) {
-    let body = function.block.to_token_stream();
-    if find("keep_on_failure", body.clone()).is_none() {
-        return;
-    }
-    let scope =
-        match function.sig.inputs.iter().find(|it| find("mut", it.to_token_stream()).is_some()) {
-            Some(FnArg::Receiver(_)) => Scope::Step("self"),
-            Some(_) if function.sig.asyncness.is_none() => Scope::Unknown,
-            _ if has_hidden_step(body.clone()) => Scope::Unknown,
-            _ => Scope::NoStep,
-        };
-    if let Ok(block) = syn::parse2(rewrite(body, scope)) {
-        function.block = block;
-    }
+fn check_step(state: &str, step: &TokenStream) -> Result<()> {
+    walk(step.clone(), Some(state).filter(|_| step.to_string().contains("undo_by")), false)
 }
 
-fn rewrite(stream: TokenStream, scope: Scope<'_>) -> TokenStream {
-    let mut tokens = Vec::new();
-    for token in stream {
-        let TokenTree::Group(group) = token else {
-            tokens.push(token);
-            continue;
-        };
-        let (is_loan, lent) = (calls(&tokens, "with"), || state_of(&group));
-        let state = is_loan.then(lent).flatten();
-        let inner =
-            if is_loan { state.as_deref().map_or(Scope::Unknown, Scope::Step) } else { scope };
-        let (mut inside, mut after) = (rewrite(group.stream(), inner), TokenStream::new());
-        match scope {
-            _ if !calls(&tokens, "keep_on_failure") => {}
-            Scope::Step(name) => {
-                let moves =
-                    group.stream().into_iter().next().is_some_and(|it| it.to_string() == "move");
-                if let Some(state) = find(name, group.stream()).filter(|_| !moves) {
-                    let sdk = quote!(::crankworks::__private);
-                    let used = fields_of(name, group.stream())
-                        .map_or(quote!(None), |it| quote!(Some(&[#(#it),*])));
-                    rename(&mut tokens, "keep_fields");
-                    inside = quote!(#sdk::FieldsBefore::of::<Self>(&*#state, #sdk::#used), #inside);
-                    after = quote!(.end::<Self>(&*#state));
-                }
-            }
-            Scope::NoStep => rename(&mut tokens, "keep_outside_steps"),
-            Scope::Unknown => {}
-        }
-        let mut new = Group::new(group.delimiter(), inside);
-        new.set_span(group.span());
-        tokens.push(new.into());
-        tokens.extend(after);
-    }
-    tokens.into_iter().collect()
-}
-
-/// Whether these tokens end with the name of a method that is being called.
-fn calls(tokens: &[TokenTree], method: &str) -> bool {
-    matches!(tokens, [.., TokenTree::Punct(dot), TokenTree::Ident(name)] if dot.as_char() == '.' && name == method)
-}
-
-fn rename(tokens: &mut [TokenTree], method: &str) {
-    if let Some(name) = tokens.last_mut() {
-        *name = Ident::new(method, name.span()).into();
-    }
-}
-
-/// What the closure of a `with` calls the state.
-fn state_of(argument: &Group) -> Option<String> {
-    let closure: ExprClosure = syn::parse2(argument.stream()).ok()?;
-    let first = closure.inputs.first()?;
-    match if let Pat::Type(typed) = first { &*typed.pat } else { first } {
-        Pat::Ident(state) => Some(state.ident.to_string()),
-        _ => None,
-    }
-}
-
-/// Whether a `with` may be given a closure that was written elsewhere.
-fn has_hidden_step(stream: TokenStream) -> bool {
+/// `state` is the name of the state, if its step has an undo.
+fn walk(stream: TokenStream, state: Option<&str>, is_kept: bool) -> Result<()> {
     let tokens = Vec::from_iter(stream);
-    tokens.iter().enumerate().any(|(place, token)| {
-        matches!(token, TokenTree::Group(it) if calls(&tokens[..place], "with") && state_of(it).is_none() || has_hidden_step(it.stream()))
-    })
+    for (place, token) in tokens.iter().enumerate() {
+        let follows = |name| matches!(&tokens[..place], [.., TokenTree::Ident(it)] if it == name);
+        match token {
+            TokenTree::Group(closure) if follows("with") => {
+                let is_name = |it: &TokenTree| matches!(it, TokenTree::Ident(it) if it != "move");
+                let name = closure.stream().into_iter().find(is_name);
+                check_step(&name.map(|it| it.to_string()).unwrap_or_default(), &closure.stream())?;
+            }
+            TokenTree::Group(group) => {
+                walk(group.stream(), state, is_kept || follows("keep_on_failure"))?
+            }
+            TokenTree::Ident(name)
+                if is_kept
+                    && state.is_some_and(|it| name == it)
+                    && is_assigned(&tokens[place + 1..]) =>
+            {
+                return Err(Error::new(name.span(), ADVICE));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
-fn find(word: &str, stream: TokenStream) -> Option<Ident> {
-    stream.into_iter().find_map(|token| match token {
-        TokenTree::Ident(it) if it == word => Some(it),
-        TokenTree::Group(group) => find(word, group.stream()),
-        _ => None,
-    })
+/// Whether some members and indexes are followed by `=`, `+=` or the like.
+fn is_assigned(tokens: &[TokenTree]) -> bool {
+    let sign =
+        |it: &TokenTree| if let TokenTree::Punct(it) = it { Some(it.as_char()) } else { None };
+    match tokens {
+        [TokenTree::Group(index), rest @ ..] if index.delimiter() == Delimiter::Bracket => {
+            is_assigned(rest)
+        }
+        [dot, _, rest @ ..] if sign(dot) == Some('.') => is_assigned(rest),
+        _ => {
+            let signs = String::from_iter(tokens.iter().map_while(sign));
+            signs.split_once('=').is_some_and(|(before, after)| {
+                !["<", ">", "!"].contains(&before) && !after.starts_with(['=', '>'])
+            })
+        }
+    }
+}
+
+#[test]
+fn only_an_assignment_to_a_field_of_a_step_with_an_undo_is_refused() {
+    let is_refused =
+        |code: &str| check(&syn::parse_str(&format!("{{ {code} }}")).unwrap()).is_err();
+    assert!(is_refused("ctx.undo_by(it); ctx.keep_on_failure(|| self.tries += 1)"));
+    assert!(is_refused(
+        "ctx.with(|me| { ctx.undo_by(it); ctx.keep_on_failure(|| me.lid[0] = -1) })"
+    ));
+    assert!(!is_refused(
+        "ctx.undo_by(it); ctx.keep_on_failure(|| self.rows.insert(&1, &(self.tries == 1)))"
+    ));
+    assert!(!is_refused(
+        "ctx.with(|_| ctx.undo_by(it)); ctx.keep_on_failure(|| ctx.with(|me| me.tries += 1))"
+    ));
 }

@@ -5,16 +5,11 @@ use syn::ext::IdentExt;
 
 /// Nothing unless every `self` in the body is followed by the name of a field. No macro can bring in a `self` of its own.
 pub fn used_fields(body: TokenStream) -> Option<Vec<String>> {
-    fields_of("self", body)
-}
-
-/// The same for a state of any name.
-pub fn fields_of(state: &str, body: TokenStream) -> Option<Vec<String>> {
     let (tokens, mut fields) = (Vec::from_iter(body), Vec::new());
     for (place, token) in tokens.iter().enumerate() {
         match token {
-            TokenTree::Group(group) => fields.extend(fields_of(state, group.stream())?),
-            TokenTree::Ident(word) if word == state => fields.push(field(&tokens[place + 1..])?),
+            TokenTree::Group(group) => fields.extend(used_fields(group.stream())?),
+            TokenTree::Ident(word) if word == "self" => fields.push(field(&tokens[place + 1..])?),
             _ => {}
         }
     }

@@ -12,7 +12,6 @@ use crate::actor::Handle;
 use crate::bytes::{equal, to_string};
 use crate::call::milliseconds;
 use crate::encoding::{encode, encode_onto};
-use crate::kept::{FieldsBefore, Keepable, Kept};
 use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::undo::{self, RemovedUndo};
@@ -164,20 +163,8 @@ impl<A: Actor> Context<A> {
     /// Makes changes that may stay if the request fails, which is then `failed` and not `stalled`:
     /// `ctx.keep_on_failure(|| ctx.emit("tried", &order))`.
     ///
-    /// To change a field, the closure must name the state itself, inside the `#[actor]` block, or have a whole [`with`](Self::with) inside.
-    pub fn keep_on_failure<R>(self, change: impl FnOnce() -> R + Keepable) -> R {
-        undo::waive(change)
-    }
-
-    /// What `#[actor]` makes of one whose closure names the state.
-    #[doc(hidden)]
-    pub fn keep_fields<R>(self, before: FieldsBefore, change: impl FnOnce() -> R) -> Kept<R> {
-        Kept(before, undo::waive(change))
-    }
-
-    /// What it makes of one that is in no step.
-    #[doc(hidden)]
-    pub fn keep_outside_steps<R>(self, change: impl FnOnce() -> R) -> R {
+    /// Fields are stored when their step ends, so to keep those, put a whole [`with`](Self::with) inside.
+    pub fn keep_on_failure<R>(self, change: impl FnOnce() -> R) -> R {
         undo::waive(change)
     }
 

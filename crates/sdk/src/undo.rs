@@ -8,7 +8,7 @@ use std::mem::ManuallyDrop;
 
 use crate::call::Message;
 use crate::question::{Question, Tag};
-use crate::{kept, root};
+use crate::root;
 
 thread_local! {
     /// Whether the kernel's current step has a write.
@@ -58,11 +58,6 @@ fn tell_if_used(named: Vec<Message>) {
     }
 }
 
-/// Registers them for a change that the kernel may not see, since a kept one can make up for it.
-pub fn register_now() {
-    ManuallyDrop::into_inner(NAMED.take()).into_iter().for_each(|undo| undo.tell(Tag::Undo));
-}
-
 /// The next crank begins with a new step.
 pub fn end_crank() {
     IS_STEP_USED.set(false);
@@ -75,7 +70,6 @@ pub fn register(undo: Message) {
         "`undo_by` belongs with its change: inside a method that has `&mut self`, a constructor, \
          or the closure of `ctx.with`"
     );
-    kept::note_undo();
     let mut named = NAMED.take();
     named.push(undo);
     NAMED.set(named);

@@ -90,18 +90,6 @@ fn a_step_that_names_its_undo_and_then_declines_is_not_refunded() {
 }
 
 #[test]
-fn a_field_that_is_kept_neither_gets_an_undo_sent_nor_hides_a_charge() {
-    for cash in [50, 1000] {
-        assert_eq!(attempt(&mut bank(cash, false), "noted"), CLEAN, "{cash}");
-        assert_eq!(
-            attempt(&mut bank(cash, false), "noted_with_bonus"),
-            ("failed", 100, 0),
-            "{cash}"
-        );
-    }
-}
-
-#[test]
 fn a_fee_of_zero_does_not_stall_a_failure() {
     assert_eq!(attempt(&mut bank(1000, false), "no_fee_then_charge"), CLEAN);
 }

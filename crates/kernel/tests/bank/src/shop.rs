@@ -74,8 +74,6 @@ impl Shop {
             }
             "try_charge" => _ = wallet.try_charge(100).await?,
             "try_charge_of_nobody" => _ = ctx.actor::<Wallet>("new").try_charge(100).await?,
-            "noted" => wallet.charge_and_note(0).await?,
-            "noted_with_bonus" => wallet.charge_and_note(100).await?,
             "no_fee_then_charge" => {
                 wallet.charge(0).await?;
                 wallet.charge(100).await?;

@@ -16,7 +16,6 @@ const INVOICE: i64 = 100;
 pub struct Wallet {
     cash: i64,
     points: i64,
-    attempts: Vec<u64>,
     paid: Map<u8, ()>,
     tagged: Map<u8, Tagged>,
 }
@@ -46,17 +45,6 @@ impl Wallet {
     fn charge(&mut self, ctx: Context<Self>, amount: i64) -> Result<()> {
         ctx.undo_by(ctx.me().refund(amount));
         self.charge_for_good(amount)
-    }
-
-    /// Notes the attempt before and after a charge that may be declined, and perhaps gives a bonus. Those stay after a failure.
-    #[internal(Shop)]
-    fn charge_and_note(&mut self, ctx: Context<Self>, bonus: i64) {
-        ctx.keep_on_failure(|| self.attempts.push(ctx.now_ms()));
-        _ = self.charge(ctx, INVOICE);
-        ctx.keep_on_failure(|| {
-            self.award();
-            ctx.keep_on_failure(|| self.cash += bonus);
-        });
     }
 
     /// Succeeds even if the charge is declined, which by then has named its undo.
