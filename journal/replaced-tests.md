@@ -766,3 +766,17 @@ An independent check read these changes in 158fbf7c..abe07411, and ran none of t
 - kernel `lost_repeats` gains a case, and `lost_searches` counts the census as a third question, with the same books: as strict.
 - sdk-macros `only_an_assignment_to_a_field_of_a_step_with_an_undo_is_refused` (cd343f59): removed with the refusal that it tested, since such a field is now kept. Its two cases of code that must build have left this test with it. What replaces it was not read.
 - chaos `judge/answers.rs` (f365e45b): rightly changed, and it mends the weakness of `clients/wire.rs` above, which is as it was again. A 202 with no hash passes only if another attempt was sent before it ended, some receipt names the same request, and it came no earlier than any 202 may.
+
+## Undos, cancels, the SDKs and old code
+
+Read by someone who wrote neither the tests nor the changes. The verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| `a_row_that_is_put_back_gets_nothing_refunded` and `a_flattened_hash_map_that_is_written_back..` demand `failed` and no incident, where they demanded `stalled` and one | *As strict.* The steps are the same, the result is still exact, and the wallet must still gain nothing. The stall was K78 |
+| `awaits::the_same_holds_in_typescript` demands that an unmarked method fails for want of a mark, where it demanded a conflict | *As strict.* It keeps the three ways, and the method now never gets as far as a conflict. It does not look at the fields afterwards |
+| `only_an_assignment_to_a_field_of_a_step_with_an_undo_is_refused` is gone, with the refusal that it tested | *Stricter for methods, weaker for `ctx.with`.* `a_field_that_is_kept_neither..` demands the right cash, but only of a method with `&mut self`. The old test also had a field that is kept inside a `with` |
+| The TypeScript ledger's `Apply` has an undo only if it is asked for one | *As strict.* It now does what the Rust ledger does, and no assertion was changed for it |
+| The timers of `replaced_code` carry a set, a map, a float and an address | *Stricter.* The demands are the same |
+| `a_handler_that_waits_through_a_destroy..`, `nor_has_a_typescript_step_that_changes_nothing`, `an_object_is_not_stored_without_what_it_hides` and `no_message_overtakes..` have more cases | *Stricter.* Every earlier case is kept |
+| `the_guide_holds_in_rust` and `..in_typescript` also try two filters, and the one that matches became `lost` for `e` | *Stricter* than before those were added. The demand on the filter that matches nothing is unchanged |
