@@ -1,4 +1,4 @@
-//! To write a row back in the way of another version is a write like any other.
+//! To write a row back in the way of another version is a change only if its value differs.
 
 use std::sync::LazyLock;
 
@@ -25,8 +25,13 @@ fn a_row_that_is_written_back_in_the_same_bytes_is_no_change() {
 }
 
 #[test]
+fn a_row_that_is_only_stored_in_its_newer_shape_is_no_change() {
+    touch("migrated", 0).failure();
+}
+
+#[test]
 fn a_row_that_is_stored_anew_without_an_undo_makes_a_failure_stall() {
-    for (table, change) in [("migrated", 0), ("migrated", 1), ("reordered", 1), ("queues", 1)] {
+    for (table, change) in [("migrated", 1), ("reordered", 1), ("queues", 1)] {
         touch(table, change).stall();
     }
 }
