@@ -21,6 +21,8 @@ const LEAP_MIN: Duration = Duration::from_secs(2);
 pub struct Leaps {
     /// A time that each kernel had reached, and when. A word that was held up does not lower it.
     reached: FxHashMap<KernelId, (Duration, Now)>,
+    /// The least by which the wall clock has been ahead of each kernel's time.
+    leads_ms: FxHashMap<KernelId, u64>,
     /// When the last was noticed, and its length.
     last: Option<(Now, Duration)>,
 }
@@ -30,7 +32,11 @@ impl Leaps {
         let time = Duration::from_millis(time_ms);
         let (reached, at) = self.reached.get(&kernel).copied().unwrap_or((time, now));
         self.reached.insert(kernel, (time.max(reached + (now.steady - at.steady)), now));
-        let leap = time.saturating_sub(reached + elapsed(at, now));
+        // A kernel follows a step of the clocks a moment late. What the wall clock has shown is no leap.
+        let lead_ms = self.leads_ms.entry(kernel).or_insert(u64::MAX);
+        let shown = Duration::from_millis(now.wall.0.saturating_sub(*lead_ms));
+        *lead_ms = now.wall.0.saturating_sub(time_ms).min(*lead_ms);
+        let leap = time.saturating_sub(shown.max(reached + elapsed(at, now)));
         // A kernel's first batches have no time.
         if leap >= LEAP_MIN.max(self.before(now, Duration::ZERO)) && reached > leap {
             self.last = Some((now, leap));
@@ -48,4 +54,20 @@ impl Leaps {
         };
         self.last.filter(is_recent).map_or(Duration::ZERO, |(_, leap)| leap)
     }
+}
+
+#[test]
+fn a_step_that_the_wall_clock_took_first_is_no_leap_but_a_fast_clock_hides_none() {
+    const HOUR_MS: u64 = 3_600_000;
+    let leaps_after = |hours: [(u64, u64); 3]| {
+        let mut leaps = Leaps::default();
+        for (wall, told) in hours {
+            let now = Now { steady: crate::Instant(Duration::ZERO), wall: Time(wall * HOUR_MS) };
+            leaps.hear(KernelId(0), Time(told * HOUR_MS), now);
+        }
+        leaps.last.is_some()
+    };
+    assert!(!leaps_after([(5, 5), (6, 5), (6, 6)]));
+    assert!(leaps_after([(5, 5), (5, 5), (5, 6)]));
+    assert!(leaps_after([(7, 5), (7, 5), (7, 6)]));
 }
