@@ -284,8 +284,7 @@ mod tests {
         );
     }
 
-    #[tokio::test]
-    async fn a_short_call_that_gets_no_connection_is_unsent() {
+    fn short_call_to_a_full_queue() -> (Call, (Vec<TcpStream>, TcpListener)) {
         let (give, full) = std::sync::mpsc::channel();
         let call = call_to(Method::POST, 500, move |listener| {
             // A listener whose queue is full drops SYNs.
@@ -293,7 +292,23 @@ mod tests {
             let connect = || TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok();
             give.send((Vec::from_iter(std::iter::from_fn(connect)), listener)).unwrap();
         });
-        let _queue = full.recv().unwrap();
+        (call, full.recv().unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_call_does_not_leave_on_a_connection_that_comes_after_its_timeout() {
+        let (call, (_queue, listener)) = short_call_to_a_full_queue();
+        let make_room = async {
+            sleep(Duration::from_millis(600)).await;
+            listener.accept().unwrap()
+        };
+        let turns = Semaphore::new(1);
+        assert_eq!(tokio::join!(make(call, &turns), make_room).0, Err(FailureKind::Unsent));
+    }
+
+    #[tokio::test]
+    async fn a_short_call_that_gets_no_connection_is_unsent() {
+        let (call, _queue) = short_call_to_a_full_queue();
         assert_eq!(make(call, &Semaphore::new(1)).await, Err(FailureKind::Unsent));
     }
 

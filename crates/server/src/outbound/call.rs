@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -11,12 +12,11 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, Method, Url};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::Allowed;
 use super::departure::Departure;
-use crate::timeouts::outbound_attempts::{CONNECT_LIMIT, PATIENCE, PATIENCE_MAX};
+use crate::timeouts::outbound_attempts::{PATIENCE, PATIENCE_MAX};
 
 const HEADER_BYTES_MAX: usize = 16 << 10;
 // Twice, for the encoding of many small headers.
@@ -112,7 +112,7 @@ impl Call {
     pub async fn attempt(&self, client: &Client, deadline: Instant) -> Ending {
         let request = client.request(self.method.clone(), self.url.clone());
         let mut request = request.headers(self.headers.clone());
-        let left = Arc::new(Notify::new());
+        let left = Arc::new(AtomicBool::new(false));
         request =
             request.body(reqwest::Body::wrap(Departure::new(self.body.clone(), left.clone())));
         if !(self.body.is_empty() && self.only_reads()) {
@@ -120,15 +120,10 @@ impl Call {
             request = request.header("content-length", self.body.len());
         }
         let mut exchange: Exchange = Box::pin(async move { read(request.send().await?).await });
-        let time_is_up = async {
-            sleep_until(deadline).await;
-            // One that is still connecting may yet prove to be unsent.
-            _ = timeout(2 * CONNECT_LIMIT, left.notified()).await;
-        };
         let ended = tokio::select! {
             biased;
             ended = &mut exchange => Ok(ended),
-            () = time_is_up => Err(()),
+            () = sleep_until(deadline) => Err(()),
         };
         match ended {
             Ok(Ok(ending)) => ending,
@@ -137,7 +132,15 @@ impl Call {
             }
             Ok(Err(error)) => Ending::Unanswered(root_cause(&error)),
             Err(_) => {
-                self.open.lock().push(exchange);
+                if left.load(Ordering::SeqCst) {
+                    self.open.lock().push(exchange);
+                } else {
+                    drop(exchange);
+                    // A connection may just have taken it. Only a body that is gone unseen can never leave.
+                    if Arc::into_inner(left).is_some_and(|left| !left.into_inner()) {
+                        return Ending::Unsent("there was no connection in time".to_owned());
+                    }
+                }
                 Ending::Unanswered("the server did not answer in time".to_owned())
             }
         }

@@ -3,21 +3,21 @@
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame};
-use tokio::sync::Notify;
 
-/// It rings as soon as a connection looks at it.
+/// It sets `has_left` as soon as a connection looks at it.
 pub struct Departure {
     rest: Bytes,
-    bell: Arc<Notify>,
+    has_left: Arc<AtomicBool>,
 }
 
 impl Departure {
-    pub fn new(body: Bytes, bell: Arc<Notify>) -> Self {
-        Self { rest: body, bell }
+    pub fn new(body: Bytes, has_left: Arc<AtomicBool>) -> Self {
+        Self { rest: body, has_left }
     }
 }
 
@@ -34,7 +34,7 @@ impl Body for Departure {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.bell.notify_one();
+        self.has_left.store(true, Ordering::SeqCst);
         self.rest.is_empty()
     }
 }
