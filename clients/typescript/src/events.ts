@@ -7,6 +7,8 @@ import { query } from "./request.js";
 
 /** A node says something every ten seconds. */
 const SILENCE_LIMIT_MS = 25_000;
+/** How a node that stops ends every stream, however well it has served it. */
+const STOPPING = /^this node is stopping/;
 /** The last frame of a stream that is complete. */
 const END = ": end";
 
@@ -87,8 +89,9 @@ export class Events<T = unknown> implements AsyncIterable<Event<T>> {
         const problem = problemOf(thrown);
         this.nodes.blame(url, problem);
         if (hasOpened) {
+          hasServed ||= STOPPING.test(problem.detail);
           streamsInVain = !hasServed && problem.status !== 0 ? streamsInVain + 1 : 0;
-          // A single one may have been quiet and well, until its node stopped.
+          // A single one may have been quiet and well, until just before its end.
           if (streamsInVain <= 1) effort = undefined;
         }
         await (effort ??= new Effort(this.timeoutMs)).pause(problem, signal);

@@ -22,6 +22,8 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(25);
 const OPENING_LIMIT: Duration = Duration::from_secs(15);
 /// The pause after a node has ended a stream that it never served.
 const IN_VAIN_PAUSE: Duration = Duration::from_millis(250);
+/// How a node that stops ends every stream, however well it has served it.
+const STOPPING: &str = "this node is stopping";
 /// The last frame of a stream that is complete.
 const END: &[u8] = b": end\n\n";
 
@@ -165,7 +167,9 @@ impl Events {
                 Ok(event) => return Ok(event),
                 Err(problem) => problem,
             };
-            let is_in_vain = !stream.has_served && !problem.is_of_the_address();
+            let is_in_vain = !stream.has_served
+                && !problem.is_of_the_address()
+                && !problem.detail.starts_with(STOPPING);
             self.stream = None;
             if !problem.is_transient() || (is_in_vain && since.elapsed() >= self.client.timeout()) {
                 return Err(problem.into());

@@ -44,8 +44,8 @@ pub(crate) struct Pipeline {
     quick_answer: Duration,
     /// No attempt that waits has an earlier deadline.
     first_deadline: Option<Instant>,
-    /// Whether a part of an answer has come. Any attempt's answer may be that one, or wait behind it.
-    is_in_mid_answer: bool,
+    /// When bytes of an unfinished answer last came. Any attempt's answer may be that one, or wait behind it.
+    mid_answer_at: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -128,7 +128,7 @@ impl Pipeline {
 
     /// Notes whether the bytes so far end within an answer.
     pub fn set_in_mid_answer(&mut self, is_so: bool) {
-        self.is_in_mid_answer = is_so;
+        self.mid_answer_at = is_so.then(Instant::now);
     }
 
     /// Gives up on attempts that are past their deadline. Even an unsent one may yet be sent.
@@ -136,7 +136,8 @@ impl Pipeline {
         if self.first_deadline.is_none_or(|first| now < first) {
             return;
         }
-        let due = |it: &Waiting| if self.is_in_mid_answer { it.end } else { it.deadline };
+        let is_in_mid_answer = self.mid_answer_at.is_some_and(|at| now < at + ATTEMPT_LIMIT);
+        let due = |it: &Waiting| if is_in_mid_answer { it.end } else { it.deadline };
         for slot in &mut self.waiting {
             if let Some(waiting) = slot.take_if(|waiting| due(waiting) <= now) {
                 let _ = waiting.tell.send(Err(Problem::unanswered("no answer came in time")));
@@ -210,14 +211,25 @@ mod tests {
     }
 }
 
-#[test]
-fn an_attempt_is_not_taken_for_lost_while_an_answer_comes_in() {
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn an_attempt_is_not_taken_for_lost_while_an_answer_comes_in() {
     let (mut pipeline, now) = (Pipeline::default(), Instant::now());
     let _told = pipeline.push(&Request::view("t", "i", "v"), now + 100 * ATTEMPT_LIMIT);
+    tokio::time::advance(99 * ATTEMPT_LIMIT).await;
     pipeline.set_in_mid_answer(true);
     pipeline.expire(now + 99 * ATTEMPT_LIMIT);
     assert!(pipeline.is_waiting());
     pipeline.set_in_mid_answer(false);
     pipeline.expire(now + 99 * ATTEMPT_LIMIT);
+    assert!(!pipeline.is_waiting());
+}
+
+#[test]
+fn an_attempt_is_taken_for_lost_if_its_answer_stops_halfway() {
+    let (mut pipeline, now) = (Pipeline::default(), Instant::now());
+    let _told = pipeline.push(&Request::view("t", "i", "v"), now + 100 * ATTEMPT_LIMIT);
+    pipeline.set_in_mid_answer(true);
+    pipeline.expire(Instant::now() + ATTEMPT_LIMIT);
     assert!(!pipeline.is_waiting());
 }

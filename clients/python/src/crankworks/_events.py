@@ -12,6 +12,8 @@ from ._nodes import Nodes
 
 # A node says something every ten seconds.
 SILENCE_LIMIT_S = 25.0
+# How a node that stops ends every stream, however well it has served it.
+STOPPING = "this node is stopping"
 # The last frame of a stream that is complete.
 END = b": end"
 
@@ -67,9 +69,10 @@ class Events:
                     raise Setback(unanswered("the stream was cut short"))
             except Setback as setback:
                 if has_opened:
+                    has_served |= setback.problem.detail.startswith(STOPPING)
                     is_in_vain = not has_served and setback.problem.status != 0
                     streams_in_vain = streams_in_vain + 1 if is_in_vain else 0
-                    # A single one may have been quiet and well, until its node stopped.
+                    # A single one may have been quiet and well, until just before its end.
                     effort = effort if streams_in_vain > 1 else None
                 effort = effort or Effort(self._timeout_s)
                 time.sleep(effort.pause_s(setback.problem))

@@ -28,6 +28,8 @@ enum Node {
     IsSlowAndOfAnotherCluster,
     /// It opens each stream of a feed, and then ends it with 503. After very many, it says that the cursor has expired.
     HasAStuckFeed,
+    /// It stops under four quiet streams, each before its first heartbeat. Then it says that the cursor has expired.
+    RestartsUnderAFeed,
     /// It takes longer over a trace than over any call, and then finds no such request.
     TracesSlowly,
 }
@@ -51,6 +53,7 @@ const CASES: &[(&[Node], &str, &str)] = &[
     (&[Node::FindsTheTokenExpiredBehindAProxy], "call", "unknown (token_expired)"),
     (&[Node::FindsTheTokenExpiredBehindAProxy], "close", "unknown (token_expired)"),
     (&[Node::HasAStuckFeed], "feed", "refused (unavailable)"),
+    (&[Node::RestartsUnderAFeed], "feed", "refused (cursor_expired)"),
     (&[Node::TracesSlowly], "trace", "refused (unknown_request)"),
     (&[Node::IsSlowAndOfAnotherCluster, Node::IsBusy], "call", "refused (mixed_clusters)"),
 ];
@@ -108,7 +111,17 @@ impl Node {
             cluster = "b";
         }
         let is_feed = head.starts_with("get /v1/feeds/");
+        let mut detail = "";
         let (status, code) = match head.starts_with("post") {
+            false if is_feed && self == Self::RestartsUnderAFeed => {
+                if count.fetch_add(1, SeqCst) < 4 {
+                    thread::sleep(Duration::from_secs(2));
+                    detail = "this node is stopping; use another";
+                    (503, "unavailable")
+                } else {
+                    (410, "cursor_expired")
+                }
+            }
             false if is_feed && count.fetch_add(1, SeqCst) < 200 => (503, "unavailable"),
             false if is_feed => (410, "cursor_expired"),
             false if head.starts_with("get /v1/history/traces/") => {
@@ -128,7 +141,7 @@ impl Node {
             true => (503, "unavailable"),
         };
         let body = json!({
-            "status": status, "code": code, "outcome": "refused", "detail": "", "nodes": [], "kernels": [],
+            "status": status, "code": code, "outcome": "refused", "detail": detail, "nodes": [], "kernels": [],
         });
         let option = if self.is_behind_a_proxy() { "" } else { ", crank-direct" };
         let mut head = format!("connection: close{option}");

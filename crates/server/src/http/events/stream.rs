@@ -33,6 +33,7 @@ pub fn respond<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
         let problem = tokio::select! {
             ended = producing => ended.err(),
             () = out.closed() => None,
+            // Clients know by these words that the stream was not stuck.
             () = api.closing() => Some(ApiError::unavailable("this node is stopping; use another")),
             lapse = pass.lapsed() => Some(lapse),
         };
