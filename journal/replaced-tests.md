@@ -780,3 +780,17 @@ Read by someone who wrote neither the tests nor the changes. The verdicts rest o
 | The timers of `replaced_code` carry a set, a map, a float and an address | *Stricter.* The demands are the same |
 | `a_handler_that_waits_through_a_destroy..`, `nor_has_a_typescript_step_that_changes_nothing`, `an_object_is_not_stored_without_what_it_hides` and `no_message_overtakes..` have more cases | *Stricter.* Every earlier case is kept |
 | `the_guide_holds_in_rust` and `..in_typescript` also try two filters, and the one that matches became `lost` for `e` | *Stricter* than before those were added. The demand on the filter that matches nothing is unchanged |
+
+## A hidden freeze, rows in a newer shape, and a fix that was undone
+
+An independent check read these changes in abe07411..99a16f99, and ran none of the tests. Model-labelled.
+
+- sim `delays::a_repeat_that_waited_through_a_freeze_...` (00848c0d): stricter in what it demands, but **narrower**. The repeat must now be refused, after the door has heard the kernel's time. But it is sent after the resume, so it no longer waits through the freeze, and a door that comes to it first is not tried. The final `audit()` is gone too, so nothing checks that the refused repeat has no effect later. Both orders, each with the audit, would be as strict.
+- kernel `rewrites` (99a16f99): rightly changed. A row that is only stored in its migrated shape had to stall a failure, which is K78, and must now give `failed`. That outcome is as exact, and the three real changes must still stall.
+- kernel `undo_cases::a_field_that_is_kept_neither_...` (6090cca6): **weaker**, as it went with the fix that was undone. sdk-macros `only_an_assignment_to_a_field_...` is back with its four cases. The removed test also kept a field by `push`, which the build does not refuse. That bug is open again, and no kernel test is expected to fail for it.
+- cli `refusals::a_refusal_says_nothing_of_an_earlier_try_...` (36f8ebe5): as strict. The stand-in sends `crank-direct`, as a node does, and both assertions are the same. Without it the second would pass for the wrong reason.
+- storage `unsteady_store::a_store_that_was_moved_...` (807b94a6): stricter. The copy also has `begun-0`, as a real one would, and a folder without its id must get nothing. The earlier assertions stay.
+- The planted bugs `checkpoint-omits-keys` and `forgotten-undo-called-failed` (b9cd09ec): as strict. Each takes out the same code as before, under its new names.
+- The reproductions `k1-...`, `k2-...` and `k65-...`: rightly changed, to show what is left of each bug. Their controls and exact demands stay. The fixed cases that they showed are now only in the kernel's `old_writes` and `held_back`, and no longer on real nodes.
+- The simulator (61372727): as strict. Earlier seeds draw the same faults in the same order, and inquiries get real answers only under the new fault. Two new probes that need `--repairs` are excused from the list of unreached ones, and `seeds.rs` requires both.
+- All other tests in that range are new, or only gain cases.

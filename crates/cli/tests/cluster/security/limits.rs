@@ -88,7 +88,16 @@ fn a_principal_has_only_so_many_bytes_of_answers_unread() {
     streams.iter_mut().for_each(|stream| stream.send(&balance_of("a"), READS));
 
     let read = |cluster: &Cluster| token.get(cluster, 1, "/v1/actors/firm/b/balance");
+    let mut sent_at = std::time::Instant::now();
     let is_withheld = |cluster: &Cluster| {
+        // A busy kernel refuses reads, and too few answers would then pile up.
+        if sent_at.elapsed().as_secs() >= 10
+            && let Ok(mut stream) = Stream::open(cluster, 1, &token)
+        {
+            stream.send(&balance_of("a"), READS);
+            streams.push(stream);
+            sent_at = std::time::Instant::now();
+        }
         String::from_utf8_lossy(&read(cluster).body).contains("large answers wait").then_some(())
     };
     cluster.wait_for("an answer to be withheld", is_withheld).unwrap();
