@@ -404,49 +404,65 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Since 96095e44
 
-- [abandoned-move-displaces-node](abandoned-move-displaces-node.md): The copy of a move that was given up displaced the node. **Fixed in part.**
+- [abandoned-move-displaces-node](abandoned-move-displaces-node.md): The copy of a move that was given up displaced the node.
+- [all-disks-wait-to-be-dialled](all-disks-wait-to-be-dialled.md): Disks that had all been displaced waited for each other's call for ever.
 - [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning.
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
+- [burst-jams-slow-link](burst-jams-slow-link.md): Large calls that shared a slow link all failed together.
 - [cache-serves-stale-reads](cache-serves-stale-reads.md): A caching proxy served old reads.
 - [cancel-never-ends-after-forward](cancel-never-ends-after-forward.md): A request that was forwarded to another kernel cannot be cancelled while its handler makes one call after another.
-- [cancel-of-two-forwarding-callees](cancel-of-two-forwarding-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees each poll by a call and then a forward to themselves. **Open.**
-- [check-passes-false-books](check-passes-false-books.md): The check of a snapshot passed false books. **Fixed in part.**
+- [cancel-of-two-forwarding-callees](cancel-of-two-forwarding-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees each poll by a call and then a forward to themselves.
+- [check-passes-false-books](check-passes-false-books.md): The check of a snapshot passed false books.
 - [clean-stop-drops-open-calls](clean-stop-drops-open-calls.md): A node that gets SIGTERM hangs up, with no answer, on every call that needs more than about a second longer.
 - [clients-return-to-silent-node](clients-return-to-silent-node.md): A paused vat sends a client back to a frozen node.
+- [clock-step-refuses-text-keys](clock-step-refuses-text-keys.md): After a step of all clocks, nodes refused calls with a text key or none.
 - [clock-step-stops-feeds](clock-step-stops-feeds.md): Feeds stop in silence when all clocks step back.
 - [close-called-given-up](close-called-given-up.md): A replica that was behind was taken as proof that a close did not exist.
 - [close-called-refused](close-called-refused.md): A close whose answer was lost was reported as refused.
 - [close-ignores-half-trade-after-vouch](close-ignores-half-trade-after-vouch.md): A close ignored a trade that a forced recovery had cut in two.
 - [close-ignores-raised-cash](close-ignores-raised-cash.md): A close ignored an amount that a recovery had raised.
 - [close-misses-a-destroy](close-misses-a-destroy.md): A close lacked the amounts of a destroyed actor.
+- [close-misses-debit-that-wakes-a-task](close-misses-debit-that-wakes-a-task.md): A close signed 1,900 of 2,000 after a debit had woken a task.
 - [close-misses-half-trade-from-before-switch](close-misses-half-trade-from-before-switch.md): A close missed a half trade from before the switch of the rules.
 - [close-takes-first-credit-for-opening](close-takes-first-credit-for-opening.md): A close took a half trade for an opening balance.
 - [close-unwritable-after-moves](close-unwritable-after-moves.md): An earlier close could not be written out after its machines were replaced.
 - [cold-start-collapse](cold-start-collapse.md): A load that is easy once a firm is split shuts that firm for tens of seconds if it comes while the firm is whole. **Open.**
+- [commands-stay-at-cut-off-node](commands-stay-at-cut-off-node.md): Commands failed beside a healthy majority, since their first address was cut off.
+- [console-resend-called-refused](console-resend-called-refused.md): The console said that a call had had no effect, and a second click ran it again.
 - [console-shows-running-call-as-done](console-shows-running-call-as-done.md): The console takes a 202 for a result.
 - [copy-with-same-address-shuts-kernels](copy-with-same-address-shuts-kernels.md): Copies that advertised the live nodes' addresses shut every kernel.
+- [corrected-repair-pays-twice](corrected-repair-pays-twice.md): `crank incidents call --key` with a corrected amount paid both amounts.
 - [crashes-leak-log-files](crashes-leak-log-files.md): A crash left log files that nothing ever freed.
 - [dead-letter-debits-successor](dead-letter-debits-successor.md): The retry of a destroyed actor's failed timer debits its successor.
-- [default-changes-value-of-added-field](default-changes-value-of-added-field.md): A deploy still changes a stored value: a card with no limit gets one of 100, if it was stored before `limit` was added. **Open.**
+- [default-changes-value-of-added-field](default-changes-value-of-added-field.md): A deploy still changes a stored value: a card with no limit gets one of 100, if it was stored before `limit` was added.
 - [destroy-hides-events](destroy-hides-events.md): A kernel's stream left out a destroyed actor's events in silence.
 - [destroyed-actor-stays-listed](destroyed-actor-stays-listed.md): `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good.
 - [destroyer-debits-successor](destroyer-debits-successor.md): Somebody opens a till with 500 and has 400: the handler that destroyed its predecessor woke up and debited it, with a 200.
 - [dev-restore-ignored](dev-restore-ignored.md): A rehearsal of a restore passed without reading the export.
 - [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
 - [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
+- [event-data-reaches-the-terminal](event-data-reaches-the-terminal.md): An event's data could command the terminal.
+- [event-loops-ignore-their-timeout](event-loops-ignore-their-timeout.md): A client's loop over a stuck feed never ended.
+- [event-names-cost-no-fuel](event-names-cost-no-fuel.md): The names in an event's copies cost no fuel.
+- [events-keep-first-verdict](events-keep-first-verdict.md): A kernel's stream kept each guard's first verdict.
 - [events-skip-authorize-feed](events-skip-authorize-feed.md): A kernel's stream showed events that `authorize_feed` refused.
 - [export-builds-on-rot](export-builds-on-rot.md): A second export built on a damaged file of the first.
 - [export-strips-signatures](export-strips-signatures.md): An export that added nothing erased the signatures.
 - [failed-call-loses-receipt](failed-call-loses-receipt.md): A failed call was printed without its receipt.
+- [failed-migration-blocks-event-stream](failed-migration-blocks-event-stream.md): One guard's `migration_failed` blocked a kernel's event stream.
+- [far-timer-breaks-tables](far-timer-breaks-tables.md): A timer for the far future made DuckDB fail on `in_flight.time`.
 - [feed-guard-passes-falsy](feed-guard-passes-falsy.md): An `authorize_feed` that gives `undefined` for a stranger lets that stranger read the feed.
 - [feed-readers-fill-memory](feed-readers-fill-memory.md): Slow readers of a feed filled a node's memory.
 - [feed-stays-at-cut-off-node](feed-stays-at-cut-off-node.md): A feed at a node that is cut off looks quiet.
+- [fence-is-tried-only-once](fence-is-tried-only-once.md): An old cluster that came back with its store was never told to stop.
 - [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
+- [flattened-row-still-undone](flattened-row-still-undone.md): A step that writes back a row with a flattened hash map has its undo sent.
 - [forward-escapes-isolation](forward-escapes-isolation.md): Two withdrawals of 100 from a wallet of 100 both get 200, and leave -100, although both of the wallet's methods are `#[isolated]`.
 - [fresh-snapshot-needs-first-batch](fresh-snapshot-needs-first-batch.md): A fresh snapshot could not be read while the store was away.
 - [full-disk-revives-revoked-token](full-disk-revives-revoked-token.md): A token that was revoked while the disks were full works again after a restart.
 - [gap-ends-repeated-export](gap-ends-repeated-export.md): No export could continue one whose end lay in a lost segment.
 - [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 hid a charge whose answer a gateway had lost.
+- [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
 - [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
 - [infinite-result-is-null](infinite-result-is-null.md): An infinite result comes as `null`.
 - [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then.
@@ -454,99 +470,183 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [joined-undos-in-wrong-order](joined-undos-in-wrong-order.md): Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money.
 - [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind. **Fixed in part.**
 - [k10-one-gap-ends-all-backups](k10-one-gap-ends-all-backups.md): One lost segment ended all backups (K10).
-- [k113-late-repeat-runs-again](k113-late-repeat-runs-again.md): A text key ran again after the key window (K113). **Fixed in part.**
-- [k121-request-arrives-after-its-undo](k121-request-arrives-after-its-undo.md): K121: another server gets a request after its undo. **Open.**
+- [k103-stale-reproductions](k103-stale-reproductions.md): Old reproductions no longer reached their bugs.
+- [k105-proxy-drops-late-bytes](k105-proxy-drops-late-bytes.md): The check's proxy dropped the late bytes of a dead node.
+- [k107-damaged-key-files-untried](k107-damaged-key-files-untried.md): Two replicas with damaged files of keys were never tried.
+- [k11-two-machines-as-one-node](k11-two-machines-as-one-node.md): Replaced disks that are a majority by themselves, and hear nobody else, still serve. **Open.**
+- [k113-late-repeat-runs-again](k113-late-repeat-runs-again.md): A text key ran again after the key window (K113).
+- [k114-revoked-token-at-cut-off-node](k114-revoked-token-at-cut-off-node.md): A revoked token worked for ever where the revocation was not known (K114).
+- [k115-removed-node-at-cut-off-node](k115-removed-node-at-cut-off-node.md): A removed node was heard for ever where the removal was not known (K115).
+- [k116-kernel-waits-for-a-dead-node](k116-kernel-waits-for-a-dead-node.md): A kernel waits for a dead node, though a majority is up. **Open.**
+- [k117-old-request-is-given-up-for-ever](k117-old-request-is-given-up-for-ever.md): After two kernels were recovered, an old request's messages kept being given up.
+- [k118-lost-cancel](k118-lost-cancel.md): A forced recovery could lose a confirmed cancel.
+- [k119-admitted-request-lacks-room](k119-admitted-request-lacks-room.md): K119: an admitted request can fail for lack of room. **No bug.**
+- [k12-mount-below-the-store](k12-mount-below-the-store.md): History was left to the mount point of a mount below the store's root.
+- [k120-late-time-looks-like-a-fast-clock](k120-late-time-looks-like-a-fast-clock.md): `now` is late, and then jumps. **Open.**
+- [k121-request-arrives-after-its-undo](k121-request-arrives-after-its-undo.md): K121: another server gets a request after its undo. **Fixed in part.**
+- [k122-change-without-undo-stalls](k122-change-without-undo-stalls.md): A change with no undo leaves a failed request `stalled`. **No bug.**
 - [k123-repeat-gets-429](k123-repeat-gets-429.md): K123: a repeat of a saved call gets 429. **No bug.**
+- [k124-most-disks-are-lost](k124-most-disks-are-lost.md): Confirmed writes are gone when most of a kernel's disks are lost. **No bug.**
+- [k125-untouched-request-is-listed](k125-untouched-request-is-listed.md): A forced recovery lists requests though nothing was lost. **No bug.**
 - [k126-old-majority-goes-on](k126-old-majority-goes-on.md): A kernel goes on without confirmed batches, in silence, although the shared store and another kernel both know of them.
-- [k128-disk-changes-under-a-node](k128-disk-changes-under-a-node.md): A machine that resumes from a snapshot has forgotten its promises. **Open.**
+- [k128-disk-changes-under-a-node](k128-disk-changes-under-a-node.md): A disk that changed under a running node went unnoticed. **Fixed in part.**
 - [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
 - [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
-- [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new. **Fixed in part.**
+- [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new.
 - [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Open.**
 - [k19-absent-row-keeps-undo](k19-absent-row-keeps-undo.md): A `failed` request gives a wallet 100, with no incident.
 - [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields. **Fixed in part.**
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
 - [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`.
 - [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Fixed in part.**
-- [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit. **Open.**
-- [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails. **Open.**
-- [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own. **Fixed in part.**
+- [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit. **Fixed in part.**
+- [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails. **Fixed in part.**
+- [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own.
+- [k26-history-of-two-builds](k26-history-of-two-builds.md): A history that two builds had made could be replayed on neither.
 - [k27-late-notice-hides-demotion](k27-late-notice-hides-demotion.md): A late notice might make a demoted member say that it serves. **No bug.**
 - [k28-app-failure-passes-for-notice](k28-app-failure-passes-for-notice.md): An app's failure could pass for the kernel's notice.
 - [k29-forgotten-message-listed-twice](k29-forgotten-message-listed-twice.md): After two forced recoveries, one payment had two incidents.
 - [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Fixed in part.**
+- [k30-large-loss-is-listed-in-bulk](k30-large-loss-is-listed-in-bulk.md): After a large loss, half trades are not listed one by one. **Open.**
+- [k32-freeze-that-no-clock-shows](k32-freeze-that-no-clock-shows.md): A trade that waited through a freeze which no clock showed could settle twice (K32).
+- [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **Fixed in part.**
+- [k34-damage-joins-a-given-up-past](k34-damage-joins-a-given-up-past.md): A damaged replica gave the hashes of a past that was given up, or replayed it.
 - [k35-old-clients-after-upgrade](k35-old-clients-after-upgrade.md): An upgrade changed what quoted keys and a 202 meant to old clients (K35).
 - [k36-nested-error-keeps-writes](k36-nested-error-keeps-writes.md): A Rust method returns an `Err` inside a tuple, a list or a struct.
+- [k37-two-maps-share-a-version](k37-two-maps-share-a-version.md): Two cluster maps shared a version for good.
+- [k38-task-numbers-after-a-large-loss](k38-task-numbers-after-a-large-loss.md): Task numbers could repeat after a very large loss.
 - [k39-messages-fill-memory](k39-messages-fill-memory.md): Requests that sent much at a reply filled a node's memory.
 - [k4-overlapping-method-loses-update](k4-overlapping-method-loses-update.md): An overlapping method that reads, waits and writes loses an update. **No bug.**
-- [k40-one-token-stops-all-growth](k40-one-token-stops-all-growth.md): One token stores rows in its own actor until the node is short of memory. **Open.**
-- [k43-old-map-has-no-bound](k43-old-map-has-no-bound.md): A node that cannot learn of a revocation or a removal goes on without it (K43, K114, K115). **Open.**
-- [k45-one-crank-holds-its-kernel](k45-one-crank-holds-its-kernel.md): One call, within its fuel, holds its whole kernel for many seconds. docs/limits.md says "about 100 ms". **Open.**
-- [k48-forged-history-passes-audit](k48-forged-history-passes-audit.md): A history that a former majority has forged passes an audit with old keys. **Open.**
-- [k5-call-lands-in-quicker-cluster](k5-call-lands-in-quicker-cluster.md): A call went to the quicker of two clusters (K5). **Fixed in part.**
-- [k52-one-task-kills-every-replica](k52-one-task-kills-every-replica.md): One task that went on growing killed every replica. **Fixed in part.**
+- [k40-one-token-stops-all-growth](k40-one-token-stops-all-growth.md): One token stored rows until the node was short of memory for everybody.
+- [k41-no-check-for-advisories](k41-no-check-for-advisories.md): No dependency has been checked for advisories (K41). **Open.**
+- [k42-a-node-can-act-as-anybody](k42-a-node-can-act-as-anybody.md): Whoever has a node, a data folder or the join secret can act as any principal (K42). **Open.**
+- [k43-old-map-has-no-bound](k43-old-map-has-no-bound.md): A node that could not learn of a revocation or a removal went on without it for ever (K43).
+- [k44-removed-machine-poses-as-its-host](k44-removed-machine-poses-as-its-host.md): A removed machine can pose as its old host to clients until its certificate expires (K44). **Open.**
+- [k45-one-crank-holds-its-kernel](k45-one-crank-holds-its-kernel.md): One call, within its fuel, held its whole kernel for many seconds. **Fixed in part.**
+- [k46-old-repeats-hold-a-kernel](k46-old-repeats-hold-a-kernel.md): Repeats and look-ups of old keys could hold up a kernel (K46).
+- [k47-slow-server-shuts-out-others](k47-slow-server-shuts-out-others.md): One slow server had the calls to all others refused (K47).
+- [k48-forged-history-passes-audit](k48-forged-history-passes-audit.md): A history that former replicas had forged passed an audit (K48).
+- [k49-refusal-time-betrays-cash](k49-refusal-time-betrays-cash.md): K49: the time that a refusal takes might betray a split firm's cash. **No bug.**
+- [k5-call-lands-in-quicker-cluster](k5-call-lands-in-quicker-cluster.md): A call went to the quicker of two clusters (K5).
+- [k50-handshakes-delay-peers](k50-handshakes-delay-peers.md): A stranger's handshakes could delay new connections between nodes (K50).
+- [k52-one-task-kills-every-replica](k52-one-task-kills-every-replica.md): One task that went on growing killed every replica.
+- [k53-cold-start-collapses](k53-cold-start-collapses.md): A cold start at full load collapses (K53). **Open.**
+- [k54-starved-nodes-do-not-meet](k54-starved-nodes-do-not-meet.md): Starved nodes of a secure cluster did not meet again after restarts. **Open.**
+- [k55-eighty-nodes-lose-their-leaders](k55-eighty-nodes-lose-their-leaders.md): A cluster of 80 nodes once lost all its leaders. **Open.**
 - [k56-repaired-halt-comes-back](k56-repaired-halt-comes-back.md): A replica halts for a divergence that was repaired long before.
+- [k57-starved-cluster-settles-little](k57-starved-cluster-settles-little.md): A starved cluster settled almost nothing in a surge (K57). **Fixed in part.**
+- [k58-requests-given-up-at-half-load](k58-requests-given-up-at-half-load.md): Some loads have requests given up at half of saturation (K58). **Open.**
+- [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines, and has not been tried there since (K59). **Open.**
 - [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one. **Fixed in part.**
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
+- [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stop a kernel with two voters. **Open.**
+- [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
 - [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): One dead kernel stops all feeds, closes and deploys. **Open.**
 - [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another.
 - [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
-- [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder can take its node's place. **Fixed in part.**
+- [k66-slow-links-make-no-token](k66-slow-links-make-no-token.md): With 0.33 s of delay each way, a cluster never became ready and made no token.
+- [k67-hemmed-in-leader-returns](k67-hemmed-in-leader-returns.md): A leader that was hemmed in got the lead back every 24 s.
+- [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then. **Open.**
+- [k69-node-halts-again](k69-node-halts-again.md): A node halted again after `--give-up-results-of` or a repair.
+- [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody. **Fixed in part.**
 - [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**
+- [k71-vats-stay-parked](k71-vats-stay-parked.md): K71: vats with 2,000,000 messages for each other stay parked. **No bug.**
+- [k72-guest-overflows-native-stack](k72-guest-overflows-native-stack.md): K72: a guest might overflow the native stack. **No bug.**
+- [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
+- [k74-hot-actor-slows-neighbours](k74-hot-actor-slows-neighbours.md): K74: a hot actor slows its neighbours. **No bug.**
 - [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Open.**
+- [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed in part.**
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
-- [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`. **Open.**
-- [k81-hidden-wait-builds-unmarked](k81-hidden-wait-builds-unmarked.md): A TypeScript method that waits behind `any`, or inside a package, builds with no mark. **Open.**
+- [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
+- [k79-running-calls-count-as-ok](k79-running-calls-count-as-ok.md): Calls that were stuck counted as `ok` in the metrics.
+- [k8-given-up-results-change](k8-given-up-results-change.md): Answers can change after `--give-up-results-of`. **Open.**
+- [k81-hidden-wait-builds-unmarked](k81-hidden-wait-builds-unmarked.md): A TypeScript method that waits behind `any`, or inside a package, builds with no mark.
 - [k82-timer-cancel-fails-after-split](k82-timer-cancel-fails-after-split.md): To cancel a timer fails its handler once the actor has split or merged. **Open.**
-- [k84-repeated-202-moves](k84-repeated-202-moves.md): A repeated 202 names another batch after a restart. **Fixed in part.**
+- [k83-chosen-key-window-grows](k83-chosen-key-window-grows.md): A key window of 15 minutes becomes 24 hours at the upgrade from format 5. **No bug.**
+- [k84-repeated-202-moves](k84-repeated-202-moves.md): A repeated 202 named another batch after a restart (K84).
+- [k85-command-overtaken-after-waking](k85-command-overtaken-after-waking.md): A new command can be refused as `overtaken` just after its node wakes. **No bug.**
+- [k86-deployment-files-never-run](k86-deployment-files-never-run.md): The files for Docker, Kubernetes, systemd and Grafana have never been run. **Open.**
+- [k87-early-builds-accept-each-other](k87-early-builds-accept-each-other.md): Early builds of format 6 with other peer messages accept each other. **No bug.**
+- [k88-too-few-answers-pile-up](k88-too-few-answers-pile-up.md): A test waited in vain for an answer to be withheld. **Fixed in part.**
+- [k9-store-rots-unseen](k9-store-rots-unseen.md): Rot in the shared store went unnoticed until an audit.
+- [k90-no-seed-reaches-a-loss-in-memory](k90-no-seed-reaches-a-loss-in-memory.md): No seed reached a loss that only a running replica knows of, nor the inquiry.
 - [k92-languages-leave-different-parts](k92-languages-leave-different-parts.md): K92: Rust and TypeScript leave different rows at the parts of a split actor. **No bug.**
+- [k93-unexplained-pause-of-a-leader](k93-unexplained-pause-of-a-leader.md): A leader once stood still for 70 to 100 ms, and a saturated rate once sank (K93). **Open.**
+- [k94-outvoted-kernel-waits](k94-outvoted-kernel-waits.md): With another leader, an old disk and a replica that missed a batch left their kernel unavailable. **No bug.**
+- [kept-event-no-longer-builds](kept-event-no-longer-builds.md): Some correct Rust apps that use `keep_on_failure` no longer build.
 - [kept-field-sends-undo](kept-field-sends-undo.md): A Rust step whose only change is a field inside `keep_on_failure` sends its undo. **Fixed in part.**
+- [kept-field-still-sends-undo](kept-field-still-sends-undo.md): A Rust step that keeps a field still has its undo sent, though it has changed nothing else. **Open.**
+- [kept-helper-loses-refund](kept-helper-loses-refund.md): After a rebuild, a debit that a helper makes inside `keep_on_failure` is no longer refunded.
 - [kept-row-sends-undo](kept-row-sends-undo.md): A `failed` request makes money: a wallet with 30 refuses a charge of 100, and then has 130.
 - [key-struct-changes-unchecked](key-struct-changes-unchecked.md): The deploy check did not look inside the keys of a Rust map.
+- [lagging-follower-marks-store-current](lagging-follower-marks-store-current.md): A follower that lagged could mark the shared store as up to date.
 - [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed.
+- [late-connection-sends-timed-out-call](late-connection-sends-timed-out-call.md): A call left after its timeout, and nobody waited for its answer.
+- [leads-of-apps](leads-of-apps.md): Leads about apps, the SDKs and the engine. **No bug.**
+- [leads-of-clients-and-feeds](leads-of-clients-and-feeds.md): Leads on clients, feeds and closes that are no bugs. **No bug.**
+- [leads-of-guards](leads-of-guards.md): Leads of the guards that were no bug, or had been fixed. **No bug.**
+- [leads-of-money](leads-of-money.md): Leads on money, undos and cancels. **Fixed in part.**
+- [leads-of-operator](leads-of-operator.md): Leads on nodes and the operator's tools that were no further bugs. **No bug.**
 - [listing-tasks-stops-a-kernel](listing-tasks-stops-a-kernel.md): Lists of tasks stopped a kernel.
 - [lists-of-actors-fill-the-door](lists-of-actors-fill-the-door.md): One firm's lists of actors have others' calls refused.
+- [logs-hide-a-restart](logs-hide-a-restart.md): `crank logs` was empty after a restart, with `gap: false`.
 - [lone-replica-refuses-min-batch](lone-replica-refuses-min-batch.md): When a kernel loses its majority, the replica that is left refuses `?min_batch=N` with 503, although it has long released batch N.
 - [long-time-limit-breaks-waits](long-time-limit-breaks-waits.md): With `--request-timeout-ms 20000`, the Rust client with no timeout gives up a saved call of 40 s on a healthy cluster.
 - [long-view-argument-fails](long-view-argument-fails.md): A read with an argument of 54 KB fails in Python and TypeScript.
 - [look-ups-shut-out-text-keys](look-ups-shut-out-text-keys.md): One principal's look-ups held up all calls under text keys.
 - [loopback-name-starts-in-silence](loopback-name-starts-in-silence.md): A node whose name meant loopback started in silence.
 - [lost-output-exits-with-0](lost-output-exits-with-0.md): On a full disk, `crank token new > crank.token`, `crank call --json >> answers.ndjson`, `crank history export --json > report.json` and `crank incidents list > open.txt` write nothing, say nothing of it, and exit with 0.
-- [memory-stays-short-after-a-burst](memory-stays-short-after-a-burst.md): A node goes on refusing growth after a burst has ended. **Open.**
+- [lost-transfer-cannot-be-repaired](lost-transfer-cannot-be-repaired.md): The lost half of a transfer could not be mended.
+- [many-slow-readers-kill-a-node](many-slow-readers-kill-a-node.md): Many clients with one slow stream each killed a node.
+- [memory-stays-short-after-a-burst](memory-stays-short-after-a-burst.md): A node went on refusing growth after a burst had ended.
+- [merge-pays-for-false-misses](merge-pays-for-false-misses.md): A merge of two lists paid for misses that no processor has.
+- [migration-refuses-first-rows](migration-refuses-first-rows.md): A Rust migration that uses `..Default::default()` fails if that `Default` inserts rows.
 - [migration-sees-1970](migration-sees-1970.md): `new Date()` gave 1970 in a migration.
 - [missing-snapshot-blocks-revocation](missing-snapshot-blocks-revocation.md): Reads of a missing snapshot held up revocations.
+- [mistyped-bucket-becomes-folder](mistyped-bucket-becomes-folder.md): `crank history export s3:/b/x` wrote a local folder.
+- [moved-store-fills-mount-point](moved-store-fills-mount-point.md): After a store's move, its old history was copied under a mount that was away.
 - [moved-store-loses-history](moved-store-loses-history.md): Moving the shared store lost history.
 - [moved-store-passes-too-soon](moved-store-passes-too-soon.md): An export from a moved store passed before the nodes had filled it.
 - [nested-maps-share-their-rows](nested-maps-share-their-rows.md): Two fields of a Rust actor that each hold a `Map` inside a struct are one map, so a write to one overwrites the other's confirmed rows.
 - [netting-settles-after-deadline](netting-settles-after-deadline.md): In the manual's example of settlement instructions, one firm without cash stops a whole batch.
 - [new-default-changes-stored-value](new-default-changes-stored-value.md): A new default changed a stored value that serde had left out.
-- [null-still-becomes-undefined](null-still-becomes-undefined.md): After a rollback, old TypeScript code still turns a stored `null` into `undefined`, if it has the field as `limit?: number`. **Open.**
+- [null-still-becomes-undefined](null-still-becomes-undefined.md): After a rollback, old TypeScript code still turns a stored `null` into `undefined`, if it has the field as `limit?: number`.
 - [old-client-behind-proxy](old-client-behind-proxy.md): Behind a proxy, the client of format 5 took a running call for a success.
 - [old-handler-debits-successor](old-handler-debits-successor.md): A handler of a destroyed firm takes 100 from the next firm of that name: it was opened with 5,000, and has 4,900.
+- [old-handler-sees-successor](old-handler-sees-successor.md): A handler that has outlived its actor reads the successor, emits into its feed, or waits in vain.
+- [old-index-passes-scope-check](old-index-passes-scope-check.md): A scope check passed if every index that answered was of an earlier release.
 - [old-machine-displaces-moved-node](old-machine-displaces-moved-node.md): A folder that a move had left behind displaced the running node.
 - [old-majority-of-earlier-build-goes-on](old-majority-of-earlier-build-goes-on.md): Old disks from before an upgrade asked nobody.
 - [old-undo-hits-successor](old-undo-hits-successor.md): An undo from before `crank rules 3` reaches a successor that was made afterwards.
-- [old-write-still-dropped](old-write-still-dropped.md): After a rollback, old code's confirmed write is still dropped in silence, if the migration only adds a field. **Open.**
+- [old-write-still-dropped](old-write-still-dropped.md): After a rollback, old code's confirmed write is still dropped in silence, if the migration only adds a field.
 - [old-write-to-fields-is-dropped](old-write-to-fields-is-dropped.md): Old code's write to a field was dropped if it equalled what that code was shown.
 - [old-write-undone-by-new-field](old-write-undone-by-new-field.md): Old code's own write was put back if a new optional field was set beside it.
-- [oldest-undo-strands-the-others](oldest-undo-strands-the-others.md): A failed request stalls with two undos that no retry can make, though all three would succeed newest first. **Open.**
+- [oldest-undo-strands-the-others](oldest-undo-strands-the-others.md): A failed request stalls with two undos that no retry can make, though all three would succeed newest first.
+- [open-events-miss-new-guard](open-events-miss-new-guard.md): An open stream gave the events of a successor, and of a type that had gained a guard.
 - [other-app-writes-into-feed](other-app-writes-into-feed.md): An app could put events into another app's feeds.
+- [other-page-passes-for-empty-listing](other-page-passes-for-empty-listing.md): A page that was no listing counted as an empty folder of a bucket.
 - [overload-collapses-goodput](overload-collapses-goodput.md): Offered three times what it can settle for 20 s, a cluster answers in time only a fraction of what it can, leaves a third of the attempts unanswered instead of refused, and hands leaderships round. **Open.**
 - [overtaken-deploy-unknown-for-ever](overtaken-deploy-unknown-for-ever.md): A deploy that was repeated after a later one got 504 for ever.
 - [parquet-answer-has-no-status](parquet-answer-has-no-status.md): In the Parquet tables, the answer to a forwarded request had no status.
 - [paused-firm-takes-new-trades](paused-firm-takes-new-trades.md): After `crank vat pause firm/bob --note "default declared"`, the manual's own example, new trades with that firm are still admitted.
 - [payment-to-unopened-actor](payment-to-unopened-actor.md): A payment to a firm that was never opened, or was closed, gets 200.
+- [payout-at-split-actor-blocks-close](payout-at-split-actor-blocks-close.md): A payout at a split actor blocked the close.
 - [polls-and-look-ups-ignore-scopes](polls-and-look-ups-ignore-scopes.md): A narrow token read the results of its principal's other calls.
-- [proxy-retry-at-waiting-node](proxy-retry-at-waiting-node.md): Python and TypeScript say `refused` of a call that took effect, if a proxy repeats it at a node that has no cluster yet (D18, D2, N98). **Open.**
+- [proxy-retry-at-waiting-node](proxy-retry-at-waiting-node.md): A call that a proxy had repeated at a node with no cluster was reported as refused.
 - [proxy-retry-called-refused](proxy-retry-called-refused.md): A call that a proxy had repeated was reported as refused.
 - [python-threads-give-up](python-threads-give-up.md): A Python client that hundreds of threads share gives up healthy calls.
-- [python-threads-wait-at-frozen-node](python-threads-wait-at-frozen-node.md): When one node of three freezes, some of 400 threads that share a Python client give up with `unknown`, though the other two nodes serve. **Open.**
+- [python-threads-wait-at-frozen-node](python-threads-wait-at-frozen-node.md): Threads that shared a Python client gave up at a frozen node.
 - [queued-call-never-admitted](queued-call-never-admitted.md): A look-up says 404 of a call that is saved and still queued.
 - [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet.
+- [quiet-kernel-hides-a-forked-store](quiet-kernel-hides-a-forked-store.md): After a forced recovery, a quiet kernel did not report the lost batches in the shared store.
+- [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
+- [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
 - [rehearsal-passes-unseen](rehearsal-passes-unseen.md): A rehearsal passed unseen if its exchange held an earlier upgrade.
+- [rehearsal-stops-live-cluster](rehearsal-stops-live-cluster.md): A node of a drill that had neither flag stopped the live cluster.
+- [reordered-row-is-not-undone](reordered-row-is-not-undone.md): A failed request leaves a TypeScript record in the order that its step gave it. **Open.**
 - [repair-after-restore-pays-twice](repair-after-restore-pays-twice.md): After a restore no repair was refused, so a retry paid twice.
 - [repair-counts-undone-debit](repair-counts-undone-debit.md): A debit that lost batches had undone was answered as if it stood.
 - [repair-of-plain-await-pays-twice](repair-of-plain-await-pays-twice.md): The repair of an awaited call paid twice, and was not refused.
@@ -555,53 +655,71 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [repeated-address-stops-failover](repeated-address-stops-failover.md): A repeated address stops failover in Python and TypeScript.
 - [repeated-cancel-refunds-twice](repeated-cancel-refunds-twice.md): A cancel that was lost and repeated refunded twice.
 - [rerun-accepts-unsigned-close](rerun-accepts-unsigned-close.md): A second run wrote a close that no majority had signed.
+- [restart-lets-expired-key-run-again](restart-lets-expired-key-run-again.md): A rolling restart let an expired text key run again.
 - [restore-forgets-last-close](restore-forgets-last-close.md): After a restore, a close was compared with the cluster's first day.
-- [restored-gap-stops-backup-and-feeds](restored-gap-stops-backup-and-feeds.md): A cluster that was restored past a gap sent no latest batches to its store. **Fixed in part.**
+- [restored-gap-stops-backup-and-feeds](restored-gap-stops-backup-and-feeds.md): A cluster that was restored past a gap sent no latest batches to its store.
 - [retired-method-frees-new-map](retired-method-frees-new-map.md): A retired method's name counted as a retired map.
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
-- [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it. **Open.**
-- [rollback-refuses-update-in-place](rollback-refuses-update-in-place.md): After a rollback, a timer that adds 1 to each row pauses its vat as a "copy", though it moves nothing and the migration has the manual's `merge`. **Open.**
+- [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
+- [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
+- [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.
+- [rollback-refuses-update-in-place](rollback-refuses-update-in-place.md): After a rollback, a timer that adds 1 to each row pauses its vat as a "copy", though it moves nothing and the migration has the manual's `merge`.
+- [rolling-restart-ends-quiet-feed](rolling-restart-ends-quiet-feed.md): A follower of a quiet feed gave up during a rolling restart.
 - [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node.
 - [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
 - [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.
 - [second-undo-of-destroy-fails](second-undo-of-destroy-fails.md): A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone.
-- [short-change-outlives-deadline](short-change-outlives-deadline.md): A transfer that is short of one asset takes no place in its line and outlives its deadline, while a branch holds rights to another asset. **Open.**
+- [seed-variable-overrules-seeds](seed-variable-overrules-seeds.md): `CRANK_SEED` overruled `crank test --seeds` in silence.
+- [short-change-outlives-deadline](short-change-outlives-deadline.md): A transfer that is short of one asset takes no place in its line and outlives its deadline, while a branch holds rights to another asset.
+- [slow-answer-cuts-rust-stream](slow-answer-cuts-rust-stream.md): The Rust client never got a large result over a slow link.
 - [slow-answer-never-heard](slow-answer-never-heard.md): An answer after half of the timeout was never heard.
+- [slow-trace-never-arrives](slow-trace-never-arrives.md): A slow trace never reached a client.
+- [slow-upload-never-arrives](slow-upload-never-arrives.md): A body that needed over ten seconds never arrived.
 - [snapshot-history-open-to-all](snapshot-history-open-to-all.md): The folder of `crank snapshot --history` was open to all users.
 - [snapshot-reads-shut-others-out](snapshot-reads-shut-others-out.md): One firm's reads of a snapshot had all others refused.
 - [sound-join-stalls](sound-join-stalls.md): An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client.
 - [split-actor-blocks-event-stream](split-actor-blocks-event-stream.md): A guarded actor's branch stopped its kernel's stream of events.
 - [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the store passed as whole though a kernel had stopped uploading.
 - [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green.
+- [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks. **Open.**
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
+- [successor-reads-old-feed](successor-reads-old-feed.md): A new actor's guard opens the events of the destroyed actor that had its name. **No bug.**
+- [switch-after-loss-withholds-nothing](switch-after-loss-withholds-nothing.md): A payment was made twice if the loss came before the switch of rules.
+- [switch-locks-out-needed-build](switch-locks-out-needed-build.md): A switch of rules that failed locked out the build that the kernels waited for.
+- [test-passes-without-running](test-passes-without-running.md): `crank test` passes though it has run nothing, or one seed of a thousand.
 - [text-keys-pass-the-door](text-keys-pass-the-door.md): Calls that waited for a search of their keys filled a node's memory.
+- [timely-funds-refused-as-short](timely-funds-refused-as-short.md): A transfer is refused as short, though its funds came seconds before the deadline.
 - [timer-stays-on-old-code](timer-stays-on-old-code.md): A timer that set itself again ran the old code for ever.
-- [timer-still-on-rolled-back-code](timer-still-on-rolled-back-code.md): After a rollback, a timer that sets itself again still runs the faulty code for ever, if its argument has a random id, a set or a map with integer keys. **Open.**
+- [timer-still-on-rolled-back-code](timer-still-on-rolled-back-code.md): After a rollback, a timer that sets itself again still runs the faulty code for ever, if its argument has a random id, a set or a map with integer keys.
 - [trace-of-expired-transfer-never-ends](trace-of-expired-transfer-never-ends.md): The trace of a transfer that expired, or was cancelled while it waited for funds, ends for ever with "still on its way ...: the end of a sleep or wait".
 - [trace-omits-confirmed-cancel](trace-omits-confirmed-cancel.md): A trace left out a cancel if it found the outcome without it.
+- [trace-omits-decision](trace-omits-decision.md): A trace said `stalled` after an operator had let its request succeed.
 - [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
 - [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline. **Fixed in part.**
 - [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
 - [ts-burst-over-tls-collapses](ts-burst-over-tls-collapses.md): A TypeScript client with a short timeout gives up a whole burst of calls over TLS.
-- [ts-constructor-rows-run-out-of-fuel](ts-constructor-rows-run-out-of-fuel.md): A TypeScript constructor that adjusts its rows runs out of fuel. **Fixed in part.**
+- [ts-constructor-rows-run-out-of-fuel](ts-constructor-rows-run-out-of-fuel.md): A constructor that fills or adjusts many rows runs out of fuel.
 - [ts-default-closure-sees-old-parameter](ts-default-closure-sees-old-parameter.md): A closure in a default value never sees another parameter change.
 - [ts-ended-call-called-running](ts-ended-call-called-running.md): The TypeScript client reports ended calls as running, beside others that time out.
 - [ts-first-rows-break-views](ts-first-rows-break-views.md): Every view of a TypeScript actor that begins with rows fails with 422 until some method has run on it.
 - [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo.
 - [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was. **Fixed in part.**
+- [ts-kept-field-divides-step](ts-kept-field-divides-step.md): A TypeScript step that debits, keeps a field and takes the debit back is refunded. **Open.**
 - [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
 - [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
+- [ts-month-zero-is-a-date](ts-month-zero-is-a-date.md): `Date.parse("2023-00-01")` gives a day in 2000.
 - [ts-negative-bigint-compares-backwards](ts-negative-bigint-compares-backwards.md): In TypeScript, a negative `bigint` compared backwards with a negative `number`.
 - [ts-number-rounds-long-integer](ts-number-rounds-long-integer.md): A TypeScript `number` or `unknown` rounds an integer of more than 64 bits in silence, though it refuses or keeps a smaller one.
 - [ts-private-fields-stored-as-nothing](ts-private-fields-stored-as-nothing.md): A TypeScript object with `#private` fields is stored as `{}` in an `unknown`, with 200, although it has getters and a `toJSON`.
 - [ts-record-misses-its-key](ts-record-misses-its-key.md): In TypeScript, a record did not find a key that it had just been given.
-- [ts-response-json-stalls](ts-response-json-stalls.md): `response.json()` runs out of fuel on 150 KB. **Fixed in part.**
+- [ts-response-json-stalls](ts-response-json-stalls.md): `response.json()` runs out of fuel on 150 KB.
 - [ts-row-still-never-readable](ts-row-still-never-readable.md): A TypeScript row that grows after a wait can never be read.
 - [ts-set-keeps-duplicates](ts-set-keeps-duplicates.md): In TypeScript, a `Set` did not find an equal long string.
 - [ts-state-never-readable](ts-state-never-readable.md): A TypeScript actor can store, with 200, fields that it can never read again.
 - [ts-table-shows-in-new-object](ts-table-shows-in-new-object.md): A table shows in the value of a new TypeScript object.
 - [ts-undo-steps-run-out-of-fuel](ts-undo-steps-run-out-of-fuel.md): A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields.
 - [ts-union-comes-back-as-another](ts-union-comes-back-as-another.md): A TypeScript value of a union comes back as another alternative, if that one only adds members that may be null.
+- [ts-unknown-loses-unlisted-members](ts-unknown-loses-unlisted-members.md): A stored `unknown` loses an array's extra members, and those of an object that are not enumerable.
 - [ts-wake-up-is-lost](ts-wake-up-is-lost.md): A TypeScript `waitUntil` sleeps to its timeout although its condition holds, if its own handler has changed a field and changed it back in that crank.
 - [ts-wake-up-lost-on-first-call](ts-wake-up-lost-on-first-call.md): A TypeScript wait sleeps on in an actor's first call.
 - [undo-dropped-after-destroy](undo-dropped-after-destroy.md): A request ends as `failed`, with no incident, and has made or lost money: 100 became 200 in one case, and 0 in the other.
@@ -609,12 +727,15 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-overtaken-at-split-actor](undo-overtaken-at-split-actor.md): A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had.
 - [undo-sent-after-success](undo-sent-after-success.md): A charge is refunded after its request got 200.
 - [undone-destroy-strands-handlers](undone-destroy-strands-handlers.md): A request that is `failed` makes another lose 100: that one stalls with "till/b does not exist", though the till does.
+- [unreached-server-stalls-request](unreached-server-stalls-request.md): A short call to a server that could not be reached stalled its request.
 - [unread-lists-fill-memory](unread-lists-fill-memory.md): Unread lists of actors filled a node's memory.
 - [unset-field-pauses-old-task](unset-field-pauses-old-task.md): An optional field that was set nowhere paused the vat of an old task.
 - [upgrade-moves-kernels-to-lost-disks](upgrade-moves-kernels-to-lost-disks.md): An upgrade moved replicas to stand-ins, whose data it threw away.
-- [upgrade-pauses-task-that-only-reads](upgrade-pauses-task-that-only-reads.md): An upgrade pauses the vat of an old task that only reads an array in its actor's fields. **Open.**
+- [upgrade-pauses-task-that-only-reads](upgrade-pauses-task-that-only-reads.md): An upgrade pauses the vat of an old task that only reads an array in its actor's fields.
+- [upgraded-row-still-undone](upgraded-row-still-undone.md): After an upgrade, a step that writes a row back unchanged has its undo sent.
 - [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After an upgrade, a backup that passed its replay could not be restored.
 - [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
 - [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.
-- [witness-of-abandoned-move-displaces-nodes](witness-of-abandoned-move-displaces-nodes.md): A node that starts late makes all three running replicas of a kernel exit and ask to be emptied, for copies that were deleted. **Open.**
+- [withholding-notice-blocks-close](withholding-notice-blocks-close.md): The notice that a kernel withholds calls blocked every close.
+- [witness-of-abandoned-move-displaces-nodes](witness-of-abandoned-move-displaces-nodes.md): A node that started late made running nodes exit, for copies that were deleted.
 - [younger-takes-second-asset](younger-takes-second-asset.md): A younger transfer gets the shares that an older one lacks and waits for.
