@@ -2,4 +2,4 @@
 
 **Open.** An independent check of [the fix for idle steps](ts-idle-step-still-undone.md) found it.
 
-96095e44 undid it. A step that only reorders members now counts as idle, so its undo is dropped, but the new order is stored. With no undo, the request is `failed` and not `stalled`. A fix would put the old bytes back.
+96095e44 undid it. A step that only reorders members now counts as idle, so its undo is dropped, but the new order is stored. A row that is reordered with no undo stalls the request, as before. To send the undo would make money where the order means nothing.

@@ -31,7 +31,11 @@ impl Writer<'_, '_> {
     }
 
     /// Whether the step under way leaves any value other than it found it. To store one in a newer shape is no change.
-    pub(super) fn has_step_changed(&self, converted: &mut u64) -> Result<bool, Halt> {
+    pub(super) fn has_step_changed(
+        &self,
+        minds_order: bool,
+        converted: &mut u64,
+    ) -> Result<bool, Halt> {
         let (lens, undos) = (self.lens(), &self.crank.work.effects.undos);
         for Written { place, before, after, .. } in undos.step_changes(&self.crank.state.actors) {
             let (Place::Row(row), Some(before), Some(after)) = (place, before, after) else {
@@ -40,7 +44,7 @@ impl Writer<'_, '_> {
             let before = lens.show(Some(row.map()), before.read()?, converted)?;
             let after = lens.show(Some(row.map()), after.read()?, converted)?;
             *converted += COMPARED_BYTE_FUEL * after.len() as u64;
-            if is_reordered(&before, &after) {
+            if *before == *after || !minds_order && is_reordered(&before, &after) {
                 continue;
             }
             let (own, rules) = (
@@ -64,7 +68,8 @@ impl Writer<'_, '_> {
             && undos.is_marked_only_by_rows(&state.actors)
             && state.head.rules()?.undoes_exactly
         {
-            match self.has_step_changed(converted) {
+            // The order of members may mean something. To mind it here can only stall a request, and sends no undo.
+            match self.has_step_changed(true, converted) {
                 Ok(false) => self.crank.work.effects.undos.forget_step(),
                 Ok(true) => {}
                 // A row that cannot be converted counts as changed.

@@ -131,7 +131,9 @@ impl Answers for Writer<'_, '_> {
                 return Ok(0);
             }
             Ask::Undo(envelope) => self.undo_step(envelope, true)?,
-            Ask::UndoIfChanged(undo) => self.undo_step(undo, self.has_step_changed(converted)?)?,
+            Ask::UndoIfChanged(undo) => {
+                self.undo_step(undo, self.has_step_changed(false, converted)?)?
+            }
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {
                 self.excuse_idle_step(converted)?;

@@ -120,6 +120,8 @@ fn a_repeat_that_waited_through_a_freeze_which_no_clock_shows_has_no_second_effe
     stage.ask(DOOR, KERNEL, open("firm/b"));
     let late = stage.ask(DOOR, KERNEL, open("firm/a"));
     assert!(matches!(late, Reply::Refused(_)), "{late:?}");
+    stage.keep_busy(ms(1_000));
+    stage.world.audit();
 }
 
 #[test]

@@ -90,7 +90,7 @@ fn a_principal_has_only_so_many_bytes_of_answers_unread() {
     let read = |cluster: &Cluster| token.get(cluster, 1, "/v1/actors/firm/b/balance");
     let mut sent_at = std::time::Instant::now();
     let is_withheld = |cluster: &Cluster| {
-        // A busy kernel refuses reads, and too few answers would then pile up.
+        // Too few answers wait if a busy kernel refuses reads, or if the sockets take some late.
         if sent_at.elapsed().as_secs() >= 10
             && let Ok(mut stream) = Stream::open(cluster, 1, &token)
         {
