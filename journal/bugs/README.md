@@ -457,6 +457,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [fence-is-tried-only-once](fence-is-tried-only-once.md): An old cluster that came back with its store was never told to stop.
 - [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
 - [flattened-row-still-undone](flattened-row-still-undone.md): A step that writes back a row with a flattened hash map has its undo sent.
+- [follower-misses-last-events](follower-misses-last-events.md): A follower of `/v1/events` whom an actor has let in never gets that actor's last event. **Open.**
 - [forward-escapes-isolation](forward-escapes-isolation.md): Two withdrawals of 100 from a wallet of 100 both get 200, and leave -100, although both of the wallet's methods are `#[isolated]`.
 - [fresh-snapshot-needs-first-batch](fresh-snapshot-needs-first-batch.md): A fresh snapshot could not be read while the store was away.
 - [full-disk-revives-revoked-token](full-disk-revives-revoked-token.md): A token that was revoked while the disks were full works again after a restart.
@@ -660,7 +661,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [restored-gap-stops-backup-and-feeds](restored-gap-stops-backup-and-feeds.md): A cluster that was restored past a gap sent no latest batches to its store.
 - [retired-method-frees-new-map](retired-method-frees-new-map.md): A retired method's name counted as a retired map.
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
-- [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
+- [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields. **Fixed in part.**
+- [returned-row-is-still-copied](returned-row-is-still-copied.md): After a rollback, old code's copy of a frozen card is held back. **Open.**
 - [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 - [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.
 - [rollback-refuses-update-in-place](rollback-refuses-update-in-place.md): After a rollback, a timer that adds 1 to each row pauses its vat as a "copy", though it moves nothing and the migration has the manual's `merge`.

@@ -1,6 +1,6 @@
 # Old code returned a row to another actor, and the copy lacked its new fields
 
-**Fixed.** Found by an independent check of the fix for K2.
+**Fixed in part.** Found by an independent check of the fix for K2. [The copy can still be made later](returned-row-is-still-copied.md).
 
 ## How it showed
 
