@@ -7,7 +7,7 @@ K23. A request debits with an undo, credits without one, and fails. It stalls wi
 Promise: issue 38 asked for "never wrong money". D4 holds: the request is `stalled`, and listed. Takes: plain use.
 Cause: crates/kernel/src/crank/unwind.rs, `unwind`. A marked task still sends its undos.
 
-**Fix.** Under rules 3 the mark says whether a change with no undo has added to an escrow, or taken from one (`tasks/mark.rs`). It travels with replies and forwards, and in a stalled callee's failure.
+**Fix.** Under rules 3 the mark says whether a change with no undo has added to an escrow, or taken from one (`tasks/mark.rs`). It travels with replies, forwards and stalls.
 If the undos of amounts would, in sum, go the same way, none of them is sent. The incident lists them, and an operator either finishes the request or has `retry` send them.
 
 | Other option | Why not |
@@ -20,7 +20,6 @@ If the undos of amounts would, in sum, go the same way, none of them is sent. Th
 
 **Cost.** Such a refund waits for an operator, even if the credit was of another asset and had nothing to do with it. The request was stalled in any case. A reply after a plain `apply` has two more bytes.
 
-**What remains.** The kernel cannot tell that a field, a one-way message or an outside call is a credit. Nor does it withhold a refund for a credit that the app has chosen to keep, with `keep_on_failure` or a callee's
-`point_of_no_return`. Only the first option above would cover those, and it breaks the promise that a committed change's undo is sent. `a_debit_is_not_refunded_beside_a_credit_to_a_field` is expected to fail.
-
-Each task is judged alone. So a callee that debits and then fails is still refunded, though its caller has credited before.
+**What remains, and why no fix is possible.** A credit that is made to a field, by a one-way message or at another server. The same module may count turnover there, and then
+[to withhold the refund loses money](../withheld-undos.md#what-no-rule-can-do). `a_debit_is_not_refunded_beside_a_credit_to_a_field` is expected to fail.
+A credit inside `keep_on_failure` withholds nothing either, since the app has asked for it to stay beside the undos.

@@ -427,6 +427,9 @@ impl Crank<'_> {
         let handle = task.handle.take();
         // A one-way message that fails becomes a dead letter, whose retry would not repeat what its forwarder did.
         let has_heir = handle.is_some_and(|it| is_forward || matches!(it.waiter, Waiter::Task(..)));
+        if has_heir && (is_forward || task.undos.is_marked()) {
+            self.note_own_call(task)?;
+        }
         let tells_of_dropped = self.state.head.rules()?.tells_of_dropped_undos;
         let handover = task.undos.hand_over(has_heir.then_some(buffer), tells_of_dropped);
         self.fuel += BYTE_FUEL * handover.undos.len() as u64;

@@ -267,7 +267,7 @@ impl From<Verdict<'_>> for Outcome {
         match verdict {
             Verdict::Returned { result, .. } => Self::Returned(Bytes::copy_from_slice(result)),
             Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) => Self::Failed(failure),
-            Verdict::Stalled(failure) => Self::Stalled(failure),
+            Verdict::Stalled(failure) | Verdict::StalledWith(failure, _) => Self::Stalled(failure),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The asks that register an [undo](crate::tasks::undo).
 
-use crank_abi::{CallId, Caller, Envelope, home_id};
+use crank_abi::{Caller, Envelope, home_id};
 
 use crate::Fault;
 use crate::actors::{Place, Written};
-use crate::api::rules::{BYTE_FUEL, COMPARED_BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
+use crate::api::rules::{COMPARED_BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::apps::{Outline, is_reordered};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
@@ -87,13 +87,19 @@ impl Writer<'_, '_> {
         }
     }
 
-    /// Notes a call or a one-way message, in case the handler is making one of its undos by hand.
+    /// Whether a message that is sent now could do the work of one of the request's undos.
     #[inline]
-    pub(super) fn note_message(&mut self, message: &Envelope<'_>, call: Option<CallId>) {
-        if !self.task.undos.list().is_empty() && self.crank.withholds_undos() {
-            let encoded = encode(&mut self.crank.work.scratch, message);
-            self.crank.work.effects.undos.note_message(&self.task.undos, encoded, call);
-            self.crank.fuel += BYTE_FUEL * self.task.undos.list().len() as u64;
+    pub(super) fn minds_calls(&self) -> bool {
+        (self.task.undos.minds_calls() || !self.crank.work.effects.undos.list().is_empty())
+            && self.crank.withholds_undos()
+    }
+
+    /// Notes a one-way message or a timer. It has no undo, and no reply will tell of it.
+    #[inline]
+    pub(super) fn note_message(&mut self, message: Envelope<'_>) {
+        self.crank.work.effects.undos.note_effect();
+        if self.minds_calls() {
+            self.crank.work.effects.undos.note_message(message);
         }
     }
 

@@ -16,7 +16,7 @@ use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
-    CallName, Handle, Handover, Manner, Premise, Stamp, Start, Verdict, Waiter,
+    CallName, Handle, Handover, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
 };
 use crate::parts::ESCROW;
 use crate::tasks::dropped_undos::UNDOS_DROPPED;
@@ -82,14 +82,16 @@ impl Crank<'_> {
             if rules.tells_of_dropped_undos && task.undos.take_notes() {
                 failure.message += UNDOS_DROPPED;
                 if task.undos.has_changed_escrow() {
-                    task.undos.add_mark(Mark::ANY_AMOUNTS);
+                    task.undos.add_mark(&Mark::ANY_AMOUNTS);
                 }
             }
             if rules.undoes_exactly {
                 task.undos.drop_final(self.has_succeeded(task))?;
             }
             match rules.undoes_in_turn {
-                true => task.phase = Phase::Unwinding(Unwinding::new(failure, &task.undos)?.into()),
+                true => {
+                    task.phase = Phase::Unwinding(Unwinding::new(failure, &mut task.undos)?.into())
+                }
                 false => self.begin_waves(task, failure)?,
             }
         }
@@ -146,15 +148,34 @@ impl Crank<'_> {
     pub fn take_undos(&self, task: &mut Task, call: OpenCall, verdict: &Verdict<'_>) {
         let before = task.undos.list().len();
         task.undos.end_call(call, verdict);
-        match verdict {
-            Verdict::Returned { handover, .. } if call.purpose != Purpose::HeldBack => {
-                self.note_dropped_undos(task, *handover, before);
-            }
-            Verdict::Stalled(why) if self.withholds_undos() => {
-                task.undos.add_mark(Mark::told_in(why))
-            }
-            _ => {}
+        if let Verdict::Returned { handover, .. } = verdict
+            && call.purpose != Purpose::HeldBack
+        {
+            self.note_dropped_undos(task, *handover, before);
         }
+    }
+
+    /// Ends a call whose callee has stalled, and has told what it leaves.
+    #[cold]
+    pub fn end_stalled_call(
+        &mut self,
+        (task, place): (&mut Task, usize),
+        reply: &Message,
+        (failure, mark): (&Failure, &Mark),
+    ) -> Result<(), Fault> {
+        if task.calls[place].purpose != Purpose::HeldBack {
+            task.undos.add_mark(mark);
+        }
+        self.end_call(task, place, (reply, &Verdict::Stalled(failure.clone())))
+    }
+
+    /// Precedes the answer of a task whose call may have effects that no undo takes back.
+    #[inline]
+    pub fn note_own_call(&self, task: &mut Task) -> Result<(), Fault> {
+        if task.undos.minds_calls() && self.withholds_undos() {
+            task.undos.note_own_call(open_start(&task.start)?.envelope);
+        }
+        Ok(())
     }
 
     pub fn withholds_undos(&self) -> bool {
@@ -173,8 +194,7 @@ impl Crank<'_> {
     }
 
     /// Ends a task that has failed.
-    pub fn report(&mut self, task: &mut Task, mut failure: Failure) -> Result<(), Fault> {
-        task.undos.left_behind().tell_in(&mut failure);
+    pub fn report(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
         if task.claims.has_holds() {
             self.state.leave_holds(task)?;
         }
@@ -188,7 +208,13 @@ impl Crank<'_> {
             let premises = premises_of_failed_undos(task, &incident, self.state.head.rules()?)?;
             self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
             self.state.incidents.add_stalled(incident);
-            return self.reply(task.handle, Verdict::Stalled(failure));
+            self.note_own_call(task)?;
+            let (mark, waiter) = (task.undos.left_behind(), task.handle.map(|it| it.waiter));
+            let verdict = match mark.has_details() && matches!(waiter, Some(Waiter::Task(..))) {
+                true => Verdict::StalledWith(failure, mark.after_stall().into()),
+                false => Verdict::Stalled(failure),
+            };
+            return self.reply(task.handle, verdict);
         }
         if task.handle.is_none() {
             let incident = self.incident(Some(task), failure.clone())?;

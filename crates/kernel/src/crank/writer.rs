@@ -24,6 +24,7 @@ use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Wai
 use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
+use crate::tasks::mark::Mark;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::{Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -148,7 +149,7 @@ impl Answers for Writer<'_, '_> {
             Ask::SetTimer { at_ms, method, argument } => {
                 let envelope = Envelope { to: self.actor, method, argument };
                 check_envelope(envelope)?;
-                self.crank.work.effects.undos.note_effect();
+                self.note_message(envelope);
                 append(answer, &self.set_timer(Time(at_ms), envelope)?);
             }
             Ask::CancelTimer(timer) => {
@@ -231,10 +232,9 @@ impl<'a> Writer<'a, '_> {
 
     fn send_one_way(&mut self, message: &Envelope<'_>) -> Result<u64, Halt> {
         check_envelope(*message)?;
-        self.crank.work.effects.undos.note_effect();
+        self.note_message(*message);
         self.crank.work.effects.has_fallible_send = true;
         self.send(*message, Manner::OneWay);
-        self.note_message(message, None);
         Ok(EFFECT_FUEL)
     }
 
@@ -246,7 +246,6 @@ impl<'a> Writer<'a, '_> {
     ) -> Result<u64, Halt> {
         check_envelope(*message)?;
         let call = self.call(*message, Purpose::Plain, timeout_ms)?;
-        self.note_message(message, Some(call));
         append(answer, &call);
         Ok(EFFECT_FUEL)
     }
@@ -376,6 +375,9 @@ impl<'a> Writer<'a, '_> {
         let mut start = Start::new(Caller::Actor(self.actor), envelope, manner);
         // Its receiver may be the one to complete the trade, after this task has ended.
         start.handover.has_changed_escrow = self.has_changed_escrow();
+        if self.minds_calls() && matches!(manner, Manner::Call(_)) && !start.is_escrows() {
+            start.handover.undos = Mark::FOR_CALLEES;
+        }
         Start { lineage, written_for, origin: self.task.origin, ..start }
     }
 

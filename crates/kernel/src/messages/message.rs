@@ -14,6 +14,7 @@ use crate::checkpoint::stored::Stored;
 use crate::messages::cancel::Cancel;
 use crate::messages::lineage::Lineage;
 use crate::parts::{ESCROW, wire};
+use crate::tasks::mark::Mark;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
 
 /// Names the FIFO from one sender to one vat.
@@ -233,7 +234,7 @@ pub(crate) struct Handover<'a> {
     pub is_marked: bool,
     /// Whether an escrow may have changed. A close [waits](crate::inspect::in_flight) for such a request.
     pub has_changed_escrow: bool,
-    /// The encoded undos and perhaps [a trailer](crate::tasks::mark::Mark::trailer), or no bytes.
+    /// The encoded undos and perhaps [a mark](Mark::append_to), or no bytes.
     #[serde(with = "serde_bytes")]
     pub undos: &'a [u8],
 }
@@ -259,9 +260,15 @@ pub(crate) enum Verdict<'a> {
     Stalled(Failure),
     /// A repair has failed before it sent anything, so its lineage can be used again.
     FailedAtOnce(Failure, Lineage),
+    /// A stall, with what it leaves behind. The caller takes that, and then hears of a plain one.
+    StalledWith(Failure, Box<Mark>),
 }
 
 impl Verdict<'_> {
+    pub fn is_stall(&self) -> bool {
+        matches!(self, Self::Stalled(_) | Self::StalledWith(..))
+    }
+
     /// Whether the method has succeeded, and may have changed something.
     pub fn tells_of_effects(&self) -> bool {
         matches!(self, Self::Returned { handover, .. } if handover.has_effects)

@@ -165,9 +165,7 @@ impl State {
         for ((vat, waiter), (_, verdict)) in replies {
             // One that tells of effects and still waits is delivered as stalled.
             let has_effects = verdict.tells_of_effects();
-            if matches!(verdict, Verdict::Stalled(_))
-                || (has_effects && self.waits_for(Handle { vat, waiter }))
-            {
+            if verdict.is_stall() || (has_effects && self.waits_for(Handle { vat, waiter })) {
                 continue;
             }
             let words = format!(
@@ -382,5 +380,5 @@ fn replies_in(messages: &[Message]) -> Result<Replies<'_>, Fault> {
 }
 
 fn did_nothing(reply: Option<&(Source, Verdict<'_>)>) -> bool {
-    reply.is_some_and(|(_, it)| !it.tells_of_effects() && !matches!(it, Verdict::Stalled(_)))
+    reply.is_some_and(|(_, it)| !it.tells_of_effects() && !it.is_stall())
 }

@@ -1,15 +1,14 @@
 //! A crank's part in [the rule for undo](crate::tasks::undo). Its task takes it over if the crank is committed.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crank_abi::CallId;
+use crank_abi::{CallId, Envelope};
 
 use crate::actors::{Actors, Written};
 use crate::escrow::Change;
 use crate::tasks::mark::Mark;
 use crate::tasks::step::StepWrites;
-use crate::tasks::undo::{Status, Undo, Undos};
+use crate::tasks::undo::{Status, Undo};
 
 /// The undos and the mark of the crank under way.
 #[derive(Default)]
@@ -19,8 +18,6 @@ pub(crate) struct CrankUndos {
     pub(super) has_effects: bool,
     pub(super) has_changed_escrow: bool,
     pub(super) mark: Mark,
-    /// The places of the task's undos that it has made itself, each with its call unless it was sent one way.
-    pub(super) made_by_hand: BTreeMap<usize, Option<CallId>>,
     pub(super) is_final: bool,
     pub(super) is_undone_by_hand: bool,
     step_writes: StepWrites,
@@ -104,18 +101,15 @@ impl CrankUndos {
     /// Notes in which directions such a change goes.
     pub fn note_amounts(&mut self, changes: &[Change<'_>]) {
         if self.waivers == 0 && !self.is_bookkeeping {
-            self.mark |= Mark::of_amounts(changes.iter().map(|it| it.1.into()));
+            self.mark.add(&Mark::of_amounts(changes.iter().map(|it| it.1.into())), || 0);
         }
     }
 
-    /// Notes a message, in case it is one of the task's undos.
-    pub fn note_message(&mut self, task: &Undos, encoded: &[u8], call: Option<CallId>) {
-        if call.is_none() && self.waivers > 0 {
-            // It is meant to stay beside the undos.
-            return;
+    /// Notes a one-way message or a timer, unless it is meant to stay beside the undos.
+    pub fn note_message(&mut self, message: Envelope<'_>) {
+        if self.waivers == 0 && !self.is_bookkeeping {
+            self.mark.add_call(message, self.list.len());
         }
-        let place = task.places_of(encoded).find(|it| !self.made_by_hand.contains_key(it));
-        self.made_by_hand.extend(place.map(|place| (place, call)));
     }
 
     pub fn has_effects(&self) -> bool {

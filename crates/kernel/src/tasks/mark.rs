@@ -1,80 +1,207 @@
-//! What a task has done that has no [undo](crate::tasks::undo).
+//! What a request has done that has no [undo](crate::tasks::undo), and which undos that makes unsafe.
+//!
+//! There is one rule: *a stalled request does not do a second time what it has already done with no undo.* The kernel knows an
+//! app's undo only as a call, and an escrow's as amounts. So the mark has the calls that were made, and the directions in which
+//! amounts have moved. It travels with every reply, forward and stall, so it does not matter which handler did what.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitOrAssign;
 
-use crank_abi::Failure;
+use crank_abi::{Envelope, home_id};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Fault;
+use crate::api::rules::TASK_CALLS_MAX;
+use crate::collections::encoding::{append, decode};
+use crate::tasks::joint_undo::JointUndo;
+use crate::tasks::undo::Undo;
 
 const EFFECT: u8 = 1;
 const CREDIT: u8 = 2;
 const DEBIT: u8 = 4;
+/// Another task of the request holds undos. Until one does, no call is worth noting.
+const FOLLOWS_UNDOS: u8 = 8;
 
-/// How a stalled task's failure tells its caller, and an operator, of the amounts that it leaves.
-const WORDS: [(u8, &str); 2] =
-    [(CREDIT, "; a credit has no undo"), (DEBIT, "; a debit has no undo")];
+/// For each set of those bits, an empty list of undos that they follow.
+static EMPTY_LISTS: [[u8; 2]; 16] = {
+    let (mut lists, mut bits) = ([[0; 2]; 16], 0);
+    while bits < lists.len() {
+        lists[bits][1] = bits as u8;
+        bits += 1;
+    }
+    lists
+};
 
-/// Whether there is such an effect, and whether any has added to an escrow or taken from one.
-///
-/// Before version 3 of the rules this was a `bool`, which has the same bytes.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub(crate) struct Mark(u8);
+/// Whether there is such an effect, and what is known of it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(from = "SavedMark", into = "SavedMark")]
+pub(crate) struct Mark {
+    bits: u8,
+    calls: Vec<MadeCall>,
+}
+
+/// Before version 3 of the rules a mark was a `bool`, which has the bytes of the first two.
+#[derive(Serialize, Deserialize)]
+enum SavedMark {
+    Clear,
+    Set,
+    Detailed(u8, Vec<MadeCall>),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct MadeCall {
+    digest: [u8; 8],
+    /// So many of the task's undos are older. Only one of those can it have stood in for.
+    older_undos: usize,
+}
 
 impl Mark {
     /// For changes of which nothing is known.
-    pub const ANY_AMOUNTS: Self = Self(EFFECT | CREDIT | DEBIT);
+    pub const ANY_AMOUNTS: Self = Self::of_bits(EFFECT | CREDIT | DEBIT);
+    /// What a task that holds undos, or follows any, hands to its callees.
+    pub const FOR_CALLEES: &[u8] = &[0, FOLLOWS_UNDOS];
+
+    const fn of_bits(bits: u8) -> Self {
+        Self { bits, calls: Vec::new() }
+    }
 
     pub fn of_amounts(changes: impl Iterator<Item = i128>) -> Self {
         let sign = |change| if change > 0 { CREDIT } else { DEBIT };
-        Self(changes.filter(|it| *it != 0).fold(0, |bits, change| bits | EFFECT | sign(change)))
+        Self::of_bits(changes.filter(|it| *it != 0).fold(0, |bits, it| bits | EFFECT | sign(it)))
     }
 
-    pub fn is_set(self) -> bool {
-        self.0 != 0
+    pub fn is_set(&self) -> bool {
+        self.bits & EFFECT != 0
     }
 
-    /// Whether both have a credit, or both a debit.
-    pub fn leans_like(self, other: Self) -> bool {
-        self.0 & other.0 & !EFFECT != 0
+    pub fn follows_undos(&self) -> bool {
+        self.bits & FOLLOWS_UNDOS != 0
     }
 
-    /// The byte that follows the undos of a handover, if it has amounts.
-    pub fn trailer(self) -> Option<u8> {
-        (self.0 > EFFECT).then_some(self.0)
+    pub fn has_details(&self) -> bool {
+        self.bits > EFFECT || !self.calls.is_empty()
     }
 
-    pub fn from_trailer(trailer: &[u8]) -> Self {
-        Self(trailer.first().copied().unwrap_or(0))
+    /// What its calls weigh.
+    pub fn bytes(&self) -> u64 {
+        16 * self.calls.len() as u64
     }
 
-    /// An empty list of undos with that byte, or else nothing.
+    /// Notes a call that has no undo.
+    pub fn add_call(&mut self, call: Envelope<'_>, older_undos: usize) {
+        if self.calls.len() < TASK_CALLS_MAX {
+            self.calls.push(MadeCall { digest: digest(call), older_undos });
+        }
+    }
+
+    /// Adds a mark whose undos come after so many.
     #[inline]
-    pub fn without_undos(self) -> &'static [u8] {
-        const LISTS: [&[u8]; 4] =
-            [&[], &[0, EFFECT | CREDIT], &[0, EFFECT | DEBIT], &[0, EFFECT | CREDIT | DEBIT]];
-        LISTS[usize::from(self.0 >> 1 & 3)]
+    pub fn add(&mut self, other: &Self, older_undos: impl FnOnce() -> usize) {
+        self.bits |= other.bits;
+        if !other.calls.is_empty() {
+            let (before, room) = (older_undos(), TASK_CALLS_MAX.saturating_sub(self.calls.len()));
+            let shifted = |it: &MadeCall| MadeCall {
+                older_undos: it.older_undos.saturating_add(before),
+                ..*it
+            };
+            self.calls.extend(other.calls.iter().take(room).map(shifted));
+        }
     }
 
-    pub fn tell_in(self, failure: &mut Failure) {
-        let untold = self.0 & !Self::told_in(failure).0;
-        failure.message.extend(WORDS.iter().filter(|it| untold & it.0 != 0).map(|it| it.1));
+    /// The same mark for the caller of a stalled task, which gets none of its undos.
+    pub fn after_stall(&self) -> Self {
+        let calls = self.calls.iter().map(|it| MadeCall { older_undos: 0, ..*it }).collect();
+        Self { bits: self.bits, calls }
     }
 
-    pub fn told_in(failure: &Failure) -> Self {
-        let told = WORDS.iter().filter(|it| failure.message.contains(it.1));
-        Self(told.fold(0, |bits, it| bits | EFFECT | it.0))
+    /// Writes what follows the undos of a handover.
+    pub fn append_to(&self, undos: &mut Vec<u8>) {
+        undos.extend(self.has_details().then_some(self.bits));
+        if !self.calls.is_empty() {
+            append(undos, &self.calls);
+        }
     }
+
+    /// The same after an empty list, or else nothing.
+    #[inline]
+    pub fn without_undos<'b>(&self, buffer: &'b mut Vec<u8>) -> &'b [u8] {
+        if !self.calls.is_empty() {
+            buffer.push(0);
+            self.append_to(buffer);
+            return buffer;
+        }
+        if self.has_details() { &EMPTY_LISTS[usize::from(self.bits) % 16] } else { &[] }
+    }
+
+    /// Reads that. The handover itself says whether there is an effect.
+    pub fn from_trailer(trailer: &[u8]) -> Self {
+        let Some((&bits, calls)) = trailer.split_first() else { return Self::default() };
+        Self { bits: bits & !EFFECT, calls: decode(calls).unwrap_or_default() }
+    }
+
+    /// The places of the undos whose work may be done already. Each call that was made accounts for one, and is then forgotten.
+    pub fn take_repeats<'u>(
+        &mut self,
+        undos: impl Iterator<Item = (u32, &'u Undo)>,
+    ) -> Result<BTreeSet<u32>, Fault> {
+        let (mut sum, mut amounts) = (JointUndo::default(), Vec::new());
+        let mut by_digest = BTreeMap::<_, Vec<_>>::new();
+        for (nth, (place, undo)) in undos.enumerate().filter(|it| it.1.1.is_due()) {
+            match undo.envelope()? {
+                call if sum.add(call) => amounts.push(place),
+                _ if self.calls.is_empty() => {}
+                call => by_digest.entry(digest(call)).or_default().push((nth, place)),
+            }
+        }
+        let mut repeats = BTreeSet::new();
+        self.calls.retain(|call| {
+            let Some(alike) = by_digest.get_mut(&call.digest) else { return true };
+            let newest = alike.partition_point(|it| it.0 < call.older_undos).checked_sub(1);
+            repeats.extend(newest.map(|it| alike.remove(it).1));
+            newest.is_none()
+        });
+        if self.bits & Self::of_amounts(sum.totals()).bits & (CREDIT | DEBIT) != 0 {
+            repeats.extend(amounts);
+        }
+        Ok(repeats)
+    }
+}
+
+fn digest(Envelope { to, method, argument }: Envelope<'_>) -> [u8; 8] {
+    let parts = [to.actor_type.as_bytes(), home_id(to.id).as_bytes(), method.as_bytes(), argument];
+    parts.into_iter().fold(0, |seed, part| xxh3_64_with_seed(part, seed)).to_le_bytes()
 }
 
 impl From<bool> for Mark {
     fn from(has_effect: bool) -> Self {
-        Self(has_effect.into())
+        Self::of_bits(has_effect.into())
     }
 }
 
-impl<T: Into<Self>> BitOrAssign<T> for Mark {
+impl BitOrAssign<bool> for Mark {
     #[inline]
-    fn bitor_assign(&mut self, other: T) {
-        self.0 |= other.into().0;
+    fn bitor_assign(&mut self, has_effect: bool) {
+        self.bits |= u8::from(has_effect);
+    }
+}
+
+impl From<SavedMark> for Mark {
+    fn from(saved: SavedMark) -> Self {
+        match saved {
+            SavedMark::Clear => false.into(),
+            SavedMark::Set => true.into(),
+            SavedMark::Detailed(bits, calls) => Self { bits, calls },
+        }
+    }
+}
+
+impl From<Mark> for SavedMark {
+    fn from(mark: Mark) -> Self {
+        match mark.is_set() {
+            _ if mark.has_details() => Self::Detailed(mark.bits, mark.calls),
+            true => Self::Set,
+            false => Self::Clear,
+        }
     }
 }

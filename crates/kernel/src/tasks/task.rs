@@ -243,7 +243,7 @@ impl Task {
         let undos = self.undos.list().iter().map(|undo| &undo.message);
         let kept = undos.chain(&self.early).map(|it| ALARM_ENTRY_BYTES + it.len() as u64);
         let bytes = self.start.letter.len() + self.image_bytes();
-        let calls = ALARM_ENTRY_BYTES * self.calls.len() as u64;
+        let calls = ALARM_ENTRY_BYTES * self.calls.len() as u64 + self.undos.left_behind().bytes();
         TASK_ENTRY_BYTES + bytes as u64 + calls + kept.sum::<u64>() + self.claims.weight()
     }
 

@@ -6,11 +6,13 @@
 //! 3. A handler that fails waits for its open calls, and then [sends](crate::crank::unwind) every undo that it has.
 //! 4. Any other effect *marks* the task, unless it is waived. The mark is handed over too.
 //! 5. A marked task is `stalled`, and any other is `failed`.
-//! 6. A marked task leaves an undo to an operator if to send it [could make or lose money](crate::tasks::undo_order).
+//! 6. A marked task leaves an undo to an operator if its request [may have done that undo's work already](crate::tasks::mark).
 //!
 //! When a branch asks its home for a change, the home's reply brings an undo like any other. The crank that hears that
 //! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
 //! the actor were whole.
+
+use std::collections::BTreeSet;
 
 use crank_abi::{CallId, Envelope};
 use serde::{Deserialize, Serialize};
@@ -28,9 +30,6 @@ use crate::tasks::crank_undos::CrankUndos;
 use crate::tasks::mark::Mark;
 use crate::tasks::task::{OpenCall, Purpose};
 use crate::{DeliveryId, Fault, VALUE_BYTES_MAX, escrow};
-
-/// No premise with its crank is longer.
-const TRAILER_BYTES_MAX: usize = 64;
 
 /// A call that an actor has written to itself, to take one of its changes back.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -57,8 +56,6 @@ pub(crate) enum Status {
     Received,
     /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
     Old(Option<CallId>),
-    /// A handler has made this very call itself. If it has yet to hear how that has ended, the call has this id.
-    MadeByHand(Option<CallId>),
 }
 
 impl Undo {
@@ -161,28 +158,38 @@ impl Undos {
     }
 
     pub fn mark(&mut self) {
-        self.add_mark(true.into());
+        self.has_effects = true;
+        self.mark |= true;
     }
 
-    pub fn add_mark(&mut self, mark: Mark) {
-        self.has_effects |= mark.is_set();
-        self.mark |= mark;
+    /// Adds what has happened since its newest undo was registered.
+    #[inline]
+    pub fn add_mark(&mut self, mark: &Mark) {
+        self.mark.add(mark, || self.list.iter().filter(|it| !it.is_unheard()).count());
     }
 
     /// What has no undo.
-    pub fn left_behind(&self) -> Mark {
-        self.mark
+    pub fn left_behind(&self) -> &Mark {
+        &self.mark
     }
 
-    /// The places of the undos that are due, and are this encoded envelope.
-    pub fn places_of(&self, envelope: &[u8]) -> impl Iterator<Item = usize> {
-        let is_it = move |undo: &Undo| {
-            let trailer_bytes = undo.message.len().checked_sub(envelope.len());
-            undo.is_due()
-                && trailer_bytes.is_some_and(|it| it <= TRAILER_BYTES_MAX)
-                && undo.message.read().is_ok_and(|it| it.starts_with(envelope))
-        };
-        (0..self.list.len()).filter(move |place| is_it(&self.list[*place]))
+    /// Whether a call that is made now could be the work of an undo, this task's or a caller's.
+    #[inline]
+    pub fn minds_calls(&self) -> bool {
+        !self.list.is_empty() || self.mark.follows_undos()
+    }
+
+    /// Notes the call that the task has run, unless it has registered an undo for that.
+    pub fn note_own_call(&mut self, call: Envelope<'_>) {
+        if !self.list.iter().any(|it| it.status == Status::Due) {
+            self.mark.add_call(call, self.list.len());
+        }
+    }
+
+    /// The places of the undos that are left to an operator.
+    pub fn take_withheld(&mut self) -> Result<BTreeSet<u32>, Fault> {
+        let is_marked = self.mark.is_set();
+        self.mark.take_repeats((0..).zip(&self.list).filter(|it| is_marked && !it.1.is_unheard()))
     }
 
     pub fn is_undone_by_hand(&self) -> bool {
@@ -233,9 +240,6 @@ impl Undos {
 
     /// Takes over from a crank that is being committed.
     pub fn commit(&mut self, crank: &mut CrankUndos) {
-        for (&place, &call) in &crank.made_by_hand {
-            self.list[place].status = Status::MadeByHand(call);
-        }
         if !crank.heard.is_empty() {
             std::hint::cold_path();
             crank.heard.sort_unstable();
@@ -246,12 +250,12 @@ impl Undos {
                 _ => true,
             });
         }
+        self.add_mark(&crank.mark);
         if !crank.list.is_empty() {
             self.list.append(&mut crank.list);
         }
         self.has_effects |= crank.has_effects;
         self.has_changed_escrow |= crank.has_changed_escrow;
-        self.mark |= crank.mark;
         self.mark |= crank.is_marked() || crank.is_final;
         self.is_final |= crank.is_final;
         self.is_undone_by_hand = crank.is_undone_by_hand;
@@ -268,13 +272,6 @@ impl Undos {
         {
             self.list.retain(|undo| undo.status != Status::Old(Some(call.id)));
         }
-        let by_hand = Status::MadeByHand(Some(call.id));
-        if let Some(undo) = self.list.iter_mut().find(|it| it.status == by_hand) {
-            // If that call is itself undone, the first change stands again.
-            let stays = matches!(verdict, Verdict::Stalled(_))
-                || matches!(verdict, Verdict::Returned { handover, .. } if handover.is_marked);
-            undo.status = if stays { Status::MadeByHand(None) } else { Status::Received };
-        }
         let handover = match verdict {
             // Its incident would otherwise list two undos for one change, and an operator might make both.
             Verdict::Returned { handover, .. } if self.is_list_only => {
@@ -282,7 +279,7 @@ impl Undos {
             }
             Verdict::Returned { handover, .. } => *handover,
             Verdict::Failed(_) | Verdict::FailedAtOnce(..) => Handover::default(),
-            Verdict::Stalled(_) => return self.mark(),
+            Verdict::Stalled(_) | Verdict::StalledWith(..) => return self.mark(),
         };
         self.has_changed_escrow |= call.purpose.is_escrows() && handover.has_effects;
         match call.purpose {
@@ -314,7 +311,7 @@ impl Undos {
         self.mark |= handover.is_marked;
         match handover.undos {
             [] => {}
-            [0, trailer @ ..] => self.mark |= Mark::from_trailer(trailer),
+            [0, trailer @ ..] => self.add_mark(&Mark::from_trailer(trailer)),
             undos => self.receive_undos(undos, status),
         }
     }
@@ -325,11 +322,8 @@ impl Undos {
             return;
         }
         let Some((mut undos, trailer)) = take::<Vec<Undo>>(undos) else { return self.mark() };
-        self.mark |= Mark::from_trailer(trailer);
-        for undo in &mut undos {
-            let is_made = matches!(undo.status, Status::MadeByHand(_));
-            undo.status = if is_made { Status::MadeByHand(None) } else { status };
-        }
+        self.add_mark(&Mark::from_trailer(trailer));
+        undos.iter_mut().for_each(|undo| undo.status = status);
         if self.has_room_for(&undos) { self.list.append(&mut undos) } else { self.mark() }
     }
 
@@ -339,7 +333,7 @@ impl Undos {
         buffer: Option<&'b mut Vec<u8>>,
         tells_of_dropped: bool,
     ) -> Handover<'b> {
-        let Self { has_effects, mark, has_changed_escrow, .. } = *self;
+        let Self { has_effects, has_changed_escrow, .. } = *self;
         if self.is_list_only {
             return Handover {
                 has_effects,
@@ -351,29 +345,29 @@ impl Undos {
         // A point of no return after which nothing was changed does not concern the caller.
         let mut handover = Handover {
             has_effects,
-            is_marked: mark.is_set() && has_effects,
+            is_marked: self.mark.is_set() && has_effects,
             has_changed_escrow,
-            undos: if buffer.is_some() { mark.without_undos() } else { &[] },
+            undos: &[],
         };
         // A handler that goes on can no longer take back what it has answered for.
-        self.mark |= has_effects;
+        let stays_marked = self.mark.is_set() || has_effects;
+        let mark = std::mem::replace(&mut self.mark, stays_marked.into());
         if self.list.is_empty() {
-            return handover;
+            return Handover { undos: buffer.map_or(&[], |it| mark.without_undos(it)), ..handover };
         }
-        let is_due =
-            |undo: &mut Undo| undo.is_due() || matches!(undo.status, Status::MadeByHand(_));
-        let due = Vec::from_iter(self.list.extract_if(.., is_due));
+        let due = Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due()));
         handover.is_marked |= !self.list.is_empty();
         self.list.retain(Undo::is_for_unheard_hold);
         if let Some(buffer) = buffer {
             append(buffer, &due);
-            buffer.extend(mark.trailer());
             if buffer.len() <= VALUE_BYTES_MAX {
+                mark.append_to(buffer);
                 return Handover { undos: buffer, ..handover };
             }
             if tells_of_dropped {
-                let undos = encode(buffer, &vec![Undo::note_of_dropped()]);
-                return Handover { has_changed_escrow, undos, ..Handover::MARKED };
+                encode(buffer, &vec![Undo::note_of_dropped()]);
+                mark.append_to(buffer);
+                return Handover { has_changed_escrow, undos: buffer, ..Handover::MARKED };
             }
         }
         Handover { has_changed_escrow, ..Handover::MARKED }

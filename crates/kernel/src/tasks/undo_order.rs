@@ -8,10 +8,9 @@
 //!   has been made since. Each further pass follows a success, so there are no more passes than undos.
 //! - Those that are still refused are then tried [together](JointUndo).
 //!
-//! Two kinds get no turn, and are listed as if they had failed. One is a call that the handler has made itself. The other is a
-//! refund beside a credit that stays, or the reverse, since those may be the halves of one payment.
+//! Those that are [withheld](crate::tasks::mark) get no turn, and are listed as if they had failed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 
 use crank_abi::{Envelope, Failure};
@@ -23,14 +22,13 @@ use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::encode;
 use crate::messages::message::Verdict;
 use crate::tasks::joint_undo::JointUndo;
-use crate::tasks::mark::Mark;
 use crate::tasks::undo::{Status, Undo, Undos};
 
 /// A task's failure tells of no more failed undos than this.
 const REASONS_MAX: usize = 32;
 
-const MADE_BY_HAND: &str = "; an undo is withheld, since the handler has made the same call itself";
-const UNBALANCED: &str = "; the undos of its amounts are withheld, since they could make or lose money beside a change that has none";
+const WITHHELD: &str =
+    "; some undos are withheld, since a change that has no undo may have done their work already";
 
 /// The undos that are still to be made, by whatever their owner knows them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -80,14 +78,10 @@ pub(crate) struct Unwinding {
 }
 
 impl Unwinding {
-    pub fn new(mut failure: Failure, undos: &Undos) -> Result<Self, Fault> {
-        let (mut order, mut failed) = (oldest_first(undos)?, Vec::new());
-        let is_made = |it: &u32| matches!(undos.list()[*it as usize].status, Status::MadeByHand(_));
-        let made = BTreeSet::from_iter(order.iter().copied().filter(is_made));
-        for (withheld, words) in [(made, MADE_BY_HAND), (unbalanced(undos)?, UNBALANCED)] {
-            failed.extend(order.extract_if(.., |it| withheld.contains(it)));
-            failure.message.extend((!withheld.is_empty()).then_some(words));
-        }
+    pub fn new(mut failure: Failure, undos: &mut Undos) -> Result<Self, Fault> {
+        let (mut order, withheld) = (oldest_first(undos)?, undos.take_withheld()?);
+        let mut failed = Vec::from_iter(order.extract_if(.., |it| withheld.contains(it)));
+        failure.message.extend((!failed.is_empty()).then_some(WITHHELD));
         failed.reverse();
         let (queue, reasons) = (UndoQueue::new(order), Vec::new());
         Ok(Self {
@@ -166,20 +160,6 @@ impl Unwinding {
         }
         failure
     }
-}
-
-/// The places of all undos of amounts, if their sum goes the same way as a change that has no undo.
-fn unbalanced(undos: &Undos) -> Result<BTreeSet<u32>, Fault> {
-    let (mut sum, mut places) = (JointUndo::default(), BTreeSet::new());
-    for (place, undo) in
-        (0..).zip(undos.list()).filter(|_| undos.is_marked() && !undos.is_list_only())
-    {
-        if undo.is_due() && sum.add(undo.envelope()?) {
-            places.insert(place);
-        }
-    }
-    let is_unsafe = undos.left_behind().leans_like(Mark::of_amounts(sum.totals()));
-    Ok(if is_unsafe { places } else { BTreeSet::new() })
 }
 
 /// The places of the undos that are to be sent.

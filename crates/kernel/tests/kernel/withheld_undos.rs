@@ -76,31 +76,52 @@ fn undos_are_sent_if_they_balance_or_if_what_stays_cannot_be_their_other_half() 
     }
 }
 
+/// What a wallet of 1,000 has after one of the shop's cases has stalled, and how many undos are withheld.
+fn after_case(rules: u8, case: &str) -> (i64, usize) {
+    let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &["bank"], Calm, 0);
+    cluster.call("wallet/w", "deposit", &1000).bytes();
+    cluster.call("shop/s", "attempt", &case).stall();
+    cluster.drain();
+    let withheld = cluster.all_incidents().iter().flat_map(|it| &it.failed_undos).count();
+    // This time the call by hand has an undo too.
+    cluster.call("shop/s", "attempt", &"count_and_uncount").failure();
+    assert_eq!(cluster.view::<(u64, i64)>("shop/s", "books", &()), (0, 0));
+    cluster.assert_replays(1);
+    (cluster.view("wallet/w", "cash", &()), withheld)
+}
+
 #[test]
-fn an_undo_that_its_caller_has_made_by_hand_is_not_made_again() {
-    for (case, rules, left) in [
-        ("refund_by_call", 2, 1100),
-        ("refund_by_call", RULES, 1000),
-        ("refund_by_message", 2, 1100),
-        ("refund_by_message", RULES, 1000),
-    ] {
-        let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &["bank"], Calm, 0);
-        cluster.call("wallet/w", "deposit", &1000).bytes();
-        cluster.call("shop/s", "attempt", &case).stall();
-        cluster.drain();
-        assert_eq!(cluster.view::<i64>("wallet/w", "cash", &()), left, "{case}");
-        // This time the call by hand has an undo too.
-        cluster.call("shop/s", "attempt", &"count_and_uncount").failure();
-        assert_eq!(cluster.view::<(u64, i64)>("shop/s", "books", &()), (0, 0));
-        cluster.assert_replays(1);
+fn an_undo_that_its_request_has_made_by_hand_is_not_made_again() {
+    for way in ["call", "message", "forward", "callee", "callees_message", "stalled_callee"] {
+        let case = format!("refund_by_{way}");
+        assert_eq!(after_case(2, &case), (1100, 0), "{case}");
+        assert_eq!(after_case(RULES, &case), (1000, 1), "{case}");
     }
 }
 
-/// What remains of K23 and K24.
+#[test]
+fn a_call_that_came_before_a_change_is_not_taken_for_its_undo() {
+    assert_eq!(after_case(RULES, "deposit_first"), (1100, 0));
+}
+
+/// What no rule can give: see journal/withheld-undos.md.
 #[test]
 #[should_panic(expected = "money was made")]
 fn a_debit_is_not_refunded_beside_a_credit_to_a_field() {
-    let ops = [at("a", &[Field(-100, true)]), at("a", &[Field(100, false)])];
+    let ops = [at("a", &[Field(-100, true)]), at("b", &[Field(100, false)])];
     let cluster = stall(&crank_forge::app("bank"), RULES, false, &ops);
-    assert_eq!(cluster.combined::<([i64; 3], u64)>("ledger/a", "books").0[0], 0, "money was made");
+    let field = |name| cluster.combined::<([i64; 3], u64)>(name, "books").0[0];
+    assert_eq!(field("ledger/a") + field("ledger/b"), 0, "money was made");
+}
+
+/// Likewise. The callee cannot know whether its caller will go on.
+#[test]
+#[should_panic(expected = "money was made")]
+fn a_failed_callee_is_refunded_only_if_its_caller_makes_up_for_an_earlier_credit() {
+    let (bank, a) = (crank_forge::app("bank"), Target { id: "a".into(), is_nearest: false });
+    let first =
+        [at("b", &[Apply(50, false)]), Try(a, 9000, vec![Apply(-50, true), Sleep(1), Refuse])];
+    let second_try = [&first[..], &[at("a", &[Apply(-50, false)])]].concat();
+    assert_eq!(cash(&stall(&bank, RULES, false, &second_try)), [50, 150]);
+    assert_eq!(cash(&stall(&bank, RULES, false, &first)), [50, 150], "money was made");
 }

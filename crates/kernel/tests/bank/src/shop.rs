@@ -1,6 +1,6 @@
 //! Handlers that fail after steps which a kernel could mistake for each other.
 
-use crankworks::{Context, Result, bail, join};
+use crankworks::{Answer, Context, Result, bail, join};
 
 use crate::Wallet;
 
@@ -32,6 +32,22 @@ impl Shop {
     fn count(&mut self, ctx: Context<Self>, orders: i64) {
         self.orders += orders;
         ctx.undo_by(ctx.me().count(-orders));
+    }
+
+    /// Refunds for a caller that holds the undo.
+    #[internal]
+    #[overlapping]
+    async fn pay_back(ctx: Context<Self>, case: String) -> Result<Answer<()>> {
+        let refund = ctx.actor::<Wallet>("w").deposit(100);
+        match &*case {
+            "refund_by_forward" => return Ok(refund.forward()),
+            "refund_by_callees_message" => refund.send(),
+            _ => refund.await?,
+        }
+        if case == "refund_by_stalled_callee" {
+            bail!("the desk has closed");
+        }
+        Ok(Answer::Value(()))
     }
 
     /// The seats and the orders.
@@ -94,12 +110,18 @@ impl Shop {
                 })??;
                 ctx.yield_now().await;
             }
-            "refund_by_call" | "refund_by_message" => {
+            "deposit_first" => {
+                wallet.withdraw(1).await?;
+                wallet.deposit(100).await?;
+                wallet.withdraw(100).await?;
+            }
+            _ if case.starts_with("refund_") => {
                 wallet.withdraw(100).await?;
                 wallet.withdraw(100).await?;
                 match &*case {
                     "refund_by_call" => wallet.deposit(100).await?,
-                    _ => wallet.deposit(100).send(),
+                    "refund_by_message" => wallet.deposit(100).send(),
+                    _ => ctx.actor::<Shop>("desk").pay_back(case).await?,
                 }
                 ctx.yield_now().await;
             }
