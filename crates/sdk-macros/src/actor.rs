@@ -14,7 +14,7 @@ use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type}
 
 use crate::method::{self, Access, Method, State};
 use crate::plain::codec;
-use crate::{kept_fields, overlap};
+use crate::{kept_closures, kept_fields, overlap};
 
 /// How many changes a second split an actor, unless its type says otherwise.
 const SPLIT_ABOVE: u64 = 1_000;
@@ -88,6 +88,7 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
                 Err(error) => checked = Err(error),
             }
         }
+        kept_closures::clear(function);
         errors.extend(checked.err().map(Error::into_compile_error));
     }
     let generated = generate(options, &block, &methods).unwrap_or_else(Error::into_compile_error);

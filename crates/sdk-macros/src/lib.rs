@@ -3,6 +3,7 @@
 mod actor;
 mod data;
 mod field_uses;
+mod kept_closures;
 mod kept_fields;
 mod layout;
 mod method;

@@ -17,7 +17,7 @@ use crate::task::Reply;
 use crate::undo::{self, RemovedUndo};
 use crate::{
     Actor, Call, Data, Escrow, Fetch, Leg, Result, Splits, Transfer, crank, escrow, host,
-    isolation, root,
+    isolation, kept, root,
 };
 
 /// Everything that a handler of an actor of type `A` can reach. It is free to copy.
@@ -164,8 +164,12 @@ impl<A: Actor> Context<A> {
     /// `ctx.keep_on_failure(|| ctx.emit("tried", &order))`.
     ///
     /// Fields are stored when their step ends, so to keep those, put a whole [`with`](Self::with) inside.
+    ///
+    /// A step that names an undo and changes its fields panics if this closure may have changed one of them, since nothing could
+    /// tell whether the undo is owed. A closure may always read, and in the actor's own block it may write rows and call methods
+    /// that change no field. Wrap any other in [`AssertUnwindSafe`](std::panic::AssertUnwindSafe) if the undo is for every change to the fields.
     pub fn keep_on_failure<R>(self, change: impl FnOnce() -> R) -> R {
-        undo::waive(change)
+        kept::keep(change)
     }
 
     /// Drops this handler's undos, also those to come. Should it or a caller fail in a later crank, the request stalls.

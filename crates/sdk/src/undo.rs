@@ -58,6 +58,14 @@ fn tell_if_used(named: Vec<Message>) {
     }
 }
 
+/// Whether the step under way has named an undo.
+pub fn is_named() -> bool {
+    let named = NAMED.take();
+    let is_named = !named.is_empty();
+    NAMED.set(named);
+    is_named
+}
+
 /// The next crank begins with a new step.
 pub fn end_crank() {
     IS_STEP_USED.set(false);

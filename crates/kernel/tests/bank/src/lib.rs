@@ -3,6 +3,7 @@
 mod gate;
 mod jug;
 mod ledger;
+mod purse;
 mod shop;
 mod vault;
 mod wallet;
@@ -10,8 +11,9 @@ mod wallet;
 use gate::Gate;
 use jug::Jug;
 pub use ledger::{End, Ledger, Op, Target};
+use purse::Purse;
 use shop::Shop;
 use vault::Vault;
 use wallet::Wallet;
 
-crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug);
+crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug, Purse);
