@@ -19,6 +19,7 @@ pub mod rows_in_hand;
 pub mod shown;
 pub mod step;
 pub mod task;
+pub mod turnover;
 pub mod undo;
 pub mod undo_order;
 
@@ -41,7 +42,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::message::{Body, Handle, Message, Waiter};
 use crate::tasks::holders::Holders;
 use crate::tasks::isolation::WriteCounters;
-use crate::tasks::lives::{CrankLife, Lives};
+use crate::tasks::lives::{CrankLife, Lives, Making};
 use crate::tasks::residents::Residents;
 use crate::tasks::rows_in_hand::RowsInHand;
 use crate::tasks::task::{Phase, Task};
@@ -152,11 +153,13 @@ impl Tasks {
     #[inline]
     pub fn commit_life(&mut self, actor: &ActorName, crank: &CrankLife) {
         self.lives.commit(actor, crank);
-        if crank.has_destroyed() {
+        if crank.has_destroyed() || crank.making() == Some(Making::ByConstructor) {
             for id in self.residents.at(actor, self.table.values().map(|task| &**task)) {
-                let mut task = self.remove(&InVat(id, actor.vat())).expect("it was just listed");
-                Arc::make_mut(&mut task).isolation.outlive();
-                self.insert(task);
+                if crank.has_destroyed() || self.lives.turnover().is_from_before(id.0) {
+                    let mut task = self.remove(&InVat(id, actor.vat())).expect("just listed");
+                    Arc::make_mut(&mut task).isolation.outlive();
+                    self.insert(task);
+                }
             }
         }
     }

@@ -49,7 +49,7 @@ impl State {
         let name = incident.name_of(kind, &invocation);
         // A call that the operator has written is for whoever has the name now.
         if is_retry {
-            start.premise = self.tasks.lives().of_failed_undo(number, name);
+            start.premise = self.premise_of_retry((kind, incident), &invocation);
         }
         let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
         let lineage = incident.lineage_of(name, nth);

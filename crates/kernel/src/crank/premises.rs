@@ -2,8 +2,8 @@
 
 use crank_abi::{Address, Caller, Failure, FailureKind, home_id};
 
-use crate::Fault;
 use crate::actors::ActorName;
+use crate::admin::incident::Kind;
 use crate::api::id::TaskId;
 use crate::api::rules::Rules;
 use crate::crank::Crank;
@@ -11,23 +11,43 @@ use crate::crank::commit::Run;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Life, Premise, Start};
+use crate::parts::ESCROW;
 use crate::parts::rows::Rows;
 use crate::state::State;
 use crate::tasks::isolation::{self, Isolation};
-use crate::tasks::lives::CrankLife;
-use crate::tasks::task::{Task, open_start};
+use crate::tasks::lives::{CrankLife, Making};
+use crate::tasks::task::{Phase, Task, open_start};
 use crate::tasks::undo::Status;
+use crate::{Fault, Incident, Invocation};
 
 impl State {
     /// Precedes a switch to these rules.
     pub fn prepare_lives_for(&mut self, rules: u8) -> Result<(), Fault> {
         if !self.head.rules()?.tells_successors_apart
             && Rules::of(rules).is_some_and(|it| it.tells_successors_apart)
-            && self.actors.names().next().is_some()
+            && self.apps.programs().next().is_some()
         {
-            self.tasks.lives_mut().remember_destroys();
+            self.tasks.lives_mut().switch(self.head.next_number());
         }
         Ok(())
+    }
+
+    /// The premise of an operator's retry of this call.
+    pub fn premise_of_retry(
+        &self,
+        (kind, incident): (Kind, &Incident),
+        call: &Invocation,
+    ) -> Option<Premise> {
+        let lives = self.tasks.lives();
+        let is_own = match kind {
+            Kind::Stalled => call.method != ESCROW,
+            Kind::DeadLetter => incident.sender.as_ref().is_some_and(|it| {
+                Address { id: home_id(&it.id), ..it.address() } == call.actor.address()
+            }),
+        };
+        let is_old = is_own && lives.turnover().is_from_before(incident.number);
+        let kept = lives.of_failed_undo(incident.number, incident.name_of(kind, call));
+        kept.or(is_old.then_some(Premise::IsFromBefore))
     }
 }
 
@@ -141,7 +161,28 @@ impl Writer<'_, '_> {
     /// Ends the running actor's life, once this crank is committed.
     pub fn end_life(&mut self) -> Result<(), Fault> {
         if self.crank.state.head.rules()?.tells_successors_apart {
-            self.crank.work.effects.life.end(self.crank.state.tasks.lives().of(self.name));
+            let is_old_undo = open_start(&self.task.start)?.premise == Some(Premise::IsFromBefore);
+            let before = self.crank.state.tasks.lives().of(self.name);
+            self.crank.work.effects.life.end(before, is_old_undo);
+        }
+        Ok(())
+    }
+
+    /// Precedes a write of the fields, on a kernel that keeps its [turnover](crate::tasks::turnover). An actor that gives
+    /// itself its first state stays the same actor.
+    #[inline(never)]
+    pub fn note_if_new(&mut self) -> Result<(), Fault> {
+        if matches!(self.task.phase, Phase::New)
+            && !self.task.origin.is_undo
+            && !self.crank.work.effects.undos.is_bookkeeping()
+            && self.crank.state.actors.root(self.name)?.is_none()
+            && open_start(&self.task.start)?.caller != Caller::Actor(self.actor)
+        {
+            let making = match self.program.splitting(self.actor.actor_type) {
+                Some(it) if it.has_constructor => Making::ByConstructor,
+                _ => Making::Somehow,
+            };
+            self.crank.work.effects.life.make(making);
         }
         Ok(())
     }

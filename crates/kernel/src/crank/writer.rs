@@ -212,6 +212,9 @@ impl<'a> Writer<'a, '_> {
     fn set_root(&mut self, value: &[u8]) -> Result<u64, Halt> {
         // Only bookkeeping gets here from a task that has outlived its actor.
         if !self.task.isolation.is_outlived() && !self.keeps_newer_root()? {
+            if self.crank.state.tasks.lives().turnover().is_kept() {
+                self.note_if_new()?;
+            }
             let writes = self.crank.state.actors.writes();
             self.store(None, value)?;
             self.note_writes(writes);

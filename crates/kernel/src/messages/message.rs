@@ -131,7 +131,7 @@ pub(crate) enum Premise {
     /// For an undo of the `destroy` itself: nobody else has taken the name. The actor gets back this life, and the waiting
     /// handlers from the first of these numbers to the second.
     Revives(Life, Option<(TaskId, TaskId)>),
-    /// For an undo from before version 3 of the rules: it has not been destroyed since its kernel switched.
+    /// For an undo from before version 3 of the rules: its name [has not passed to another](crate::tasks::turnover).
     IsFromBefore,
 }
 

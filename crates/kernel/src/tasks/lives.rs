@@ -9,26 +9,19 @@
 //! An actor gets a life when it first gives an undo, and loses it when it is destroyed, so nothing stays behind. The undo of a
 //! `destroy` gives it back, and takes the marks off its tasks. The escrow's own undos go by [the numbers of its splits](crate::escrow), which branches know too.
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Life, Premise};
-
-/// Beyond so many, a `destroy` is remembered for its whole type.
-const DESTROYED_MAX: usize = 1 << 16;
-/// The first entry among those, which says that they are kept.
-const IS_KEPT: u64 = 0;
+use crate::tasks::turnover::Turnover;
 
 pub(crate) struct Lives {
     of_actors: Table<ActorName, Life>,
     /// By incident, the premise of each undo that has failed, under that call's [name](crate::Incident::name_of).
     of_failed_undos: Table<u64, Vec<(u64, Premise)>>,
-    /// Hashes of the names that were destroyed, on a kernel whose actors may have given undos that name no life.
-    destroyed: Table<u64, ()>,
+    turnover: Turnover,
 }
 
 /// What the crank under way has done to its actor's life.
@@ -37,16 +30,36 @@ pub(crate) struct CrankLife {
     has_destroyed: bool,
     ended: Option<Life>,
     begun: Option<Life>,
+    /// These two are noted only for the sake of the [`Turnover`].
+    making: Option<Making>,
+    is_old_undo: bool,
+}
+
+/// How another's message has made an actor.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Making {
+    /// Its type has no actor otherwise, so a handler that waits here already is taken for a predecessor's.
+    ByConstructor,
+    Somehow,
 }
 
 impl CrankLife {
+    pub fn making(&self) -> Option<Making> {
+        self.making
+    }
+
+    pub fn make(&mut self, making: Making) {
+        self.making = Some(making);
+    }
+
     pub fn has_destroyed(&self) -> bool {
         self.has_destroyed
     }
 
     /// Ends the life of an actor that had this one before the crank.
-    pub fn end(&mut self, before: Option<Life>) {
-        *self = Self { has_destroyed: true, ended: self.now(before).or(self.ended), begun: None };
+    pub fn end(&mut self, before: Option<Life>, is_old_undo: bool) {
+        let ended = self.now(before).or(self.ended);
+        *self = Self { has_destroyed: true, ended, is_old_undo, ..Self::default() };
     }
 
     pub fn give_back(&mut self, life: Life) {
@@ -73,7 +86,7 @@ impl Lives {
         Ok(Self {
             of_actors: Table::restore(Section::Lives, saved)?,
             of_failed_undos: Table::restore(Section::FailedUndoPremises, saved)?,
-            destroyed: Table::restore(Section::DestroyedSinceSwitch, saved)?,
+            turnover: Turnover::restore(saved)?,
         })
     }
 
@@ -84,23 +97,28 @@ impl Lives {
     /// Takes over from a crank that is being committed.
     #[inline]
     pub fn commit(&mut self, actor: &ActorName, crank: &CrankLife) {
+        if crank.has_destroyed && self.turnover.is_kept() {
+            self.turnover.note_destroy(actor, [self.of(actor), crank.ended], crank.is_old_undo);
+        }
+        if crank.making.is_some() {
+            self.turnover.note_new(actor);
+        }
         if crank.has_destroyed || crank.begun.is_some() {
             self.of_actors.set(actor, crank.begun);
         }
-        if crank.has_destroyed && self.destroyed.contains(&IS_KEPT) && !self.may_be_successor(actor)
-        {
-            let is_full = self.destroyed.len() > DESTROYED_MAX;
-            self.destroyed.insert(hashes_of(actor)[usize::from(is_full)], ());
-        }
     }
 
-    /// Begins to remember each `destroy`, for the sake of undos from under earlier rules.
-    pub fn remember_destroys(&mut self) {
-        self.destroyed.insert(IS_KEPT, ());
+    pub fn turnover(&self) -> &Turnover {
+        &self.turnover
+    }
+
+    /// Notes a switch from earlier rules, which has this number among tasks and incidents.
+    pub fn switch(&mut self, number: u64) {
+        self.turnover.begin(number);
     }
 
     pub fn may_be_successor(&self, actor: &ActorName) -> bool {
-        hashes_of(actor).iter().any(|it| self.destroyed.contains(it))
+        self.turnover.may_be_successor(actor, self.of(actor))
     }
 
     /// Keeps what an operator's retry of an incident's undos will need. An empty list forgets the incident.
@@ -113,24 +131,17 @@ impl Lives {
     }
 }
 
-/// Of an actor's name, and of its type alone.
-fn hashes_of(actor: &ActorName) -> [u64; 2] {
-    let (actor_type, id) = actor.address().map(|it| (it.actor_type, it.id)).unwrap_or_default();
-    let of_type = xxh3_64(actor_type.as_bytes());
-    [xxh3_64_with_seed(id.as_bytes(), of_type), of_type]
-}
-
 impl Part for Lives {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.of_actors.checkpoint(delta);
         self.of_failed_undos.checkpoint(delta);
-        self.destroyed.checkpoint(delta);
+        self.turnover.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { of_actors, of_failed_undos, destroyed } = self;
+        let Self { of_actors, of_failed_undos, turnover } = self;
         of_actors.list(listing);
         of_failed_undos.list(listing);
-        destroyed.list(listing);
+        turnover.list(listing);
     }
 }

@@ -1,19 +1,47 @@
 //! An escrow that must be opened.
 
-use crankworks::{Context, Result};
+use std::time::Duration;
 
-/// It has nothing but its escrow.
+use crankworks::{Context, Result, bail};
+
+/// Its amounts are in its escrow.
 #[crankworks::state]
-pub struct Vault {}
+pub struct Vault {
+    loans: u32,
+}
 
 #[crankworks::actor(split)]
 impl Vault {
     #[public]
     fn open() -> Self {
-        Self {}
+        Self { loans: 0 }
     }
 
-    /// Takes 100 in one of four ways, none of which looks at the state.
+    #[public]
+    fn close(&self, ctx: Context<Self>) {
+        ctx.destroy();
+    }
+
+    /// Fails after a step whose undo needs 100.
+    #[public]
+    #[overlapping]
+    async fn borrow_in_vain(ctx: Context<Self>) -> Result<()> {
+        ctx.with(|vault| {
+            vault.loans += 1;
+            ctx.undo_by(ctx.me().repay());
+        })?;
+        ctx.yield_now().await;
+        bail!("no loan was granted")
+    }
+
+    #[internal]
+    #[overlapping]
+    async fn repay(ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().apply([("cash", -100)]).await?;
+        ctx.with(|vault| vault.loans = 0)
+    }
+
+    /// Takes 100 in one of several ways, none of which looks at the state.
     #[public]
     #[overlapping]
     async fn receive(ctx: Context<Self>, how: String) -> Result<()> {
@@ -22,6 +50,10 @@ impl Vault {
             "apply" => escrow.apply(changes).await?,
             "hold" => escrow.hold(changes).await?.commit().await,
             "until" => escrow.until(ctx.now_ms() + 100).apply(changes).await?,
+            "later" => {
+                ctx.sleep(Duration::from_secs(5)).await;
+                escrow.apply(changes).await?
+            }
             _ => escrow.deposit([("cash", 100)])?,
         }
         Ok(())
