@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use crank_abi::home_id;
+use crank_abi::{Address, home_id};
 use serde::{Deserialize, Serialize};
 
+use crate::NAME_BYTES_MAX;
+use crate::actors::ActorName;
 use crate::parts::rows::Rows;
 use crate::state::State;
 
@@ -51,8 +53,17 @@ impl ActorFilter {
 }
 
 impl State {
-    /// The first ids, in the order of their bytes. Actors are kept by their hashes, so this looks at every one.
+    /// The first ids, in the order of their bytes. Actors are kept by their hashes, so this looks at every one, unless one alone is wanted.
     pub fn list_actors(&self, filter: &ActorFilter, fuel: &mut u64) -> Vec<String> {
+        if let [IdPattern::Exactly(id)] = &filter.visible[..]
+            && id.len() <= NAME_BYTES_MAX
+            && let actor = (Address { actor_type: &filter.actor_type, id })
+            && let Some(vat) = self.apps.vat_of(actor)
+        {
+            *fuel += NAME_FUEL;
+            let is_in_use = Rows::new(&self.actors, &ActorName::new(vat, actor)).is_in_use();
+            return Vec::from_iter((is_in_use && filter.admits(id)).then(|| id.clone()));
+        }
         let (mut first, most) = (BTreeSet::<String>::new(), usize::from(filter.most));
         for name in self.actors.names() {
             *fuel += NAME_FUEL;

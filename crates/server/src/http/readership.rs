@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use crank_kernel::{ActorId, Answer, App, Code, FEED_GUARD, Problem, Query};
+use crank_kernel::{
+    ActorFilter, ActorId, Answer, App, Code, FEED_GUARD, IdPattern, Problem, Query,
+};
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
 use futures_util::future::join_all;
@@ -12,6 +14,7 @@ use serde_json::Value;
 use tokio::time::Instant;
 
 use super::answer::interpret;
+use super::consents::Consents;
 use super::error::ApiError;
 use super::{ApiState, Pass};
 
@@ -22,11 +25,13 @@ const CBOR_TRUE: &[u8] = &[0xf5];
 /// A stream holds places for so many reads.
 const READS_AT_ONCE: usize = 64;
 
-/// What actors have said about one client. That holds only for the events that were emitted before they were asked.
+/// What actors have said about the client of one stream. A verdict holds only for the events that were emitted before it was
+/// asked for. But an actor that has been destroyed cannot be asked again, so its last consent stands.
 #[derive(Default)]
 pub struct Readership {
     unguarded_types: HashSet<String>,
     verdicts: HashMap<ActorId, Result<bool, ApiError>>,
+    consents: Consents,
 }
 
 enum Leave {
@@ -44,13 +49,14 @@ impl Readership {
         })
     }
 
-    /// Asks those actors that have not been asked. Fails if one of them cannot answer now.
+    /// Asks these actors anew. Fails if one of them cannot answer now.
     pub async fn learn(
         &mut self,
         api: &ApiState,
         pass: &Pass,
         mut actors: BTreeSet<&ActorId>,
     ) -> Result<(), ApiError> {
+        (self.unguarded_types, self.verdicts) = Default::default();
         loop {
             actors.retain(|it| {
                 !self.unguarded_types.contains(&it.actor_type) && !self.verdicts.contains_key(it)
@@ -59,16 +65,30 @@ impl Readership {
                 return Ok(());
             }
             let asks = Vec::from_iter(
-                actors.iter().take(READS_AT_ONCE).map(|it| Self::ask(api, pass, it)),
+                actors.iter().take(READS_AT_ONCE).map(|it| self.ask_again(api, pass, it)),
             );
             let answers = join_all(asks).await;
             for (&actor, leave) in actors.iter().zip(answers) {
                 if matches!(leave, Ok(Leave::NotNeeded)) {
                     self.unguarded_types.insert(actor.actor_type.clone());
                 }
+                self.consents.set(actor, matches!(leave, Ok(Leave::Given)));
                 self.verdicts.insert(actor.clone(), verdict_of(actor, leave)?);
             }
         }
+    }
+
+    async fn ask_again(
+        &self,
+        api: &ApiState,
+        pass: &Pass,
+        actor: &ActorId,
+    ) -> Result<Leave, ApiError> {
+        let leave = Self::ask(api, pass, actor).await;
+        if leave.is_err() && self.consents.contains(actor) && !exists(api, pass, actor).await? {
+            return Ok(Leave::Given);
+        }
+        leave
     }
 
     /// Whether an actor is known to let the client read its events. Fails if its guard has said neither yes nor no.
@@ -127,6 +147,20 @@ impl Readership {
             .then_some(Leave::Given)
             .ok_or_else(|| Problem::new(Code::Forbidden, detail()).into())
     }
+}
+
+async fn exists(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<bool, ApiError> {
+    let filter = ActorFilter {
+        principal: pass.principal().to_owned(),
+        actor_type: actor.actor_type.clone(),
+        prefix: String::new(),
+        visible: vec![IdPattern::Exactly(actor.id.clone())],
+        after: None,
+        most: 1,
+    };
+    let kernel = api.kernel_of_named(actor).await?;
+    let (answer, _) = api.ask(kernel, Query::Actors(Box::new(filter))).await?;
+    Ok(answer != Answer::Actors(Vec::new()))
 }
 
 /// What an actor's events get. It fails only for a trouble that would meet the other actors too.

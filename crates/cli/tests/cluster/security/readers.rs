@@ -85,15 +85,41 @@ fn an_actor_that_guards_its_feed_guards_its_events_in_the_kernels_stream() {
     assert_eq!(Vec::from_iter(heard.iter().map(|event| &event["id"])), ["eve"]);
 }
 
-#[test]
-fn an_open_stream_goes_by_what_a_guard_says_after_each_event() {
-    let cluster = start_diaries(1);
-    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
-    let mut stream = connect(&cluster, 1);
+/// The topics that Eve hears on one stream of the first kernel.
+fn follow_topics(cluster: &Cluster) -> impl Iterator<Item = Value> + use<> {
+    let eve = Token::new(cluster, "--principal eve --scope */*/*");
+    let mut stream = connect(cluster, 1);
     let head = "GET /v1/events?kernel=0 HTTP/1.1\r\nhost: node";
     write!(stream, "{head}\r\nauthorization: Bearer {}\r\n\r\n", eve.text).unwrap();
     let lines = BufReader::new(stream).lines().map_while(Result::ok);
-    let mut topics = lines.flat_map(|line| frames(line.as_bytes())).map(|it| it["topic"].clone());
+    lines.flat_map(|line| frames(line.as_bytes())).map(|it| it["topic"].clone())
+}
+
+#[test]
+fn a_destroyed_actors_last_verdict_stands() {
+    let cluster = start_diaries(1);
+    let mut topics = follow_topics(&cluster);
+    let mut heard_after = |call: Request| {
+        cluster.send(&call).unwrap();
+        cluster.send(&Request::call("diary", "eve", "write")).unwrap();
+        topics.by_ref().take_while(|topic| topic != "written").count()
+    };
+    for (actor_type, id, verdicts) in
+        [("room", "a", &[true][..]), ("deal", "a", &[true]), ("room", "b", &[true, false])]
+    {
+        let mut heard = 0;
+        for is_open in verdicts {
+            heard = heard_after(Request::call(actor_type, id, "announce").args(is_open).unwrap());
+            assert_eq!(heard, usize::from(*is_open));
+        }
+        assert_eq!(heard_after(Request::call(actor_type, id, "close")), heard, "{actor_type}/{id}");
+    }
+}
+
+#[test]
+fn an_open_stream_goes_by_what_a_guard_says_after_each_event() {
+    let cluster = start_diaries(1);
+    let mut topics = follow_topics(&cluster);
     for is_open in [false, true, false] {
         cluster.send(&Request::call("room", "r", "announce").args(&is_open).unwrap()).unwrap();
         cluster.send(&Request::call("diary", "eve", "write")).unwrap();

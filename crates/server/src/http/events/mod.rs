@@ -51,6 +51,7 @@ struct Listener {
     api: Arc<ApiState>,
     pass: Pass,
     outbox: Outbox,
+    readership: Readership,
     kernel: KernelId,
     request: ActorRequest,
     /// How far it has read, and how far the client knows that it has.
@@ -118,6 +119,7 @@ async fn open(
             api,
             pass,
             outbox,
+            readership: Readership::default(),
             kernel,
             request,
             cursor,
@@ -164,15 +166,14 @@ impl Listener {
     async fn pass_on(&mut self, frames: Vec<Arc<Frame>>) -> Result<(), ApiError> {
         let emitters = frames.iter().filter(|it| self.wants(it)).map(|it| &it.actor).collect();
         let waiting = self.outbox.hold(frames.iter().map(|it| it.text.len()).sum())?;
-        let mut readership = Readership::default();
-        readership.learn(&self.api, &self.pass, emitters).await?;
+        self.readership.learn(&self.api, &self.pass, emitters).await?;
         self.api.guard.ready().await;
         self.pass.check()?;
         drop(waiting);
         let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");
-            match self.wants(&frame).then(|| readership.admits(&frame.actor)) {
+            match self.wants(&frame).then(|| self.readership.admits(&frame.actor)) {
                 Some(Ok(true)) => {
                     chunk.extend_from_slice(&frame.text);
                     self.told = Some(frame.cursor);

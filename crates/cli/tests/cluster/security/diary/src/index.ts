@@ -68,6 +68,30 @@ export class Room {
     ctx.emit(isOpen ? "opened" : "shut", null);
   }
 
+  @method close(): void {
+    ctx.emit("closed", null);
+    ctx.destroy();
+  }
+
+  @view authorize_feed(): boolean {
+    return this.isOpen;
+  }
+}
+
+@actor
+export class Deal {
+  constructor(public isOpen: boolean) {}
+
+  @method static announce(isOpen: boolean): Deal {
+    ctx.emit(isOpen ? "opened" : "shut", null);
+    return new Deal(isOpen);
+  }
+
+  @method close(): void {
+    ctx.emit("closed", null);
+    ctx.destroy();
+  }
+
   @view authorize_feed(): boolean {
     return this.isOpen;
   }
