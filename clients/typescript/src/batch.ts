@@ -9,6 +9,15 @@ import { asLine, type Keyed } from "./request.js";
 
 /** Few enough to stay within what a principal may have unanswered at a node. */
 export const LINES_MAX = 1000;
+/** Only a single line makes a larger body. By default, nginx takes 1 MiB. */
+const BODY_BYTES_MAX = 512 << 10;
+
+/** Takes as many lines from the front as go into one body. */
+export function takeBody<T extends { line: string }>(all: T[], linesMax = LINES_MAX): T[] {
+  let bytes = 0;
+  const end = all.findIndex((it, index) => index >= linesMax || (bytes += Buffer.byteLength(it.line)) > BODY_BYTES_MAX);
+  return all.splice(0, end < 0 ? all.length : Math.max(1, end));
+}
 
 interface Line<T> {
   text: string;
@@ -18,11 +27,10 @@ interface Line<T> {
 
 export async function sendAll<T>(nodes: Nodes, requests: Keyed[], effortFor: (request: Keyed) => Effort) {
   // All are written first, so that an argument that is not JSON throws before any has been sent.
-  const written = requests.map((request) => ({ text: asLine(request), request }));
+  const written = requests.map((request) => ({ line: asLine(request), request }));
   const ends: (Answer<T> | CrankError)[] = [];
-  for (let start = 0; start < written.length; start += LINES_MAX) {
-    const group = written.slice(start, start + LINES_MAX);
-    const lines: Line<T>[] = group.map((it) => ({ ...it, effort: effortFor(it.request) }));
+  while (written.length > 0) {
+    const lines: Line<T>[] = takeBody(written).map((it) => ({ text: it.line, effort: effortFor(it.request) }));
     for (let unsettled = lines; unsettled.length > 0;) {
       const pauseMs = await attempt(nodes, unsettled);
       unsettled = unsettled.filter((line) => !line.end);

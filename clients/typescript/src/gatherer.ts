@@ -3,7 +3,7 @@
 // A request of its own costs this process eight times as much as a line of a batch.
 
 import { type Answer, Setback, unanswered } from "./answer.js";
-import { exchange, LINES_MAX } from "./batch.js";
+import { exchange, LINES_MAX, takeBody } from "./batch.js";
 import type { Nodes } from "./nodes.js";
 
 /** Each holds 65 places of its principal's allowance, and each line one. There are at least 4,096. */
@@ -60,7 +60,7 @@ export class Gatherer {
     while (this.#waiting.length > 0 && this.#batches < BATCHES_MAX && this.#linesOut < this.linesOutMax) {
       clearTimeout(this.#stuck);
       this.#stuck = undefined;
-      void this.#send(this.#waiting.splice(0, Math.min(LINES_MAX, this.linesOutMax - this.#linesOut)));
+      void this.#send(takeBody(this.#waiting, Math.min(LINES_MAX, this.linesOutMax - this.#linesOut)));
     }
     if (this.#waiting.length > 0) this.#stuck ??= setTimeout(() => this.#release(), STUCK_MS);
   }

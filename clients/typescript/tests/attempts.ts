@@ -342,3 +342,20 @@ test("a running call at its deadline does not cut short those that share its bat
   const hurried: Promise<void> = assert.rejects(gatherer.attempt("", 1, true));
   assert.equal((await patient).result, 1);
 });
+
+test("no call is too large for a proxy because of the calls beside it", async () => {
+  const server = createServer(async (request, response) => {
+    const body = await text(request);
+    if (Buffer.byteLength(body) > 1 << 20) return void response.writeHead(413).end();
+    const answers = body.trimEnd().split("\n").map((_, index) => line(index));
+    response.writeHead(200, { "crank-cluster": "a" }).end(answers.join(""));
+  });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  server.on("connection", (socket) => socket.unref());
+  const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const client = new Client({ urls, timeoutMs: 180_000 });
+  const sizes = [...Array<number>(900).fill(1000), 150_000, 1, 330_000];
+  const calls = () => sizes.map((size) => ({ ...CALL, args: "€".repeat(size) }));
+  assert.equal((await client.batch(calls())).filter((end) => end instanceof CrankError).length, 0);
+  await Promise.all(calls().map((call) => client.send(call)));
+});
