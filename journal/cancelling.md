@@ -52,5 +52,5 @@ On three real nodes, 3,000 TypeScript requests waited through an upgrade. Their 
 
 - An app's undo that fails still stalls its request. The cancel then answers `undo_failed`.
 - A request that is forwarded on for ever, and never waits in any handler, is never found.
-- A forced recovery does not know that lost batches had cancelled a request. It goes on, and what they sent is listed. That case was reasoned about, and has no test of its own.
+- A forced recovery does not know that lost batches had cancelled a request. It goes on, and what they sent is listed. That case was only reasoned about, and hid [a bug](bugs/k118-lost-cancel.md).
 - A trace looks for cancels only if it finds no outcome without them, so it seldom shows one that was refused.

@@ -45,7 +45,7 @@ So the old layouts stand apart, in `crates/format-5`, and the new state is built
 The real old kernel ran four stories, mostly with one crank in each batch, and its records were kept after every batch. The test converts at each such moment of a split, a recall and a merge that has no obstacle, in
 Rust and TypeScript. It drops all packets, repeats every call under its key, and demands the old receipts and exact books. Then it spends all that the actor has, and one more. The files take 1.4 MB, mostly for the old modules.
 
-A recall in transit is never converted in these stories, because the change that waits for it is an obstacle. A unit test has its arithmetic. Calls to the outside that wait for room, and requests in doubt after a vouch, are converted but are in no story.
+A recall in transit is never converted in these stories, because the change that waits for it is an obstacle. A unit test has its arithmetic. Calls to the outside that wait for room, and requests in doubt after a vouch, are in no story, so [their tests](bugs/k109-four-paths-without-a-test.md) write them by hand.
 
 An independent check then compared the old source with the new. Equal layouts had been taken for equal meanings, which is wrong for [a stored hash](bugs/hashes-drift-across-formats.md).
 

@@ -62,11 +62,9 @@ impl Shares {
         all.map(|(asset, share)| Some((asset, Share(share.try_into().ok()?)))).collect()
     }
 
-    /// Looks in such bytes.
+    /// Looks in such bytes, unless they are damaged. The library would then panic, or find a wrong share.
     pub fn find(bytes: &[u8], asset: &str) -> Option<Share> {
-        // The library would panic at a root that is out of range. A fault drill alters just these last bytes of a row.
-        let [root @ .., _, _, _, _] = *bytes.last_chunk::<12>()?;
-        (u64::from_le_bytes(root) < bytes.len() as u64).then_some(())?;
+        fst::raw::Fst::new(bytes).and_then(|table| table.verify()).ok()?;
         let found = fst::Map::new(bytes).ok()?.get(asset);
         found.map_or(Some(Share::UNLISTED), |share| share.try_into().ok().map(Share))
     }

@@ -5,6 +5,7 @@ use crank_kernel::{Answer, Command, KernelId, Query};
 use serde_json::json;
 
 use crate::cluster::{actor, encode};
+use crate::garbled_books::map_of;
 use crate::lost_books::assert_free;
 use crate::shops::{SHOP, order, run, seats, shops};
 
@@ -67,4 +68,16 @@ fn a_branch_gives_no_result_that_is_too_large_to_send() {
         assert!((round.min(10) * 100_000..=1 << 20).contains(&result.len()), "round {round}");
     }
     assert_eq!(cluster.combined::<u32>(SHOP, "kinds"), 2501);
+
+    // Only false rows reach the refusal: each long name is given two twins.
+    let mut records = cluster.members[away].kernel.records();
+    for (key, value) in records.clone().into_iter().filter(|it| map_of(&it.0) == Some("/a")) {
+        let Some(at) = key.windows(2).rposition(|it| it == b"__") else { continue };
+        for letter in [b"x", b"y"] {
+            records.insert([&key[..at], letter, &key[at + 1..]].concat().into(), value.clone());
+        }
+    }
+    let answer = cluster.restore(away, records).query(&query).unwrap();
+    let Answer::View(Err(failure)) = answer else { panic!("it is not refused") };
+    assert!(failure.message.contains("a branch's result"), "{failure:?}");
 }
