@@ -132,7 +132,8 @@ pub(super) fn guard<T>(work: impl FnOnce() -> T) -> Result<T, LogError> {
     let result = catch_unwind(AssertUnwindSafe(work));
     GUARDED.set(false);
     result.map_err(|panic| {
-        let reason = panic.downcast_ref::<String>().map_or("raft-engine panicked", String::as_str);
-        LogError::Failed(reason.to_owned())
+        let formatted = panic.downcast_ref::<String>().map(String::as_str);
+        let reason = formatted.or(panic.downcast_ref::<&str>().copied());
+        LogError::Failed(reason.unwrap_or("raft-engine panicked").to_owned())
     })
 }

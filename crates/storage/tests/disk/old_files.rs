@@ -155,3 +155,19 @@ fn a_steady_load_is_seldom_written_twice() {
     let moved = numbers.max().unwrap_or(0_u64) * sizes.file_bytes;
     assert!(moved < written / 10, "{moved} bytes of {written} were moved");
 }
+
+/// The engine then has more spare files than it means to keep, which one of its debug assertions takes for a bug.
+#[test]
+fn writes_that_fill_files_during_a_purge_do_not_fail_the_log() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut log, entries) = begin(root.path());
+    for index in 1..=1500 {
+        // Entries are cut in bursts, so that a purge has many files to delete.
+        let (cut, entries) =
+            ((index % 20 == 0).then(|| BatchIndex(index - 1)), vec![entry(index, vec![7; 5000])]);
+        let (id, kernel, label) = (WriteId(0), KernelId(0), "label".into());
+        log.write(&[Write { id, kernel, clear: false, cut, entries, label }]).unwrap();
+    }
+    drop(log);
+    assert_eq!(open_log(root.path()).unwrap().1[&QUIET].1, entries);
+}
