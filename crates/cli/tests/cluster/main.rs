@@ -41,6 +41,7 @@ mod keys;
 mod levers;
 mod live_history;
 mod lost_disks;
+mod lost_early;
 mod lost_majority;
 mod members;
 #[allow(dead_code, reason = "the kernel's tests use the rest")]
