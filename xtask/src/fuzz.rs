@@ -11,13 +11,14 @@ use anyhow::{Context, Result, ensure};
 use crate::shell::{cargo, command, read, root, run};
 
 /// The names in `crank_fuzzing::TARGETS`. To import them, xtask would have to build the whole system.
-const TARGETS: [&str; 9] = [
+const TARGETS: [&str; 10] = [
     "frames",
     "peers",
     "log",
     "archive",
     "export",
     "batches",
+    "transfers",
     "records",
     "modules",
     "module-bytes",
@@ -47,6 +48,7 @@ impl Options {
         run(build.args(["--target-dir", "target/fuzz"]))
             .context("libFuzzer needs a C++ compiler")?;
         crank_forge::build_app("tidewater", true)?;
+        crank_forge::build_app("shops", true)?;
         let host = read(&mut command("rustc", &["--print", "host-tuple"]))?;
         let program = root().join("target/fuzz").join(host.trim()).join("release/fuzz");
 

@@ -13,6 +13,7 @@ mod log;
 mod market;
 mod modules;
 mod peers;
+mod transfers;
 
 use arbitrary::Unstructured;
 
@@ -20,13 +21,14 @@ use arbitrary::Unstructured;
 pub type Target = fn(&mut Unstructured<'_>) -> arbitrary::Result<()>;
 
 /// Every target, by name.
-pub const TARGETS: [(&str, Target); 9] = [
+pub const TARGETS: [(&str, Target); 10] = [
     ("frames", frames::decode),
     ("peers", peers::talk),
     ("log", log::open),
     ("archive", files::load),
     ("export", files::replay),
     ("batches", kernels::run),
+    ("transfers", transfers::run),
     ("records", kernels::restore),
     ("modules", modules::run_generated),
     ("module-bytes", modules::load_bent),
