@@ -794,3 +794,5 @@ An independent check read these changes in abe07411..99a16f99, and ran none of t
 - The reproductions `k1-...`, `k2-...` and `k65-...`: rightly changed, to show what is left of each bug. Their controls and exact demands stay. The fixed cases that they showed are now only in the kernel's `old_writes` and `held_back`, and no longer on real nodes.
 - The simulator (61372727): as strict. Earlier seeds draw the same faults in the same order, and inquiries get real answers only under the new fault. Two new probes that need `--repairs` are excused from the list of unreached ones, and `seeds.rs` requires both.
 - All other tests in that range are new, or only gain cases.
+- Later, cli `limits::a_principal_has_only_so_many_bytes_of_answers_unread` (a24a0681): the same assertions, but **weaker** on the size of the bound. It had to act within 1,200 unread answers. Now 300 more are asked for every 10 s, for up to 180 s, so a bound about five times as high would pass. Asking again only for the reads that were refused would be as strict.
+- Later, cli `client_cases`: stricter. It gains a node that restarts under a feed.

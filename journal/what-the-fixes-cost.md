@@ -119,3 +119,15 @@ Three alternating runs of `bench/run saturate-wide --seconds 12`, on quick build
 | µs of CPU a settlement | 410, 357, 380 | 340, 295, 317 |
 
 One run of the full `cargo xtask build` settled 87,000 a second at 323 µs, which is no better than the quick one. Its profile is still that of `72f2b53`.
+
+## With the third rules
+
+Three alternating runs of `bench/run half-clearing`, on quick builds and 32 cores that ran nothing else. Every answer was right.
+The host took time from the machine in all but the third pair, so that pair says most: 2% fewer settlements, 8% more CPU for each, and the same p99.
+
+| | `96095e44` | `612b4e77` |
+|---|---|---|
+| Thousands settled a second, at saturation | 104, 74, 120 | 64, 71, 118 |
+| µs of CPU a settlement, at saturation | 198, 215, 186 | 254, 247, 201 |
+| p99 in ms, at half of saturation | 35, 57, 28 | 87, 46, 29 |
+| Seconds for which its cores waited for the host | 129, 364, 34 | 384, 229, 4 |

@@ -1,6 +1,12 @@
-# A test waited in vain for an answer to be withheld
+# The test of the bound on unread answers failed now and then
 
-**Fixed in part.** It is K88. `a_principal_has_only_so_many_bytes_of_answers_unread` has failed twice in full runs, at loads of 400 and of about 90.
+**Fixed.** CI showed it twice under load: `a_principal_has_only_so_many_bytes_of_answers_unread` waited in vain for a single read to be withheld. The test was wrong, and the bound held.
 
-It needs over 500 of its 1,200 reads to be answered, and a busy kernel may refuse more. The sockets may also take further answers after the last read was refused, which makes room again. It now opens a further stream for each ten seconds that it waits, and demands the same of all of them.
-Which of the two it was is not known, since neither run kept its answers.
+The test leaves 1,200 large answers unread. About 535 fill the principal's 64 MiB, and the others are withheld. A chunk counts until its socket has taken all of it, and a socket takes a few MiB.
+If a stream's last chunk is small, and leaves after the last reply, there is room again for good. The single read then fits.
+
+The first guess was that a busy kernel refused the reads. In 22 runs under load that counted the statuses, none was refused for any other reason than the bound.
+The first remedy was to open further streams. That failed in 8 of 30 runs: each new stream filled the room with 18 answers, which its own socket then took.
+
+Now each round of the test sends the same 1,200 reads, and demands that the bound acts within them, that another principal is served, and that the room comes back. One of the rounds must withhold the single read.
+Twenty runs under the same load passed.

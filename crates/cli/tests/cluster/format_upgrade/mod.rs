@@ -396,7 +396,10 @@ fn a_secure_folder_with_a_gap_in_its_history_is_upgraded_once_that_is_accepted()
     };
     let lost = old.wait_for("the first segments on every node", first_segments).unwrap();
     old.close().unwrap();
-    lost.iter().for_each(|file| fs::remove_file(file).unwrap());
+    lost[..2].iter().for_each(|file| fs::remove_file(file).unwrap());
+    let from_the_last_copy = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    passes(&mut upgrade(&old, old.folder(), &from_the_last_copy.path().join("new")));
+    fs::remove_file(&lost[2]).unwrap();
 
     let prepare = |folder: &Path| {
         fails(&mut upgrade(&old, old.folder(), folder), "--accept-gaps");

@@ -72,6 +72,13 @@ fn strangers_who_say_nothing_or_dawdle_keep_nobody_out_and_are_shown_the_door() 
     assert_eq!(known.ask(&balance_of("a")).unwrap()["status"], 200);
 }
 
+/// How many calls and reads node 1 has had a reply to.
+fn replies(cluster: &Cluster) -> usize {
+    let page = String::from_utf8(cluster.get(1, "/metrics").unwrap().body.into()).unwrap();
+    let counts = page.lines().filter(|line| line.starts_with("crank_requests_total"));
+    counts.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap()).sum()
+}
+
 #[test]
 fn a_principal_has_only_so_many_bytes_of_answers_unread() {
     // So few lines are read at once, before any answer can stop their stream.
@@ -84,33 +91,30 @@ fn a_principal_has_only_so_many_bytes_of_answers_unread() {
         cluster.send(&Request::call("firm", firm, "open").args(&open).unwrap()).unwrap();
     }
     let token = Token::new(&cluster, "--principal exchange --scope */*/*");
-    let mut streams: Vec<_> = (0..4).map(|_| Stream::open(&cluster, 1, &token).unwrap()).collect();
-    streams.iter_mut().for_each(|stream| stream.send(&balance_of("a"), READS));
-
-    let read = |cluster: &Cluster| token.get(cluster, 1, "/v1/actors/firm/b/balance");
-    let mut sent_at = std::time::Instant::now();
-    let is_withheld = |cluster: &Cluster| {
-        // Too few answers wait if a busy kernel refuses reads, or if the sockets take some late.
-        if sent_at.elapsed().as_secs() >= 10
-            && let Ok(mut stream) = Stream::open(cluster, 1, &token)
-        {
-            stream.send(&balance_of("a"), READS);
-            streams.push(stream);
-            sent_at = std::time::Instant::now();
-        }
-        String::from_utf8_lossy(&read(cluster).body).contains("large answers wait").then_some(())
-    };
-    cluster.wait_for("an answer to be withheld", is_withheld).unwrap();
     let other = Token::of_firm(&cluster, "b", "");
-    let is_served = |cluster: &Cluster| {
-        (other.get(cluster, 1, "/v1/actors/firm/b/balance").status == 200).then_some(())
+    let read = |cluster: &Cluster, by: &Token| by.get(cluster, 1, "/v1/actors/firm/b/balance");
+
+    // A socket that takes answers after the last one was withheld leaves room for a single read. So
+    // only some rounds show that such a read is withheld too. All else is demanded of each round.
+    let withholds_a_single_read = |_| {
+        let all = replies(&cluster) + 4 * READS;
+        let mut streams = [(); 4].map(|()| Stream::open(&cluster, 1, &token).unwrap());
+        streams.iter_mut().for_each(|stream| stream.send(&balance_of("a"), READS));
+        cluster.wait_for("all replies", |it| (replies(it) >= all).then_some(())).unwrap();
+        let single = read(&cluster, &token);
+
+        let is_served = |it: &Cluster| (read(it, &other).status == 200).then_some(());
+        cluster.wait_for("another principal to be served", is_served).unwrap();
+        let mut statuses = Vec::new();
+        for stream in &mut streams {
+            statuses.extend((0..READS).map(|_| stream.next().unwrap()["status"].clone()));
+        }
+        assert!(statuses.iter().all(|status| status == 200 || status == 429));
+        assert!(statuses.contains(&json!(429)), "all answers were kept");
+        cluster.wait_for("room", |it| (read(it, &token).status == 200).then_some(())).unwrap();
+        String::from_utf8_lossy(&single.body).contains("large answers wait")
     };
-    cluster.wait_for("another principal to be served", is_served).unwrap();
-    for stream in &mut streams {
-        let mut statuses = (0..READS).map(|_| stream.next().unwrap()["status"].clone());
-        assert!(statuses.all(|status| status == 200 || status == 429));
-    }
-    cluster.wait_for("room", |cluster| (read(cluster).status == 200).then_some(())).unwrap();
+    assert!((0..20).any(withholds_a_single_read));
 }
 
 #[test]
