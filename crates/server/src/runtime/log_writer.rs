@@ -57,6 +57,7 @@ impl LogWriter {
     ) -> io::Result<Self> {
         let (sender, jobs) = mpsc::channel();
         let (pending, unsealed, full) = Default::default();
+        let log = log.checking_batches();
         let writer = Writer { log, space, inbox, metrics, maps, pending, unsealed, full };
         let runtime = Handle::current();
         std::thread::Builder::new()

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crank_kernel::{BatchIndex, KernelId};
+use crank_kernel::{Batch, BatchIndex, KernelId};
 use crank_node::{Entry, Write};
 
 pub use engine::{LogSizes, catches_panics};
@@ -47,6 +47,7 @@ pub struct Log {
     /// How many of the caller's writes are in `unwritten`. Their ids say nothing: each shard of a node
     /// numbers its own.
     writes_taken: usize,
+    checks_batches: bool,
     failure: Option<String>,
 }
 
@@ -99,8 +100,17 @@ impl Log {
             ledger,
             unwritten: Vec::new(),
             writes_taken: 0,
+            checks_batches: false,
             failure: None,
         })
+    }
+
+    /// From now on, a write fails if one of its batches no longer matches its checksum.
+    ///
+    /// On the disk, such a batch would look like one that was confirmed and damaged afterwards. Its group would wait for an
+    /// intact copy, and there may be none.
+    pub fn checking_batches(self) -> Self {
+        Self { checks_batches: true, ..self }
     }
 
     /// Writes all of these or none, and syncs once.
@@ -200,6 +210,12 @@ impl Log {
     fn append(&mut self) -> Result<(), LogError> {
         let stamp = Stamp { serial: self.serial + 1, digest: self.ledger.digest() };
         let mut batch = engine::batch(&self.unwritten, stamp.encode(self.salt))?;
+        // The engine has its own copy by now, so a later flip cannot reach both the disk and the peers.
+        let mut entries = self.unwritten.iter().flat_map(|change| &change.entries);
+        if self.checks_batches && !entries.all(|entry| Batch::is_intact(&entry.batch)) {
+            let words = "a batch was damaged before it was written; test this machine's memory";
+            return Err(LogError::Failed(words.into()));
+        }
         let pause = self.unwritten.iter().any(|change| change.rewinds).then(|| self.purger.pause());
         let bytes = engine::guard(|| self.engine.write(&mut batch, true))??;
         drop(pause);

@@ -277,3 +277,21 @@ fn a_finished_file_that_is_cut_short_is_named_before_the_engine_can_panic() {
     let error = open_log(folder_of(&files).path()).err().expect("it is refused");
     assert!(matches!(&error, LogError::Damaged(_, it) if it.0.contains("from byte")), "{error}");
 }
+
+#[test]
+fn a_batch_that_was_damaged_in_memory_is_never_written() {
+    let root = tempfile::tempdir().unwrap();
+    let write = |index, batch: Vec<u8>| {
+        let position = Position { term: 1, index: BatchIndex(index) };
+        let entries = vec![Entry { position, batch: batch.into() }];
+        let (id, label) = (WriteId(index), "label".into());
+        [Write { id, kernel: KERNELS[0], clear: false, cut: None, entries, label }]
+    };
+    let mut batch = crank_kernel::Batch::default().encode().to_vec();
+    let mut log = open_log(root.path()).unwrap().0.checking_batches();
+    log.write(&write(1, batch.clone())).unwrap();
+    let sound = recover(&snapshot(root.path()));
+    batch[0] ^= 17;
+    assert!(matches!(log.write(&write(2, batch)), Err(LogError::Failed(_))));
+    assert!(sound.is_some() && recover(&snapshot(root.path())) == sound);
+}
