@@ -62,6 +62,8 @@ pub enum Event {
     Archive(KernelId, archive::Report),
     /// The answer to [`Effect::Inquire`](crate::Effect::Inquire): the latest batch that anyone knows to be committed.
     Reached(KernelId, (Era, BatchIndex)),
+    /// The shared store says that a kernel was reopened, and has committed this batch since. It may say so again and again.
+    Reopened(KernelId, (Era, BatchIndex)),
     /// An operator acts on this node's replica of a kernel.
     Intervene(KernelId, Intervention),
     /// These nodes have been removed from the cluster, and never vote again. It must come before a vouch.

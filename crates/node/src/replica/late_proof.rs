@@ -24,11 +24,24 @@ impl Replica {
         let Some((reached, heard)) = self.late_proof else { return };
         let is_led = self.leader().is_some() && self.is_serving();
         if is_led && cx.since(heard) > cx.config.timing.out_of_touch_after() {
-            self.resign(cx);
-            self.rejoin =
-                Rejoin::after_restart(cx.config.me, Boot(cx.random.next_u64()), self.label.disk);
-            self.placed(cx);
+            self.rejoin_anew(cx, 0);
             self.rejoin.reached(reached, &self.log_summary());
         }
+    }
+
+    /// An operator has reopened the kernel in this era. A replica that still takes part in an earlier one was taken for lost.
+    pub fn hear_of_reopening(&mut self, cx: &mut Context, reached: (Era, BatchIndex)) {
+        if era_of(self.consensus.term()) < reached.0 && self.rejoin.is_caught_up() {
+            self.rejoin_anew(cx, 0);
+            self.hear_of_reach(cx, reached);
+        }
+    }
+
+    /// Abstains, and has its peers forget what it has promised, as after a restart.
+    pub(super) fn rejoin_anew(&mut self, cx: &mut Context, salt: u64) {
+        self.resign(cx);
+        let boot = Boot(cx.random.next_u64() ^ salt);
+        self.rejoin = Rejoin::after_restart(cx.config.me, boot, self.label.disk);
+        self.placed(cx);
     }
 }

@@ -33,6 +33,7 @@ impl Replica {
         }
         // The clock makes it later than an era that only lost disks knew of.
         let known = era_of(self.consensus.term()).max(self.kernel_era());
+        let known = self.late_proof.map_or(known, |((proven, _), _)| proven.max(known));
         let seconds = u32::try_from(cx.now.wall.0 / 1000).unwrap_or(0);
         let era = era_after(known, seconds);
         self.resign(cx);

@@ -68,6 +68,8 @@ pub struct Group {
     limits: Limits,
     members: Vec<NodeId>,
     boots: u64,
+    /// For how long both clocks of each node have stood still.
+    slept: BTreeMap<NodeId, Duration>,
     nodes: BTreeMap<NodeId, Node>,
     events: VecDeque<(NodeId, Event)>,
     sandbox: Sandbox,
@@ -115,6 +117,7 @@ impl Group {
             limits,
             members: members.to_vec(),
             boots: 0,
+            slept: BTreeMap::new(),
             nodes: BTreeMap::new(),
             events: VecDeque::new(),
             sandbox: crank_code_cache::sandbox(Optimize::None).unwrap(),
@@ -157,8 +160,9 @@ impl Group {
         self.down.retain(|&it| it != node);
     }
 
-    /// Gives a node the memory and the disk that it has in a group whose run has been the same so far.
+    /// Gives a node the memory, the disk and the clocks that it has in a group whose run has been the same so far.
     pub fn roll_back(&mut self, node: NodeId, mut earlier: Self) {
+        self.slept.insert(node, self.elapsed - earlier.elapsed);
         self.nodes.extend(earlier.nodes.remove_entry(&node));
         self.disks.extend(earlier.disks.remove_entry(&node));
     }
@@ -227,12 +231,12 @@ impl Group {
     }
 
     pub fn now(&self) -> Now {
-        let wall = Time(1_800_000_000_000 + self.elapsed.as_millis() as u64);
-        Now { steady: Instant(self.elapsed), wall }
+        clocks_after(self.elapsed)
     }
 
     fn settle(&mut self) {
-        let now = self.now();
+        let (elapsed, slept) = (self.elapsed, self.slept.clone());
+        let now = |node| clocks_after(elapsed - slept.get(&node).copied().unwrap_or_default());
         self.events.extend(self.late_runs.iter_mut().flat_map(std::mem::take));
         let synced = self.unsynced.extract_if(.., |(due, ..)| *due <= self.elapsed);
         self.events.extend(synced.map(|(_, node, event)| (node, event)));
@@ -242,12 +246,12 @@ impl Group {
         loop {
             for (node, event) in self.events.drain(..).filter(|(node, _)| !self.down.contains(node))
             {
-                self.nodes.get_mut(&node).unwrap().handle(now, event);
+                self.nodes.get_mut(&node).unwrap().handle(now(node), event);
             }
             let running = self.members.iter().filter(|node| !self.down.contains(node));
             for node in Vec::from_iter(running.copied()) {
                 let mut effects = Vec::new();
-                self.nodes.get_mut(&node).unwrap().poll(now, &mut effects);
+                self.nodes.get_mut(&node).unwrap().poll(now(node), &mut effects);
                 effects.into_iter().for_each(|effect| self.carry_out(node, effect));
             }
             if self.events.is_empty() {
@@ -351,6 +355,10 @@ impl Group {
             _ => {}
         }
     }
+}
+
+fn clocks_after(elapsed: Duration) -> Now {
+    Now { steady: Instant(elapsed), wall: Time(1_800_000_000_000 + elapsed.as_millis() as u64) }
 }
 
 /// A call, which a kernel refuses as being of an unknown type unless `change` gives it another reason.
