@@ -122,7 +122,7 @@ impl Custody {
     }
 }
 
-fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
+pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());

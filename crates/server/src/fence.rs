@@ -8,7 +8,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::timeouts::custody::ROUND;
-use crate::timeouts::fence::LOOK_PATIENCE;
 
 /// In an export: the store's cluster, and on the next line its place.
 const SOURCE: &str = "source";
@@ -69,23 +68,17 @@ pub(crate) async fn keep_looking(store: Option<SharedStore>) -> ! {
     std::future::pending().await
 }
 
-/// Looks once, for a node that has been frozen and has yet to answer anybody. A store that hangs is not awaited for long.
-pub(crate) fn look_on_waking(store: SharedStore) {
-    let (done, looked) = std::sync::mpsc::channel::<()>();
-    let _ = std::thread::Builder::new().name("fence".to_owned()).spawn(move || {
-        exit_if_raised(&store);
-        drop(done);
-    });
-    let _ = looked.recv_timeout(LOOK_PATIENCE);
+pub(crate) fn exit_if_raised(store: &SharedStore) {
+    if let Some(why) = store.why_fenced() {
+        exit(&why);
+    }
 }
 
 /// Nothing is handed over, since that would confirm more requests.
-fn exit_if_raised(store: &SharedStore) {
-    if let Some(why) = store.why_fenced() {
-        tracing::error!("stopping: {why}");
-        crate::Stderr::drain();
-        std::process::exit(2);
-    }
+pub(crate) fn exit(why: &str) -> ! {
+    tracing::error!("stopping: {why}");
+    crate::Stderr::drain();
+    std::process::exit(2)
 }
 
 fn open(location: &str) -> Result<SharedStore, StoreError> {

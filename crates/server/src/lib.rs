@@ -47,6 +47,7 @@ mod runtimes;
 mod server;
 mod settings;
 mod stderr;
+mod store_watch;
 mod timeouts;
 mod trial;
 mod turns;

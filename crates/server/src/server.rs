@@ -37,6 +37,7 @@ use crate::runtime::inbox::Inbox;
 use crate::runtime::log_writer::LogWriter;
 use crate::runtime::runs::Runs;
 use crate::runtimes::Runtimes;
+use crate::store_watch::StoreWatch;
 use crate::timeouts::server::{
     CHECKPOINT_LIMIT, FAREWELL_LIMIT, HANDOVER_LIMIT, HANDOVER_POLL, LOG_CLOSE_LIMIT,
 };
@@ -233,6 +234,8 @@ fn start(
         tokio::spawn(crate::fence::keep_looking(Some(former.clone())));
     }
     tokio::spawn(crate::fence::keep_raising(predecessor(&settings, &map, me)));
+    let store_watch = custody.store().map(|store| StoreWatch::new(store.clone(), me, &own));
+    store_watch.iter().for_each(|it| drop(tokio::spawn(it.clone().keep_looking(inbox.clone()))));
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let runs = Runs::start(settings.threads.runs, map.control(), &inbox)?;
@@ -287,6 +290,7 @@ fn start(
             store: custody.store().cloned(),
             inbox: inbox.clone(),
         }),
+        store_watch,
         calls: Calls::new(settings.outbound.clone(), inbox.clone()),
         peers: Arc::clone(&peers),
         inbox: inbox.clone(),

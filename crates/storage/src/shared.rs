@@ -5,6 +5,8 @@
 //! store-id                        what tells it from any other place, such as its empty mount point
 //! kernels/7/store-id, begun-7     the same for a kernel's folder, and the sign that it was given one
 //! superseded                      if it is there, another cluster was restored from it, and its own must stop
+//! reopened                        the kernels whose recovery was forced, each with its latest era
+//! nodes/3, nodes/3-answer         where a node runs, and its word that it still does
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
@@ -16,18 +18,21 @@
 //! operation reads that id before it begins and after it ends. A node that has not heard the id yet writes to the
 //! place that it was given, but relies on nothing there.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use crank_kernel::{Hash, KernelId, Settings, Time};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
 use crate::tail::Tail;
-use crate::{Inventory, Store, StoreError, envelope, mark, reader};
+use crate::{Inventory, Moment, Store, StoreError, envelope, mark, reader};
 
 const OWNER: &str = "archive.json";
 const FENCE: &str = "superseded";
+const REOPENED: &str = "reopened";
 const ID: &str = "store-id";
 
 /// A cluster's shared store.
@@ -179,7 +184,7 @@ impl SharedStore {
     }
 
     /// The latest batch of a kernel that it holds.
-    pub fn reach(&self, kernel: KernelId) -> Result<crate::Moment, StoreError> {
+    pub fn reach(&self, kernel: KernelId) -> Result<Moment, StoreError> {
         let store = self.kernel(kernel);
         let tail = Tail::read(&*store, kernel)?.into_segment(kernel);
         let last =
@@ -187,7 +192,33 @@ impl SharedStore {
         let last =
             last.flatten().and_then(|file| crate::segment::Segment::decode(kernel, &file).ok());
         let ends = tail.iter().chain(&last).filter_map(|it| it.summary(it.span().last).ok());
-        Ok(ends.map(|end| end.moment()).max().unwrap_or_default())
+        let reopened = self.reopenings()?.remove(&kernel);
+        Ok(ends.map(|end| end.moment()).chain(reopened).max().unwrap_or_default())
+    }
+
+    /// For each kernel whose recovery was forced, a batch that it has committed since the last time.
+    pub fn reopenings(&self) -> Result<BTreeMap<KernelId, Moment>, StoreError> {
+        Ok(self.read_note(REOPENED)?.unwrap_or_default())
+    }
+
+    /// Adds to those. It does nothing if another node has just added some, so call it until they show.
+    pub fn note_reopening(&self, kernel: KernelId, reached: Moment) -> Result<(), StoreError> {
+        let before = self.reopenings()?;
+        let mut after = before.clone();
+        after.entry(kernel).and_modify(|it| *it = reached.max(*it)).or_insert(reached);
+        let is_unchanged = |file: &[u8]| {
+            envelope::unwrap_json(file).ok().is_none_or(|it: BTreeMap<_, _>| it == before)
+        };
+        self.root().replace_if(REOPENED, envelope::wrap_json(&after), &is_unchanged)
+    }
+
+    /// A small file at the top, unless it is missing or damaged.
+    pub(crate) fn read_note<T: DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, StoreError> {
+        let Some(file) = self.store.get(name)? else { return Ok(None) };
+        self.check().map(|()| envelope::unwrap_json(&file).ok())
     }
 
     /// Its top folder.

@@ -63,7 +63,7 @@ fn leave_a_folder_behind(cluster: &mut Cluster) -> Vec<String> {
 }
 
 #[track_caller]
-fn is_refused(cluster: &Cluster, line: &[String], reason: &str) {
+pub fn is_refused(cluster: &Cluster, line: &[String], reason: &str) {
     let ran = cluster.run(line).unwrap();
     let said = String::from_utf8_lossy(&ran.stderr);
     assert!(ran.status.code() == Some(2) && said.contains(reason), "{said}");
@@ -101,14 +101,14 @@ fn a_copy_that_advertises_its_original_s_address_is_refused() {
 }
 
 /// Has a node listen at another address, from its next start on.
-fn readdress(cluster: &mut Cluster, node: u64) -> String {
+pub fn readdress(cluster: &mut Cluster, node: u64) -> String {
     let address = cluster.node(node).peer.replace("127.0.0.1", "127.0.0.2");
     cluster.set_flag(node, "--advertise", &address).unwrap();
     address
 }
 
 /// Tries a copy of a stopped node at a new address, and gives that up. Returns the command that starts the copy.
-fn try_a_move(cluster: &mut Cluster, node: u64) -> Vec<String> {
+pub fn try_a_move(cluster: &mut Cluster, node: u64) -> Vec<String> {
     let (original, copy) = (cluster.node(node).clone(), cluster.folder().join("copy"));
     let copied = Command::new("cp").arg("-R").args([&original.data_dir, &copy]).status();
     assert!(copied.unwrap().success());

@@ -24,6 +24,7 @@ mod crashes;
 mod deploys;
 mod disaster;
 mod divergence;
+mod doubles;
 mod events;
 mod examples;
 mod failing_disks;

@@ -29,6 +29,7 @@ use crate::runtime::outlets::{LineReply, Outlets};
 use crate::runtime::pool::PATIENCE;
 use crate::runtime::runs::Runs;
 use crate::runtime::usage::UsageMeter;
+use crate::store_watch::StoreWatch;
 use crate::timeouts::fence::FROZEN_MIN;
 
 /// Clients can send far more than a node can take. The rest waits, so that peers, the log and the kernels are still heard.
@@ -48,6 +49,7 @@ pub struct Hands {
     pub indexer: Arc<Indexer>,
     pub calls: Calls,
     pub inquirer: Arc<Inquirer>,
+    pub store_watch: Option<StoreWatch>,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
     pub inbox: Inbox,
@@ -135,13 +137,13 @@ impl Driver {
         }
     }
 
-    /// The time at which a round begins. After a freeze, that is once the node has looked for [a fence](crate::fence).
-    fn wake(&self, last_round: Now) -> Now {
+    /// The time at which a round begins. After a freeze, that is once the node has looked at [the store](StoreWatch).
+    fn wake(&mut self, last_round: Now) -> Now {
         let woke = now();
         let by_wall = Duration::from_millis(woke.wall.0.saturating_sub(last_round.wall.0));
-        match &self.hands.inquirer.store {
-            Some(store) if by_wall.max(woke.steady - last_round.steady) > FROZEN_MIN => {
-                crate::fence::look_on_waking(store.clone());
+        match &self.hands.store_watch {
+            Some(watch) if by_wall.max(woke.steady - last_round.steady) > FROZEN_MIN => {
+                watch.clone().look_on_waking().for_each(|event| self.node.handle(now(), event));
                 now()
             }
             _ => woke,

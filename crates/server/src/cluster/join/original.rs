@@ -8,6 +8,7 @@
 //! - It is refused if the node has since run from another folder, at another address.
 //! - At the node's present address, it waits until a call shows that the address leads to this process.
 //! - At a new address, it waits until the move has [enough witnesses](super::roll_call).
+//! - The [shared store](crate::store_watch) is asked first, since it may reach an original that no member does.
 //!
 //! At its old address it goes on if no member answers, or else a cluster could never start. Incarnations then decide.
 
@@ -24,9 +25,11 @@ use super::roll_call::{Attendance, Movers, View};
 use super::{CALLS_MAX, Membership};
 use crate::cluster::control::Incarnation;
 use crate::cluster::trust::Trust;
+use crate::custody::shared_store;
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, within};
+use crate::store_watch::StoreWatch;
 use crate::timeouts::join_original::{ASK_AGAIN_PAUSE, STRAGGLER_PATIENCE};
 use crate::{Settings, StartError};
 
@@ -52,8 +55,18 @@ impl Membership {
         }
         let (trust, is_reached) = (trust.map(Arc::as_ref), AtomicBool::new(false));
         let (dialler, movers) = (Dialler { settings, trust }, Movers::default());
+        let watch =
+            shared_store(settings, &self.map)?.map(|it| StoreWatch::new(it, self.me, &self.own));
+        let check = async {
+            let mover = match &watch {
+                Some(watch) => watch.ask_for_original().await?.then_some(watch),
+                None => None,
+            };
+            self.check_original_is_gone(dialler, &movers, &is_reached).await?;
+            if let Some(watch) = mover { watch.record_move().await } else { Ok(()) }
+        };
         tokio::select! {
-            checked = self.check_original_is_gone(dialler, &movers, &is_reached) => checked?,
+            checked = check => checked?,
             never = self.note_calls(listener, trust, &movers, &is_reached) => never,
         }
         // This also mends a copy that is damaged. It can wait if the disk is full.
