@@ -8,6 +8,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::timeouts::custody::ROUND;
+use crate::timeouts::fence::RAISE_PATIENCE;
 
 /// In an export: the store's cluster, and on the next line its place.
 const SOURCE: &str = "source";
@@ -39,8 +40,18 @@ impl Predecessor {
         Ok(found.map(|(cluster, store)| Self { cluster, store, successor }))
     }
 
+    /// Fences it, or gives up waiting. The store of a cluster that was lost may well hang.
+    pub fn fence_promptly(self) -> Result<(), StoreError> {
+        let (done, fenced) = std::sync::mpsc::channel();
+        let _ = std::thread::Builder::new()
+            .name("fence".to_owned())
+            .spawn(move || done.send(self.fence()));
+        let is_silent = |_| Err(StoreError::Failed("its store does not answer".into()));
+        fenced.recv_timeout(RAISE_PATIENCE).unwrap_or_else(is_silent)
+    }
+
     /// Tells it to stop, unless another cluster has that place by now.
-    pub fn fence(&self) -> Result<(), StoreError> {
+    fn fence(&self) -> Result<(), StoreError> {
         let store = open(&self.store)?;
         if store.cluster() == self.cluster && store.why_fenced().is_none() {
             store.fence(&self.successor)?;

@@ -95,7 +95,9 @@ pub fn restore(
         return Err(StartError::Settings(words));
     }
     let _until_done = exit_on_signals()?;
-    if let Some(Err(error)) = predecessor(settings, map, custody.node).map(|it| it.fence()) {
+    if let Some(Err(error)) =
+        predecessor(settings, map, custody.node).map(Predecessor::fence_promptly)
+    {
         tracing::warn!("cannot tell the old cluster to stop, and will keep trying: {error}");
     }
     tracing::info!("restoring {} kernels from {location}", due.len());

@@ -91,3 +91,15 @@ fn a_cluster_whose_store_has_moved_since_the_export_stops_too() {
     let _new = restore(1, &export, &[1]);
     old.wait_until_ended(1).unwrap();
 }
+
+#[test]
+fn a_restore_does_not_wait_for_an_old_store_that_hangs() {
+    let parent = folder();
+    let (mut old, store, export) = exported(&parent);
+    old.kill(&[1]).unwrap();
+    // To open a pipe that nobody writes to never ends.
+    let owner = store.join("archive.json");
+    fs::remove_file(&owner).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(owner).status().unwrap().success());
+    restore(1, &export, &[1]);
+}
