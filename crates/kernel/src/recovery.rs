@@ -31,7 +31,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::id::Era;
-use crate::collections::encoding::{append, decode};
+use crate::collections::encoding::{append, decode, take};
 use crate::crank::work::Work;
 use crate::recovery::lost_splits::BRANCHED_MAX;
 use crate::state::State;
@@ -40,7 +40,7 @@ use crate::streams::evidence::{ENTRIES_MAX, Sign};
 use crate::streams::loss::Loss;
 use crate::streams::parcel::Frame;
 use crate::streams::recent::Way;
-use crate::streams::search::Finding;
+use crate::streams::search::{Calls, Finding};
 use crate::{ActorId, Attempt, Fault, KernelId, Packet, Release, StreamPosition, Time};
 
 /// How long a peer has to answer before it is asked again.
@@ -128,11 +128,14 @@ impl State {
             let messages = news.messages.into_iter().filter(|_| listens).map(|(_, it)| it);
             self.hear_roll_call((peer, messages.collect(), news.rolls), at, work)?;
         } else if packet.is_search() {
-            if let Some((question, found)) = decode::<Finding>(&packet.messages)
+            if let Some(((question, found), rest)) = take::<Finding>(&packet.messages)
                 && self.search_of(peer).is_some_and(|it| xxh3_64(&it.messages) == question)
                 && self.eras.recovery().awaited.contains(&peer)
             {
-                self.take_finding(peer, found);
+                let is_asked = self.eras.evidence.suspects.contains(&Sign::CALLS);
+                let calls = decode::<Calls>(rest).filter(|_| is_asked).unwrap_or_default();
+                self.list_forgotten(peer, &calls, work)?;
+                self.take_finding(peer, found, calls.after);
                 self.eras.recovery().awaited.retain(|&awaited| awaited != peer);
                 self.resume_if_reconciled(at, work)?;
             }
@@ -216,7 +219,7 @@ impl State {
         self.eras.evidence.lacks_answers |= self.eras.peer_reopened_in >= batch;
         self.eras.recovery().awaited = match self.choose_suspects()? {
             true => self.eras.evidence.unnamed.keys().copied().collect(),
-            false => self.go_on_with_census(),
+            false => self.go_on_with_census()?,
         };
         if !self.eras.recovery().awaited.is_empty() {
             self.eras.ask_at = Some(self.head.time);

@@ -54,6 +54,8 @@ pub(crate) struct Rules {
 
     /// What lost batches may have done is done again only with an operator's consent.
     pub repeats_need_consent: bool,
+    /// A reopened kernel lists the calls of its lost batches that only a peer's history still has.
+    pub lists_forgotten_calls: bool,
     /// The kernel adds up the changes to its escrows, so that a close can tell whether the books balance.
     pub counts_imbalance: bool,
 
@@ -101,6 +103,7 @@ impl Rules {
             sets_deliveries_aside: version >= 3,
 
             repeats_need_consent: version >= 3,
+            lists_forgotten_calls: version >= 3,
             counts_imbalance: version >= 3,
 
             bounds_all_growth: version >= 3,

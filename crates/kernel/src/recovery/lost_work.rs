@@ -244,15 +244,26 @@ impl State {
         words: String,
         work: &mut Work,
     ) -> Result<Incident, Fault> {
-        let mut crank = self.crank_without_guest(self.own_end_of(message), work);
-        let task = crank.new_task(message, start, handle_of(start));
-        let incident = crank.incident(Some(&task), Failure::new(FailureKind::Stalled, words))?;
+        let incident = self.notice_of(message, start, words, work)?;
         Ok(match source {
             Source::Delivery(delivery) if delivery.kernel == self.id => {
                 Incident { delivery, has_delivery: true, ..incident }
             }
             _ => incident,
         })
+    }
+
+    /// The same, but it names no crank.
+    pub fn notice_of(
+        &mut self,
+        message: &Message,
+        start: &Start<'_>,
+        words: String,
+        work: &mut Work,
+    ) -> Result<Incident, Fault> {
+        let mut crank = self.crank_without_guest(self.own_end_of(message), work);
+        let task = crank.new_task(message, start, handle_of(start));
+        crank.incident(Some(&task), Failure::new(FailureKind::Stalled, words))
     }
 
     fn waits_for(&self, Handle { vat, waiter }: Handle) -> bool {

@@ -67,6 +67,8 @@ pub(crate) struct Evidence {
 impl Sign {
     /// Stands for every sign, and is no hash.
     pub const ANY: Self = Self(u64::MAX);
+    /// Asks a census for the calls themselves, and is no hash either.
+    pub const CALLS: Self = Self(u64::MAX - 1);
 
     fn of(value: &impl Serialize) -> Self {
         Self(xxh3_64(encode(&mut Vec::new(), value)) >> 8)

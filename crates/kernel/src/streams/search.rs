@@ -5,7 +5,8 @@
 //! the forgotten frames. The peer's node answers, not its kernel. The answer is logged like any packet, so replicas agree.
 //!
 //! A *census* names no suspects, and asks for all that a few of the frames were for. The [reopened kernel](crate::recovery::census) then
-//! also knows the requests that have no work left there, should their clients send them again.
+//! also knows the requests that have no work left there, should their clients send them again. It may ask for the calls in those frames too.
+//! The answer then covers only the latest frames, as far as their calls fit into one packet.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::api::rules::PACKET_BYTES_MAX;
 use crate::collections::encoding::{append, decode, take};
+use crate::messages::message::{Body, Message};
 use crate::streams::era::Tally;
 use crate::streams::evidence::{ENTRIES_MAX, Sign};
 use crate::streams::parcel::Frame;
@@ -39,6 +42,17 @@ type Question = (Era, Unnamed, BTreeSet<Sign>);
 /// A census then gives what it has found, and [`Sign::ANY`].
 pub(crate) type Finding = (u64, Option<BTreeSet<Sign>>);
 
+/// What follows a finding, if the question had [`Sign::CALLS`].
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Calls {
+    /// The frames up to this number were left for the next question.
+    pub after: u64,
+    pub by_number: BTreeMap<u64, Message>,
+}
+
+/// What a call takes in an answer besides its letter, at most.
+const CALL_BYTES: usize = 48;
+
 /// A reopened kernel's question to a peer's history, and how far that has been read.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Search {
@@ -47,6 +61,8 @@ pub struct Search {
     unnamed: Unnamed,
     suspects: BTreeSet<Sign>,
     found: BTreeSet<Sign>,
+    calls: Calls,
+    calls_bytes: usize,
     /// The stretches of numbers that are still to be seen, each from its first to its last.
     unseen: Vec<(u64, u64)>,
     /// It has read back to where the stream had not reached these frames.
@@ -60,7 +76,18 @@ impl Search {
         let (_, unnamed, suspects) = decode::<Question>(&packet.messages)?;
         let unseen = vec![(unnamed.after.checked_add(1)?, unnamed.last)];
         let (asker, question, found) = (packet.from, xxh3_64(&packet.messages), BTreeSet::new());
-        Some(Self { asker, question, unnamed, suspects, found, unseen, has_passed: false })
+        let (calls, calls_bytes, has_passed) = Default::default();
+        Some(Self {
+            asker,
+            question,
+            unnamed,
+            suspects,
+            found,
+            calls,
+            calls_bytes,
+            unseen,
+            has_passed,
+        })
     }
 
     /// The kernel that asks.
@@ -111,6 +138,9 @@ impl Search {
             (false, false) => None,
         };
         append(&mut bytes, &(self.question, found));
+        if self.suspects.contains(&Sign::CALLS) {
+            append(&mut bytes, &self.calls);
+        }
         bytes.into()
     }
 
@@ -129,7 +159,29 @@ impl Search {
             self.note(packet.era, number, sign.filter(|_| !is_own));
             if self.is_census() && !is_own {
                 self.note(packet.era, number, Sign::of_undo_in(&frame).ok().flatten());
+                frame.message().into_iter().for_each(|message| self.keep_call(number, message));
             }
+        }
+    }
+
+    /// Keeps a call if calls are asked for, and gives up the earliest frames if they no longer fit.
+    fn keep_call(&mut self, number: u64, message: &Message) {
+        let is_call = |body| matches!(body, Body::Start(start) if !start.is_between_parts());
+        if !self.suspects.contains(&Sign::CALLS)
+            || !(self.unnamed.after + 1..=self.unnamed.last).contains(&number)
+            || self.calls.by_number.contains_key(&number)
+            || !message.open().is_ok_and(|letter| is_call(letter.body))
+        {
+            return;
+        }
+        self.calls_bytes += CALL_BYTES + message.letter.len();
+        self.calls.by_number.insert(number, message.clone());
+        while self.calls_bytes > PACKET_BYTES_MAX && self.calls.by_number.len() > 1 {
+            let (earliest, call) = self.calls.by_number.pop_first().expect("there are several");
+            self.calls_bytes -= CALL_BYTES + call.letter.len();
+            (self.unnamed.after, self.calls.after) = (earliest, earliest);
+            self.unseen.retain(|&(_, last)| last > earliest);
+            self.unseen.iter_mut().take(1).for_each(|it| it.0 = it.0.max(earliest + 1));
         }
     }
 

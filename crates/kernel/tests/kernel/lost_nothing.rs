@@ -65,6 +65,16 @@ fn outlive_a_loss(has_sent_much: bool, is_queued: bool) {
     tickets.into_iter().for_each(|ticket| _ = cluster.wait(ticket).bytes());
     cluster.drain();
     assert_eq!(cluster.count(c), if is_queued { 111 } else { 11 });
+    let mut forgotten = cluster.incidents(0);
+    forgotten.retain(|it| it.failure.message.starts_with("this may stand"));
+    assert_eq!(forgotten.len(), if has_sent_much { 2 } else { 0 });
+    for incident in forgotten {
+        assert_eq!(
+            incident.invocation.as_ref().unwrap().argument,
+            crate::cluster::encode(&others[0])
+        );
+        cluster.resolve(&incident, crank_kernel::Remedy::Discard);
+    }
     cluster.assert_go_on(0, 1 + usize::from(is_queued), "another answer");
     cluster.assert_replays(5);
 }

@@ -128,8 +128,8 @@ fn suspects_that_are_too_many_for_one_question_are_all_looked_for() {
         cluster.pull(&format!("puppet/{}", cluster.id_on(0, "puppet", stem)), Command::Resume);
     }
     cluster.drain();
-    // The third question is the census.
-    assert_eq!((cluster.count(&b), asked), (6_500_100, 3));
+    // The last two are the census, whose calls do not fit into one answer.
+    assert_eq!((cluster.count(&b), asked), (6_500_100, 4));
 }
 
 #[test]
@@ -141,6 +141,7 @@ fn a_peer_that_loses_the_forgotten_frames_after_its_tally_clears_no_request() {
         cluster.members[0].log.last().unwrap().1.packets.iter().any(|it| it.is_search())
     };
     cluster.run_until(has_asked);
+    assert!(cluster.members[0].kernel.pressure().awaits_histories);
     cluster.network.cut_off = Some(KernelId(0));
     cluster.lose(1, scene.survives[1]);
     (0..9).for_each(|_| cluster.step());

@@ -185,17 +185,6 @@ fn messages_that_are_too_old_to_be_kept_are_listed_together() {
     assert!(incidents_after_a_large_loss().iter().any(is_it));
 }
 
-/// This is the known issue K30, so the test is expected to fail.
-#[test]
-#[should_panic(expected = "no incident shows the call")]
-fn a_call_that_is_too_old_to_be_kept_is_listed_by_itself() {
-    let mut calls = incidents_after_a_large_loss().into_iter().filter_map(|it| it.invocation);
-    assert!(
-        calls.any(|it| it.argument == crate::cluster::encode(&[Add(5)])),
-        "no incident shows the call"
-    );
-}
-
 #[test]
 fn a_call_is_not_run_again_if_what_it_had_passed_on_is_too_old_to_be_kept() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
