@@ -242,11 +242,18 @@ fn what_was_found(id: u32, recovery: &Recovery) -> String {
     let Recovery { batch, awaited, gaps, written_off, .. } = recovery;
     let mut words = format!("\nkernel {id} was reopened at batch {batch}.\n");
     if !awaited.is_empty() {
+        // Until the reopening ends, every peer that has answered has a gap, be it empty.
+        let advice = match awaited.iter().all(|&peer| gaps.iter().any(|it| it.peer == peer)) {
+            true => {
+                "If they serve, they are reading their histories: see that their leaders can read the shared store"
+            }
+            false => "Bring them back, or vouch for them too",
+        };
         let awaited: Vec<_> = awaited.iter().map(ToString::to_string).collect();
         return words
             + &format!(
-                "  It runs nothing until it has heard from kernels {}. Bring them back, or vouch for \
-                 them too, and then see /v1/kernels/{id}/recoveries.\n",
+                "  It runs nothing until it has heard from kernels {}. {advice}, and \
+                 then see /v1/kernels/{id}/recoveries.\n",
                 awaited.join(", ")
             );
     }
@@ -276,4 +283,15 @@ fn time_does_not_count_while_a_replica_replays() {
     };
     assert!(is_waited_for("running the batches that it missed"));
     assert!(!is_waited_for("loading a checkpoint of batch 9 or later, but has found none"));
+}
+
+#[test]
+fn a_peer_that_has_answered_and_reads_its_history_is_not_to_be_vouched_for() {
+    let (peer, (batch, time, lost, in_doubt)) = (crank_kernel::KernelId(1), Default::default());
+    let mut recovery =
+        Recovery { batch, time, awaited: vec![peer], gaps: Vec::new(), written_off: 0 };
+    assert!(what_was_found(0, &recovery).contains("vouch for them"));
+    recovery.gaps.push(Gap { peer, lost, orphaned: 9, in_doubt });
+    let words = what_was_found(0, &recovery);
+    assert!(words.contains("shared store") && !words.contains("vouch"), "{words}");
 }

@@ -477,7 +477,7 @@ impl Replica {
         } else if !self.executor.has_kernel() {
             "waiting for its group to take it on".to_owned()
         } else if self.executor.pressure().reconciling {
-            "was reopened, and waits to compare its streams with every other kernel's".to_owned()
+            self.why_reconciling().to_owned()
         } else if self.leader().is_none() {
             self.out_of_touch(cx).unwrap_or_else(|| self.why_leaderless())
         } else {

@@ -103,6 +103,16 @@ impl Replica {
         self.executor.pressure().reconciling || self.is_reopening()
     }
 
+    pub(super) fn why_reconciling(&self) -> &'static str {
+        match self.executor.pressure().awaits_histories {
+            true => {
+                "was reopened, and waits to compare its streams with other kernels' histories; if that \
+                     lasts, see that their leaders can read the shared store"
+            }
+            false => "was reopened, and waits to compare its streams with every other kernel's",
+        }
+    }
+
     /// Whether its kernel has yet to run the batch that begins the era.
     pub(super) fn is_reopening(&self) -> bool {
         self.kernel_era() < era_of(self.consensus.term())
