@@ -34,7 +34,7 @@ pub struct Clock {
     readings: ByNode<(Reading, Instant)>,
     /// The group's time when it was last known.
     known: Option<(Time, Instant)>,
-    /// Each peer's steady clock in its last message, late or not.
+    /// Each peer's steady clock in its last message, or in its last timely one if that said more.
     echoes_ms: ByNode<u64>,
     /// When a peer's present run of late messages began, and when its last came.
     doubts: ByNode<(Instant, Instant)>,
@@ -110,6 +110,9 @@ impl Clock {
         self.echoes_ms.insert(peer, theirs.steady_ms);
         let ours = self.reading(now);
         if ours.accuses(theirs) {
+            // One that has resumed from a snapshot learns from the echo that it had run on.
+            let timely_ms = self.readings.get(peer).map_or(0, |(it, _)| it.steady_ms);
+            self.echoes_ms.insert(peer, theirs.steady_ms.max(timely_ms));
             let run = self
                 .doubts
                 .get(peer)

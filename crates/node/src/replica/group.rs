@@ -113,9 +113,10 @@ impl Replica {
                 self.consensus.drop_unsent();
                 self.resign(cx);
                 self.consensus.disown_uncommitted();
-                // A machine that resumes from a snapshot sees the same, and has forgotten what it promised since.
-                // It draws the same random numbers each time, so the peer's clock goes into its new boot.
-                return self.rejoin_anew(cx, reading.wall.0);
+                if self.may_be_rolled_back(cx, from, reading) {
+                    // A snapshot draws the same random numbers each time, so the peer's clock goes into its new boot.
+                    return self.rejoin_anew(cx, reading.wall.0);
+                }
             }
         }
         if matches!(speech, Speech::ReleaseNotice(_) | Speech::StatusReport(_)) {

@@ -1,4 +1,4 @@
-//! Word of lost batches that comes after a restarted group has gone on, since whoever knew of them was away.
+//! Word of lost batches that comes to a replica that has joined: whoever knew of them was away, or the replica was.
 //!
 //! A batch beyond this replica's log may only be on its way. If a leader still has not reached it a while later, the replica
 //! rejoins as after a restart. That is always safe, and ends with the kernel shut if no member has the batch.
@@ -7,8 +7,10 @@ use crank_kernel::{BatchIndex, Era};
 use rand_core::Rng;
 
 use super::Replica;
+use crate::NodeId;
 use crate::context::Context;
 use crate::id::era_of;
+use crate::message::Reading;
 use crate::rejoin::{Boot, Rejoin};
 
 impl Replica {
@@ -35,6 +37,16 @@ impl Replica {
             self.rejoin_anew(cx, 0);
             self.hear_of_reach(cx, reached);
         }
+    }
+
+    /// Whether a replica that a peer has just shown to be late may have resumed from a snapshot, and forgotten later promises.
+    ///
+    /// A leader and its follower speak at every heartbeat, so each would have heard the other's clock run on after the snapshot.
+    /// Two followers have no such record of each other.
+    pub(super) fn may_be_rolled_back(&self, cx: &Context, peer: NodeId, theirs: Reading) -> bool {
+        let has_record =
+            self.timer.last_leader().is_some_and(|it| it == peer || it == cx.config.me);
+        !has_record || theirs.echo_ms > Some(cx.now.steady.ms())
     }
 
     /// Abstains, and has its peers forget what it has promised, as after a restart.
