@@ -1,5 +1,3 @@
-# Two flipped bits stop a kernel with two voters
+# Two flipped bits stopped a kernel with two voters
 
-**Open.** This is K61. [A fix was tried](two-flips-stop-two-voters.md), and lost a confirmed batch. That file has the proof, the remedy, and the test that is expected to fail.
-
-The search for one flipped bit hashes the whole batch for each bit, and so takes hours for a megabyte. A checksum that locates the bit would change the format. The same remedy ends that wait.
+**Fixed in part.** This is K61. A batch that is damaged in memory [no longer reaches the disk](two-flips-stop-two-voters.md), so no group waits for it, however many bits have flipped and however large it is. That file says what is left.

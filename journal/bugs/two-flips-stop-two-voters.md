@@ -1,6 +1,6 @@
 # Two flipped bits in an uncommitted batch stop a group of two voters
 
-Reproduction: none but its test. It is a limit of [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md). **It is still open**: a fix was tried, and undone.
+**Fixed in part.** It was a limit of [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md).
 
 Who found it is not recorded.
 
@@ -23,7 +23,14 @@ That ended the wait, but an independent check found two ways in which it lost a 
 
 A silent loss is worse than a wait, so the code is as it was before. No format or message has changed.
 
-## Still open
+## Fix
+
+The log checks each batch against its checksum once the engine has copied it, and before it is written. If one is damaged, nothing of that write is saved, and the node exits with 1.
+That is a crash before the write, which loses nothing. A later flip reaches either the engine's copy or the one that peers are sent, and never both. It costs one more hash of each batch, on the log's thread.
+
+## What no fix can reach
+
+Two bits may flip in the engine's own copy, in the microseconds before it takes its checksum, and the node may then crash before any peer has the batch. Its disk is then the same as in the second case above.
 
 The group waits, and gives no wrong answer. The holder's `reason` says that `its copy of batch N is damaged, and it waits for an intact one`.
 
@@ -34,7 +41,7 @@ A replica without peers may have confirmed that batch, and nothing holds its byt
 
 ## Test
 
-All are in `flips`, among the node's tests, whose time is simulated.
+`log::a_batch_that_was_damaged_in_memory_is_never_written` failed before the fix, since the write succeeded. The others are in `flips`, among the node's tests, whose time is simulated.
 
 - `two_flipped_bits_in_a_batch_that_no_peer_was_given_do_not_stop_two_voters` is expected to fail.
 - `two_voters_that_wait_for_a_damaged_batch_go_on_once_its_holder_is_started_empty` shows the remedy, in a group of two.

@@ -1,11 +1,16 @@
 //! Two processes of one node that cannot reach each other, and meet only at the shared store.
 
+use std::fs::rename;
+use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 
+use crank_client::api::{Kernel, Replica};
 use crank_harness::{Cluster, PATIENCE};
+use crank_storage::{ObjectStore, SharedStore};
 
 use crate::backups::{is_refused, readdress, try_a_move};
-use crate::stage::{is_open, open_firm_on, replica, setup, try_to_open};
+use crate::stage::{is_open, open_firm_on, setup};
 
 fn with_store(nodes: u32) -> (Cluster, tempfile::TempDir) {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -16,9 +21,9 @@ fn with_store(nodes: u32) -> (Cluster, tempfile::TempDir) {
     (cluster, store)
 }
 
-fn copy_of(cluster: &Cluster, node: u64, name: &str) -> String {
+fn copy_of(cluster: &Cluster, folder: &Path, name: &str) -> String {
     let copy = cluster.folder().join(name);
-    let copied = Command::new("cp").arg("-R").args([&cluster.node(node).data_dir, &copy]).status();
+    let copied = Command::new("cp").arg("-R").args([folder, &copy]).status();
     assert!(copied.unwrap().success());
     copy.display().to_string()
 }
@@ -44,7 +49,8 @@ fn a_copy_that_reaches_only_the_store_is_refused_while_its_node_runs() {
     let (mut cluster, _store) = with_store(1);
     let firm = open_firm_on(&cluster, 0);
     cluster.terminate(&[1]).unwrap();
-    let (original, copy) = (cluster.node(1).clone(), copy_of(&cluster, 1, "copy"));
+    let original = cluster.node(1).clone();
+    let copy = copy_of(&cluster, &original.data_dir, "copy");
     cluster.set_flag(1, "--data-dir", &copy).unwrap();
     readdress(&mut cluster, 1);
     let mut line = cluster.node(1).command.clone();
@@ -61,36 +67,44 @@ fn a_copy_that_reaches_only_the_store_is_refused_while_its_node_runs() {
     assert!(is_open(&cluster, &firm));
 }
 
-/// Nodes 2 and 3 are replaced and a recovery is forced. The first disks then run without the store, which comes back.
+fn force_a_recovery(cluster: &mut Cluster) {
+    let are_shut = |cluster: &Cluster| {
+        let described = cluster.describe().ok()?;
+        let says_so = |it: &Replica| it.reason.as_ref().is_some_and(|it| it.starts_with("shut"));
+        let is_shut = |it: &Kernel| it.leader.is_none() && it.replicas.iter().all(says_so);
+        (is_shut(&described.kernels[0]) && is_shut(&described.control?)).then_some(())
+    };
+    cluster.wait_for("both kernels to be shut", are_shut).unwrap();
+    crate::lost_disks::vouch(cluster, "0,1");
+}
+
+/// The two sides have the same addresses, so they run in turn. The first disks serve until the store shows what the others did.
 #[test]
 fn replaced_disks_that_serve_by_themselves_stop_once_the_store_tells_of_a_forced_recovery() {
     let (mut cluster, store) = with_store(3);
     let firm = open_firm_on(&cluster, 0);
     cluster.kill(&[1, 2, 3]).unwrap();
-    let first = [1, 2, 3].map(|node| (node, copy_of(&cluster, node, &format!("first-{node}"))));
+    let keep = |node| copy_of(&cluster, &cluster.node(node).data_dir, &format!("first-{node}"));
+    let (first, earlier) = ([1, 2, 3].map(keep), copy_of(&cluster, store.path(), "earlier"));
     [2, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart(&[1, 2, 3]).unwrap();
-    let is_shut = |node| {
-        move |cluster: &Cluster| {
-            replica(cluster, 0, node)?.reason?.starts_with("shut").then_some(())
-        }
+    force_a_recovery(&mut cluster);
+    let has_both = |_: &Cluster| {
+        let store = SharedStore::open(Arc::new(ObjectStore::open(store.path().to_str()?).ok()?));
+        (store.ok()?.reopenings().ok()?.len() == 2).then_some(())
     };
-    cluster.wait_for("the kernel to be shut", is_shut(2)).unwrap();
-    crate::lost_disks::vouch(&mut cluster, "0,1");
-    cluster.wait_until_serving().unwrap();
-    cluster.terminate(&cluster.all()).unwrap();
+    cluster.wait_for("the store to hear of it", has_both).unwrap();
+    cluster.terminate(&[1, 2, 3]).unwrap();
 
-    let away = cluster.folder().join("store");
-    std::fs::rename(store.path(), &away).unwrap();
-    first.iter().for_each(|(node, folder)| cluster.set_flag(*node, "--data-dir", folder).unwrap());
-    cluster.restart(&[1, 2, 3]).unwrap();
-    let confirms = |cluster: &Cluster| try_to_open(cluster, 2, "x").is_ok_and(|it| it.status < 500);
-    cluster.wait_for("the first disks to serve", |it| confirms(it).then_some(())).unwrap();
-    std::fs::rename(&away, store.path()).unwrap();
-    cluster.wait_for("them to stop", |it| (!confirms(it)).then_some(())).unwrap();
-
-    cluster.wait_for("the kernel to be shut again", is_shut(1)).unwrap();
-    crate::lost_disks::vouch(&mut cluster, "0,1");
-    cluster.wait_until_serving().unwrap();
+    let swap_in = |other: &Path, name| {
+        let away = Path::new(&earlier).with_file_name(name);
+        rename(store.path(), &away).and_then(|()| rename(other, store.path())).unwrap();
+        away
+    };
+    let later = swap_in(earlier.as_ref(), "later");
+    (1..).zip(&first).for_each(|(node, it)| cluster.set_flag(node, "--data-dir", it).unwrap());
+    cluster.restart(&[1, 2, 3]).and_then(|()| cluster.wait_until_serving()).unwrap();
+    swap_in(&later, "earlier");
+    force_a_recovery(&mut cluster);
     assert!(is_open(&cluster, &firm));
 }
